@@ -11,12 +11,15 @@ const settings = { voting_s: votingS, result_s: resultS, media: { codec: "h264" 
 
 const mint = async () => (await duelcast.call<{ id: string }>("POST", "battle-ids")).id;
 
-/** A removed host keeps her points, but cannot win. A tie, or a result that was lost, goes to the first host. */
+/** A tie goes to its first host. If no winner can go on, as she was removed since or the result is lost, another does. */
 async function winnerOf(battle: string): Promise<Host> {
-  const { outcome, hosts } = await duelcast.untilEnded(battle);
-  const [winner] = hosts.filter(({ removed }) => !removed).sort((a, b) => (b.points ?? 0) - (a.points ?? 0));
+  const { outcome, hosts, winners } = await duelcast.untilEnded(battle);
+  const able = hosts.filter(({ removed }) => !removed);
+  const winner = able.find(({ id }) => winners.includes(id)) ?? able[0];
   if (!winner) throw new Error(`every host of ${battle} was removed`);
-  console.log(`${winner.name} wins ${battle} (${outcome})`);
+  console.log(
+    `${winner.name} ${winners.includes(winner.id) ? "wins" : "goes on by default from"} ${battle} (${outcome})`,
+  );
   return { id: winner.id, name: winner.name, room: winner.room };
 }
 
@@ -29,7 +32,7 @@ async function semiFinal(hosts: Host[], final: string): Promise<Host> {
       `${name} hosts at ${edge}/host/#battle=${battle}&token=${signToken(tokenKey, { role: "host", room, sub: id })}`,
     );
     console.log(
-      `${name}'s fans watch at ${edge}/player/#battle=${battle}&token=${signToken(tokenKey, { role: "viewer", room })}`,
+      `${name}'s fans watch at ${edge}/player/#battle=${battle}&token=${signToken(tokenKey, { role: "viewer", room, sub: `fan-of-${id}` })}`,
     );
   }
   return winnerOf(battle);

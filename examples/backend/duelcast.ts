@@ -1,5 +1,5 @@
 // What a platform needs of Duelcast: its calls, tokens for its users, and the webhook's signature.
-import { createHmac, randomUUID, timingSafeEqual } from "node:crypto";
+import { createHmac, timingSafeEqual } from "node:crypto";
 import type { IncomingHttpHeaders } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -15,10 +15,15 @@ export interface Battle {
   reference: string;
   phase: "voting" | "counting" | "result" | "ended";
   outcome: "pending" | "exact" | "capped" | "forced" | "lost";
+  /** The hosts' IDs, fixed with the final. A tie has several, and a lost result none. */
+  winners: string[];
+  /** Voters whose timely votes may be missing. It is null after a close by a call. */
+  unheard_voters?: number | null;
   hosts: (Host & { removed: boolean; points?: number; free_points?: number; gift_points?: number })[];
 }
 
-export type Claims = { role: "viewer"; room: string } | { role: "host"; room: string; sub: string };
+/** `sub` is the user's ID. Her renewed tokens then belong to one voter, and other viewers' limits are their own. */
+export type Claims = { role: "viewer" | "host"; room: string; sub: string };
 
 const ATTEMPTS_PER_WARNING = 40;
 const MAX_WEBHOOK_AGE_S = 300;
@@ -31,20 +36,34 @@ export class Duelcast {
     private readonly platformKey: string,
   ) {}
 
-  /** Every call is safe to repeat, so it outlasts an outage by going round the edges. Later calls keep the edge. */
+  /**
+   * Every call is safe to repeat, so it outlasts an outage by going round the edges. Later calls keep the edge.
+   *
+   * A call that could undo another is refused until it shows the battle's ETag, which the refusal brings. An attempt
+   * that was given up has an older one, and so cannot undo a later call. Await each change before you make the next.
+   */
   async call<Answer>(method: string, path: string, body?: object): Promise<Answer> {
+    const headers = new Headers({ Authorization: `Bearer ${this.platformKey}` });
     for (let attempt = 1; ; attempt++) {
       const edge = this.edge;
-      const { status, text } = await fetch(`${this.edges[edge]}/v1/${path}`, {
+      const { status, text, tag } = await fetch(`${this.edges[edge]}/v1/${path}`, {
         method,
-        headers: { Authorization: `Bearer ${this.platformKey}` },
+        headers,
         body: JSON.stringify(body),
         // A gift must not spend its grace on a silent edge.
         signal: AbortSignal.timeout(attempt <= this.edges.length ? 1000 : 10_000),
       })
-        .then(async (response) => ({ status: response.status, text: await response.text() }))
-        .catch((error) => ({ status: 503, text: String(error.cause ?? error) }));
+        .then(async (response) => ({
+          status: response.status,
+          text: await response.text(),
+          tag: response.headers.get("ETag"),
+        }))
+        .catch((error) => ({ status: 503, text: String(error.cause ?? error), tag: null }));
       if (status === 200) return JSON.parse(text);
+      if (tag && (status === 412 || status === 428)) {
+        headers.set("If-Match", tag);
+        continue;
+      }
       if (status < 500 && status !== 429) throw new Error(`${method} ${path} failed: ${text}`);
       if (attempt % ATTEMPTS_PER_WARNING === 0) console.error(`${method} ${path} still fails: ${text}`);
       this.edge = (edge + 1) % this.edges.length;
@@ -62,11 +81,10 @@ export class Duelcast {
   }
 }
 
-/** Viewers who share a token share its limits, so `jti` makes each one differ. */
 export function signToken(key: { id: string; secret: string }, claims: Claims, lifeS = 3600): string {
   const part = (value: object) => Buffer.from(JSON.stringify(value)).toString("base64url");
   const exp = Math.floor(Date.now() / 1000) + lifeS;
-  const signed = `${part({ alg: "HS256", typ: "JWT", kid: key.id })}.${part({ ...claims, exp, jti: randomUUID() })}`;
+  const signed = `${part({ alg: "HS256", typ: "JWT", kid: key.id })}.${part({ ...claims, exp })}`;
   return `${signed}.${createHmac("sha256", key.secret).update(signed).digest("base64url")}`;
 }
 

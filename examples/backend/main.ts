@@ -59,10 +59,12 @@ async function start({ number, battle, gift, next }: Round) {
   console.log(`Round ${number} is battle ${battle}. Ana's gift: ${verdict}`);
 }
 
-async function follow(round: Round, { hosts, outcome }: Battle) {
+async function follow(round: Round, { hosts, outcome, winners, unheard_voters }: Battle) {
   const points = hosts.map((host) => `${host.name} ${host.free_points} free + ${host.gift_points} gift`).join(", ");
   // The points of a capped or forced result are final too.
   console.log(`Round ${round.number}: ${outcome === "lost" ? "no result" : `${points} (${outcome})`}`);
+  for (const { name } of hosts.filter(({ id }) => winners.includes(id))) console.log(`${name} wins`);
+  if (unheard_voters) console.log(`${unheard_voters} of its voters were not heard to the end`);
   const next = await persist(() => plan(round.number + 1, round.next));
   await persist(() => duelcast.untilEnded(round.battle));
   await persist(() => start(next));
@@ -92,5 +94,5 @@ const server = createServer(async (request, response) => {
 await once(server.listen(Number(setting("PORT", "8080")), "127.0.0.1"), "listening");
 console.log(`Webhook: http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
 // It names a room, so it opens every round.
-console.log(`Viewer token: ${signToken(tokenKey, { role: "viewer", room: HOSTS[0].room })}`);
+console.log(`Viewer token: ${signToken(tokenKey, { role: "viewer", room: HOSTS[0].room, sub: "fan-1" })}`);
 await start(await plan(1, await mint()));

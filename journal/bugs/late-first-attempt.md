@@ -1,5 +1,7 @@
 # A call that was given up undid later ones
 
+*Since 0.9.0, [conditional calls](../conditional-calls.md) have replaced this fix and most of its tests.*
+
 **Found by** three model-made tests, of the API, of the clients and of a record of calls.
 
 **How it showed.** An edge was paused. `unblank` timed out there and was repeated elsewhere, `blank` was answered 200, and the edge woke and ran the first attempt. Behind nginx the platform saw only 200s.

@@ -1,5 +1,7 @@
 # Behind nginx, a gift that was sent once and refused was in the final
 
+*Since 0.9.0, [conditional calls](../conditional-calls.md) have replaced this fix and most of its tests.*
+
 - **Found by** a model-made test of the clients and connectors.
 - **Showed:** one edge of two is paused. Gifts come just before their battle's creation, and are answered `unknown_battle`, which says that the attempt was not taken. The edge wakes, and about half of them count. Viewers' votes for a guest before her seating did the same.
 - **Cause:** nginx made two attempts of the caller's one. The second edge spoke only of its own.

@@ -1,5 +1,7 @@
 # A gift that was answered `unknown_host` was in the final
 
+*Since 0.9.0, [conditional calls](../conditional-calls.md) have replaced this fix and most of its tests.*
+
 - **Found by** a model-made test of the API.
 - **Showed:** a gift for a guest timed out at a paused edge, and its retry was answered `unknown_host`. She was seated, the edge woke, and the refunded gift counted.
 - **Cause:** "no such host" is true only for the moment, and the edge cast the first attempt although its caller had gone.

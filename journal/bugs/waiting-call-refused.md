@@ -1,5 +1,7 @@
 # Behind nginx, a call whose caller waited was answered 503
 
+*Since 0.9.0, [conditional calls](../conditional-calls.md) have replaced this fix and most of its tests.*
+
 - **Found by** a rerun of the model-made script that first showed `late-first-attempt.md`. It failed in 3 of 4 runs after the fix for nginx.
 - **Showed:** an edge was paused, and `unblank` got 503 after 6 to 8 s.
 - **Cause:** nginx's log showed fences of two terms. The preferred leader had got its log back while the call waited at the paused edge, and a new leader refused every fence that was dated back to before its term.

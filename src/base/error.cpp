@@ -7,11 +7,31 @@
 namespace duelcast {
 
 std::string_view name_of(Code code) {
-  static constexpr auto kNames = std::to_array<std::string_view>(
-      {"ok",           "malformed",   "unauthorized",  "forbidden",    "unknown_battle", "unknown_layout",
-       "unknown_host", "conflict",    "too_large",     "rate_limited", "overloaded",     "unavailable",
-       "timeout",      "superseded",  "out_of_window", "ended",        "bad_chunk",      "displaced",
-       "not_watching", "unsupported", "not_found",     "taken_down",   "draining"});
+  static constexpr auto kNames = std::to_array<std::string_view>({"ok",
+                                                                  "malformed",
+                                                                  "unauthorized",
+                                                                  "forbidden",
+                                                                  "unknown_battle",
+                                                                  "unknown_layout",
+                                                                  "unknown_host",
+                                                                  "conflict",
+                                                                  "too_large",
+                                                                  "rate_limited",
+                                                                  "overloaded",
+                                                                  "unavailable",
+                                                                  "timeout",
+                                                                  "superseded",
+                                                                  "out_of_window",
+                                                                  "ended",
+                                                                  "bad_chunk",
+                                                                  "displaced",
+                                                                  "not_watching",
+                                                                  "unsupported",
+                                                                  "not_found",
+                                                                  "taken_down",
+                                                                  "draining",
+                                                                  "precondition_failed",
+                                                                  "precondition_required"});
   const auto number = static_cast<size_t>(code);
   return number < kNames.size() ? kNames[number] : "unknown_code";
 }

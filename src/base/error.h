@@ -36,6 +36,8 @@ enum class Code : uint8_t {
   not_found = 20,
   taken_down = 21,
   draining = 22,
+  precondition_failed = 23,
+  precondition_required = 24,
 };
 
 std::string_view name_of(Code code);

@@ -12,9 +12,8 @@ namespace duelcast::stage {
 // The duties of a shard's leader. They live for one term, and keep nothing that the next leader needs.
 class Leader {
  public:
-  Leader(Services& services, LogNumber log, const ShardState& state, CutServer& cuts,
-         const CommandTimes& commands)
-      : term_(services, log, state), cuts_(cuts), commands_(commands) {
+  Leader(Services& services, LogNumber log, const ShardState& state, CutServer& cuts)
+      : term_(services, log, state), cuts_(cuts) {
     for (const auto& [serial, staged] : state.battles()) {
       for (Observer* observer : observers_) observer->on_change(staged);
     }
@@ -30,11 +29,11 @@ class Leader {
       farewell = [from, &replies, shard = term_.shard] { replies.send(from, NotLeader{shard}); };
     }
     if constexpr (std::is_same_v<Request, Ask>) {
-      scorer_.when_informed(request, [=, this, &replies] { run(from, request, replies); });
+      scorer_.when_informed(request, [=, this, &replies] {
+        desk_.ask(request, [from, &replies](Answer answer) { replies.send(from, std::move(answer)); });
+      });
     } else if constexpr (std::is_same_v<Request, List>) {
       desk_.list(from, request);
-    } else if constexpr (std::is_same_v<Request, AskTenure>) {
-      desk_.tell_tenure(from, request);
     } else if constexpr (std::is_same_v<Request, ReadGifts>) {
       desk_.read_gifts(from, std::move(request));
     } else if constexpr (std::is_same_v<Request, step::OpenFeed>) {
@@ -58,26 +57,14 @@ class Leader {
   }
 
  private:
-  void run(NodeId from, Ask request, auto& replies) {
-    // Feeds only read, which needs no fence.
-    if (const Time now = term_.node.now(); !desk_.fences().pass(request, now))
-      return term_.services.clients.send(from,
-                                         Fenced{request.request, desk_.fences().issue(request.fence, now)});
-    desk_.run(request.battle, std::move(request.command),
-              [from, id = request.request, &replies](const Result<const Battle*>& result, uint64_t ticket) {
-                replies.send(from, result ? Answer{id, {}, **result, ticket} : Answer{id, result.error()});
-              });
-  }
-
   Term term_;
   CutServer& cuts_;
-  const CommandTimes& commands_;
   Scorer scorer_{term_};
   Janitor janitor_{term_};
   Rewind rewind_{term_};
   Announcer announcer_{term_};
   FeedAnnouncer feed_announcer_{term_};
-  Desk desk_{term_, scorer_.bars(), commands_};
+  Desk desk_{term_, scorer_.bars()};
   Watchers watchers_{term_, desk_, cuts_};
   Cutter cutter_{term_, scorer_, watchers_};
   std::array<Observer*, 7> observers_{&scorer_,         &cutter_, &janitor_, &announcer_,

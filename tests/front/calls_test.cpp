@@ -55,6 +55,7 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
   EXPECT_NE(ok("POST", battle + "/close").at("phase"), "voting");
   sim.run_for(400ms);
   const std::string rematch = to_string(id_of(create()));
+  ok("POST", battle + "/sign-off");
   ok("POST", battle + "/end", kKey, R"({"next": ")" + rematch + "\"}");
   sim.run_for(3s);
   EXPECT_EQ(ok("POST", battle + "/votes", viewer, vote_body(2, "bo")),

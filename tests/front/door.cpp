@@ -21,7 +21,17 @@ Door::Door() {
 
 Response Door::call(std::string_view method, const std::string& target, std::string_view bearer,
                     std::string_view body) {
-  Response response = client->call(request_text(method, target, bearer, body));
+  std::string& tag = tags[target.substr(0, target.find('/', std::strlen("/v1/battles/")))];
+  Response response = call_if(tag, method, target, body, bearer);
+  if (response.count("ETag") > 0) tag = response["ETag"];
+  return response;
+}
+
+Response Door::call_if(std::string_view tag, std::string_view method, const std::string& target,
+                       std::string_view body, std::string_view bearer) {
+  std::string request = request_text(method, target, bearer, body);
+  if (!tag.empty()) request.insert(request.find('\n') + 1, fmt::format("If-Match: {}\r\n", tag));
+  Response response = client->call(request);
   EXPECT_EQ(response["Access-Control-Allow-Origin"], "*");
   const std::string operation = api.check(method, target, body, response);
   if (response.result_int() == 200) worked.insert(operation);

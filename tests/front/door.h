@@ -30,8 +30,12 @@ class Door : public testing::Test {
 
   Door();
 
+  // Like a back end, it sends the ETag of the last answer about the battle.
   Response call(std::string_view method, const std::string& target, std::string_view bearer = kKey,
                 std::string_view body = {});
+  // With this If-Match, or none if it is empty. Nothing remembers its answer's ETag.
+  Response call_if(std::string_view tag, std::string_view method, const std::string& target,
+                   std::string_view body = {}, std::string_view bearer = kKey);
   // The body of a call that must succeed.
   boost::json::value ok(std::string_view method, const std::string& target, std::string_view bearer = kKey,
                         std::string_view body = {});
@@ -50,6 +54,8 @@ class Door : public testing::Test {
   const OpenApi api;
   // The operations that have succeeded.
   std::set<std::string> worked;
+  // By the battle's address.
+  std::map<std::string, std::string> tags;
   SimDisks disks;
   ResultStore results;
   Sim sim{make_fleet({.edges = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1, .cell_size = 1})};

@@ -52,8 +52,6 @@ TEST_F(DoorFuzz, HttpRequests) {
   fuzz(samples, 1500, [&](const std::string& input) {
     Peer peer(loop, door->endpoint());
     peer.send(input);
-    // A host is seated only while the caller has not hung up.
-    for (int turn = 0; turn < 50 && input.starts_with("PUT"); ++turn) loop.turn();
     peer.stop_sending();
     const std::string response = peer.rest();
     if (response.empty()) throw Refusal(Code::malformed, "the request never ended");

@@ -222,8 +222,7 @@ TEST_F(Hls, AnEdgeThatIsCutOffSendsTheProxyToAnotherBeforeItGivesUp) {
   for (sim.run_for(1s); sim.now() < cut + 21s; sim.run_for(100ms)) {
     const Time asked = sim.now();
     const unsigned status =
-        client->call("GET " + playlist + " HTTP/1.1\r\nHost: test\r\nDuelcast-Proxy: 0.000 0100\r\n\r\n")
-            .result_int();
+        client->call("GET " + playlist + " HTTP/1.1\r\nHost: test\r\nDuelcast-Proxy: 1\r\n\r\n").result_int();
     if (status != 200 || sim.now() - cut >= 2s) {
       ASSERT_EQ(status, 503) << (asked - cut) / 1ms;
     }

@@ -9,85 +9,86 @@ namespace {
 
 using testing::StartsWith;
 
-TEST_F(Door, ACallWhoseCallerHasHungUpUndoesNothing) {
+TEST_F(Door, ACallThatWasGivenUpUndoesNothing) {
   const std::string battle = create();
   const std::string other = fmt::format(R"("next": "{}")", to_string(id_of(create())));
   ok("POST", battle + "/hosts/ana/blank");
   ok("POST", battle + "/hosts/ana/mute");
-  const boost::json::value version = ok("GET", battle).at("version");
+  const std::string given_up = tags[battle];
+  // None of these later calls changes anything.
+  for (const char* path : {"/hosts/ana/blank", "/hosts/ana/mute"}) ok("POST", battle + path);
+  for (const std::string host : {"ana", "bo"})
+    ok("PUT", fmt::format("{}/hosts/{}", battle, host), kKey, fmt::format(R"({{"room": "{}"}})", host));
+  const boost::json::value version = ok("PUT", battle + "/next").at("version");
   const std::vector<std::array<std::string, 3>> calls = {
       {"POST", "/hosts/ana/unblank"},
       {"POST", "/hosts/ana/unmute"},
       {"DELETE", "/hosts/bo"},
+      {"POST", "/hosts/bo/remove"},
       {"PUT", "/hosts/ana", R"({"name": "Old", "room": "ana"})"},
       {"PUT", "/next", "{" + other + "}"},
-      {"POST", "/end", "{" + other + "}"},
-      {"PUT", "", R"({"hosts": [{"id": "ana", "room": "ana"}, {"id": "bo", "room": "bo"}], )" + other + "}"}};
+      {"POST", "/end", "{" + other + "}"}};
   for (const auto& [method, path, body] : calls) {
-    Peer gone(loop, door->endpoint());
-    gone.send(request_text(method, battle + path, kKey, body));
-    gone.stop_sending();
-    EXPECT_EQ(gone.response().result_int(), 503) << path;
+    const Response late = call_if(given_up, method, battle + path, body);
+    EXPECT_EQ(late.result_int(), 412) << path;
+    EXPECT_EQ(late["ETag"], tags[battle]);
+    EXPECT_EQ(boost::json::parse(late.body()).at_pointer("/battle/version"), version);
+    const Response plain = call_if("", method, battle + path, body);
+    EXPECT_EQ(plain.result_int(), 428) << path;
+    EXPECT_THAT(plain.body(), testing::HasSubstr("If-Match"));
   }
+  EXPECT_THAT(
+      refusal("PUT", battle, kKey,
+              R"({"hosts": [{"id": "ana", "room": "ana"}, {"id": "bo", "room": "bo"}], )" + other + "}"),
+      StartsWith("409"));
   EXPECT_EQ(ok("GET", battle).at("version"), version);
 }
 
-TEST_F(Door, AGiftThatWasGivenUpDoesNotCountOnceItsGuestIsSeated) {
+TEST_F(Door, ARepeatedCreateLeavesANewerNextAlone) {
   const std::string battle = create();
-  const auto gift = [](uint64_t number) {
-    return fmt::format(R"({{"id": "{}", "host": "cy", "points": 10}})", to_string(VoteId{number, 1}));
-  };
-  EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift(1)), StartsWith("404 unknown_host"));
-  ok("PUT", battle + "/hosts/cy");
-  Peer gone(loop, door->endpoint());
-  gone.send(request_text("POST", battle + "/votes", kKey, gift(1)));
-  gone.stop_sending();
-  EXPECT_EQ(gone.response().result_int(), 503);
-  EXPECT_EQ(ok("POST", battle + "/votes", kKey, gift(2)).at("verdict"), "counted");
-  ok("POST", battle + "/close");
-  sim.run_for(1s);
-  EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/2/points"), 10);
+  const std::string fresh = "/v1/battles/" + std::string(ok("POST", "/v1/battle-ids").at("id").as_string());
+  const std::string body =
+      fmt::format(R"({{"hosts": [{{"id": "a"}}, {{"id": "b"}}], "next": "{}"}})", to_string(id_of(battle)));
+  EXPECT_EQ(ok("PUT", fresh, kKey, body).at("next").as_string(), to_string(id_of(battle)));
+  EXPECT_EQ(call_if("", "PUT", fresh + "/next").result_int(), 200);
+  EXPECT_EQ(ok("PUT", fresh, kKey, body).at("next"), nullptr);
 }
 
-TEST_F(Door, BehindAProxyAGuestsGiftCountsOnlyIfItsConnectionIsNewerThanHerSeating) {
+TEST_F(Door, AnETagWorksAsProxiesAndLibrariesPassItOn) {
   const std::string battle = create();
-  ok("PUT", battle + "/hosts/cy");
-  sim.run_for(60s);
-  // As nginx does, for a connection of that age.
-  const auto status = [&](uint64_t number, int age_s) {
-    const std::string gift =
-        fmt::format(R"({{"id": "{}", "host": "cy", "points": 10}})", to_string(VoteId{number, 1}));
-    for (std::string fence;;) {
-      std::string request = request_text("POST", battle + "/votes", kKey, gift);
-      request.insert(request.find('\n') + 1, fmt::format("Duelcast-Proxy: {}.000 050 {}\r\n", age_s, fence));
-      const Response response = Peer(loop, door->endpoint()).call(request);
-      fence = response["Duelcast-Fence"];
-      if (fence.empty()) return response.result_int();
-    }
+  const auto blanked = [&] {
+    const std::string tag(call("POST", battle + "/hosts/ana/blank")["ETag"]);
+    return tag.substr(1, tag.size() - 2);
   };
-  EXPECT_EQ(status(1, 50), 200);
-  EXPECT_EQ(status(2, 120), 503);
-  ok("POST", battle + "/close");
-  sim.run_for(1s);
-  EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/2/points"), 10);
-  EXPECT_EQ(status(1, 120), 200);
+  const auto status = [&](std::string_view form, const std::string& tag) {
+    return call_if(fmt::format(fmt::runtime(form), tag), "POST", battle + "/hosts/ana/unblank").result_int();
+  };
+  for (const char* form : {R"(W/"{}")", R"("{}-gzip")", R"(W/"{}--br")", "{}"}) {
+    const std::string old = blanked();
+    const std::string tag = blanked();
+    EXPECT_EQ(status(form, old), 412) << form;
+    EXPECT_EQ(status(form, tag), 200) << form;
+  }
+  for (const char* form :
+       {"*", R"("7")", R"("{0}", "{0}")", "{0}\r\nIf-Match: {0}", "99999999999999999999{}"})
+    EXPECT_EQ(status(form, blanked()), 400) << form;
 }
 
-TEST_F(Door, BehindAProxyAVoteIsRefusedOnlyIfNoOtherEdgeHasIt) {
+TEST_F(Door, AGiftIsRefusedForGoodOnlyOnceNoSeatingCanMakeItCount) {
   const std::string battle = create();
-  // As nginx does, if it had sent so much in its attempts by the second pass.
-  const auto status = [&](const std::string& sent) {
-    const std::string gift = fmt::format(R"({{"id": "{}", "host": "cy"}})", to_string(VoteId{1, 1}));
-    const auto pass = [&](const std::string& rest) {
-      std::string request = request_text("POST", battle + "/votes", kKey, gift);
-      request.insert(request.find('\n') + 1, "Duelcast-Proxy: 0.000 050 " + rest + "\r\n");
-      return Peer(loop, door->endpoint()).call(request);
-    };
-    const std::string fence(pass("")["Duelcast-Fence"]);
-    return pass(fence + "\r\nDuelcast-Sent: " + sent).result_int();
+  const auto gift = [](uint64_t number, std::string_view host) {
+    return fmt::format(R"({{"id": "{}", "host": "{}", "points": 10}})", to_string(VoteId{number, 1}), host);
   };
-  for (const char* sent : {"312", "0, 312", ""}) EXPECT_EQ(status(sent), 404) << sent;
-  for (const char* sent : {"312, 312", "312 : 340", "312 : 0"}) EXPECT_EQ(status(sent), 503) << sent;
+  EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift(1, "cy")),
+              StartsWith("503 unavailable: no host"));
+  ok("PUT", battle + "/hosts/cy");
+  EXPECT_EQ(ok("POST", battle + "/votes", kKey, gift(1, "cy")).at("verdict"), "counted");
+  ok("POST", battle + "/close");
+  EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift(2, "di")), StartsWith("404 unknown_host"));
+  ok("PUT", battle + "/hosts/di");
+  EXPECT_EQ(ok("POST", battle + "/votes", kKey, gift(2, "di")).at("verdict"), "closed");
+  EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/2/points"), 10);
+  EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/3/points"), 0);
 }
 
 TEST_F(Door, AnEndThatNamesTheNextBattleTooLateIsRefused) {

@@ -6,6 +6,7 @@ import { createServer } from "node:http";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import WebSocket from "ws";
 import { Duelcast, signToken } from "../../examples/backend/duelcast.ts";
@@ -52,9 +53,32 @@ function startBackend(cluster, program = "main.ts") {
   return (pattern) => until(pattern, () => output.match(pattern));
 }
 
-test("viewers of one room who are signed in the same second get tokens of their own", () => {
-  const sign = () => signToken({ id: "key1", secret: "secret" }, { role: "viewer", room: "room-1" });
-  assert.equal(new Set(Array.from({ length: 30 }, sign)).size, 30);
+test("viewers of one room get tokens of their own, and each stays one voter when hers is renewed", () => {
+  const sign = (fan) => signToken({ id: "key1", secret: "secret" }, { role: "viewer", room: "room-1", sub: `${fan}` });
+  assert.equal(new Set(Array.from({ length: 30 }, (_, fan) => sign(fan))).size, 30);
+  const { sub, jti } = JSON.parse(Buffer.from(sign(7).split(".")[1], "base64url"));
+  assert.deepEqual([sub, jti], ["7", undefined]);
+});
+
+test("an attempt that timed out at a paused edge does not undo the back end's next call", async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.stop());
+  await cluster.start("--edges", "2", "--cell-size", "1");
+  const duelcast = new Duelcast(cluster.edges, cluster.fleet.secrets.platform_keys[0]);
+  const battle = await cluster.create(["Ana", "Bo"]);
+  const blanked = async (method, path) => (await duelcast.call(method, `battles/${battle}${path}`)).hosts[0].blanked;
+  assert.equal(await blanked("POST", "/hosts/host0/blank"), true);
+  const edge = cluster.fleet.node.find(({ role }) => role === "edge");
+  const { pid } = JSON.parse(await cluster.admin(edge, "status"));
+  process.kill(pid, "SIGSTOP");
+  try {
+    assert.equal(await blanked("POST", "/hosts/host0/unblank"), false);
+    assert.equal(await blanked("POST", "/hosts/host0/blank"), true);
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+  await sleep(1000);
+  assert.equal(await blanked("GET", ""), true);
 });
 
 test("a call outlasts an outage of every edge, but not a lasting refusal", async (t) => {
@@ -91,7 +115,7 @@ test("a result that comes twice, across a stage failover, starts one next round"
   const beforeTheFailover = posts.length;
   assert.equal(await passOn({ ...posts[0], body: posts[0].body.toString().replace("round-1", "round-9") }), 401);
   assert.equal(await passOn(posts[0]), 204);
-  await prints(/Round 1: Ana 0 free \+ 100 gift, Bo 0 free \+ 0 gift/);
+  await prints(/Round 1: Ana 0 free \+ 100 gift, Bo 0 free \+ 0 gift \(exact\)\nAna wins\n/);
   const [, second] = await prints(/Round 2 is battle (\w+)/);
   assert.equal((await cluster.call("GET", `battles/${first}`)).phase, "ended", "the audience is free for round 2");
 

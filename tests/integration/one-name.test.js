@@ -1,15 +1,17 @@
-// All edges behind one name, with the recipe of docs/operations.md.
+// All edges behind one name, with the recipes of docs/operations.md.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { appendFileSync, readFileSync, writeFileSync } from "node:fs";
+import { createServer as createHttpServer } from "node:http";
 import http2 from "node:http2";
 import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { binary, Cluster, until } from "../support/cluster.js";
-import { oneNameRecipe, startNginx } from "../support/nginx.js";
+import { haproxyRecipe, startHaproxy } from "../support/haproxy.js";
+import { freePort, oneNameRecipe, startNginx } from "../support/nginx.js";
 
 const cluster = new Cluster();
 after(() => cluster.stop());
@@ -71,7 +73,10 @@ test("gifts go round a frozen edge and then a silent one within the grace, and n
     const gift = async () => {
       const body = JSON.stringify({ id: randomUUID(), host: "host1", points: 5 });
       const signal = AbortSignal.timeout(limitMs);
-      return (await fetch(`${url}/v1/battles/${battle}/votes?token=${key}`, { method: "POST", body, signal })).json();
+      for (;;) {
+        const answer = await fetch(`${url}/v1/battles/${battle}/votes?token=${key}`, { method: "POST", body, signal });
+        if (answer.status < 500) return answer.json();
+      }
     };
     for (const { verdict } of await Promise.all(Array.from({ length: 20 }, gift))) assert.match(verdict, /counted/);
   };
@@ -79,6 +84,9 @@ test("gifts go round a frozen edge and then a silent one within the grace, and n
   const { pid } = JSON.parse(await cluster.admin(edge, "status"));
   process.kill(pid, "SIGSTOP");
   t.after(() => process.kill(pid, "SIGCONT"));
+  await sendGifts(5000);
+  const haproxy = await startHaproxy(cluster, haproxyRecipe(cluster));
+  url = haproxy.url;
   await sendGifts(5000);
 
   url = await startNginx(cluster, {
@@ -88,7 +96,8 @@ test("gifts go round a frozen edge and then a silent one within the grace, and n
   await fetch(`${url}/edge0/v1/watch?token=${key}`);
   const logs = ["duelcast.log", "duelcast-error.log"].map((name) => readFileSync(join(cluster.folder, name), "utf8"));
   assert.match(logs[0], /votes 200 .* 504, 200/);
-  assert.ok(!logs.join().includes(key));
+  assert.match(haproxy.log(), /votes 200/);
+  assert.ok(![...logs, haproxy.log()].join().includes(key));
 });
 
 test("a command tries every edge, however many are silent", async (t) => {
@@ -103,27 +112,51 @@ test("a command tries every edge, however many are silent", async (t) => {
   host.kill();
 });
 
-test("a command goes on to another edge if its first dies between two passes", async () => {
-  const battle = await cluster.create(["Ana", "Bo"]);
-  const dying = createServer((socket) => {
-    dying.close();
-    const head = "HTTP/1.1 503 \r\nX-Accel-Redirect: @duelcast_fenced\r\nDuelcast-Fence: 1.1.1\r\n\r\n";
-    socket.once("data", () => socket.end(head));
-  }).listen(0, "127.0.0.1");
-  await once(dying, "listening");
-  const recipe = oneNameRecipe(cluster)
-    .replace(`server ${new URL(cluster.edges[0]).host}`, "#")
-    .replace(`http://${new URL(cluster.edges[0]).host}`, `http://127.0.0.1:${dying.address().port}`);
-  const answer = await fetch(`${await startNginx(cluster, { http: recipe })}/edge0/v1/battles/${battle}/hosts/cy`, {
-    method: "PUT",
-    headers: { Authorization: `Bearer ${cluster.fleet.secrets.platform_keys[0]}` },
-    body: JSON.stringify({ name: "Cy" }),
+const RECIPES = {
+  nginx: (edges) => startNginx(cluster, { http: oneNameRecipe({ folder: cluster.folder, edges }) }),
+  HAProxy: async (edges) => (await startHaproxy(cluster, haproxyRecipe({ edges }))).url,
+};
+
+for (const [name, start] of Object.entries(RECIPES)) {
+  test(`${name} sends no call to a second edge, whether the first hangs or dies`, async (t) => {
+    const seen = [];
+    const edges = [];
+    for (let number = 0; number < 2; number++) {
+      const edge = createHttpServer((request, response) => {
+        if (request.method === "GET") return response.end();
+        seen.push(`${request.method} ${request.url}`);
+        if (request.url.endsWith("dies")) request.socket.destroy();
+      }).listen(0, "127.0.0.1");
+      await once(edge, "listening");
+      t.after(() => edge.close().closeAllConnections());
+      edges.push(`http://127.0.0.1:${edge.address().port}`);
+    }
+    const proxy = await start(edges);
+    const calls = ["POST", "PUT", "DELETE"].flatMap((method) => [`${method} /v1/hangs`, `${method} /v1/dies`]);
+    const send = async ([method, path]) => (await fetch(proxy + path, { method })).status;
+    for (const status of await Promise.all(calls.map((call) => send(call.split(" "))))) assert.ok(status >= 500);
+    assert.deepEqual(seen.sort(), calls.sort());
   });
-  const asked = !dying.listening;
-  dying.close();
-  assert.ok(asked);
-  assert.equal((await answer.json()).hosts.at(-1).name, "Cy");
-});
+
+  test(`behind ${name} one repeat gets a call past a dead edge, and every path reaches a live one`, async () => {
+    const proxy = await start([`http://127.0.0.1:${await freePort()}`, cluster.edges[1]]);
+    const battle = await cluster.create(["Ana", "Bo"]);
+    const headers = { Authorization: `Bearer ${cluster.fleet.secrets.platform_keys[0]}` };
+    for (const base of [proxy, proxy, proxy, `${proxy}/edge1`]) {
+      for (const method of ["PUT", "DELETE"]) {
+        const send = () => fetch(`${base}/v1/battles/${battle}/hosts/team%2Fcy`, { method, headers });
+        const answer = await send().then((first) => (first.status < 500 ? first : send()));
+        headers["If-Match"] = answer.headers.get("ETag");
+        const { id, seat } = (await answer.json()).hosts.at(-1);
+        assert.deepEqual([id, seat], ["team/cy", method === "PUT" ? 2 : null]);
+      }
+      assert.equal((await fetch(`${base}/player/`)).status, 200);
+    }
+    const host = cluster.feed(battle, 0, "--edge", proxy);
+    assert.match(String(await Promise.race([once(host.stdout, "data"), once(host, "exit")])), /Feeding as host 0/);
+    host.kill();
+  });
+}
 
 test("a create whose body is large names its next battle", async () => {
   const [battle, next] = [await cluster.call("POST", "battle-ids"), await cluster.call("POST", "battle-ids")];
@@ -140,12 +173,17 @@ test("with HTTP/2 a page's files load together, and a back end that keeps its co
   const path = join(cluster.folder, "http2.socket");
   await startNginx(cluster, { http: oneNameRecipe(cluster).replace("server {", `$& listen unix:${path} http2;`) });
   let session;
+  let tag = "";
   t.after(() => session.destroy());
   const status = async (method, target) => {
     if (!session || session.closed) session = http2.connect("http://live", { createConnection: () => connect(path) });
     const authorization = `Bearer ${cluster.fleet.secrets.platform_keys[0]}`;
-    const stream = session.request({ ":method": method, ":path": target, authorization }).end().resume();
+    const stream = session
+      .request({ ":method": method, ":path": target, authorization, "if-match": tag })
+      .end()
+      .resume();
     const [[headers]] = await Promise.all([once(stream, "response"), once(stream, "close")]);
+    tag = headers.etag ?? tag;
     return headers[":status"];
   };
   const files = Array.from({ length: 10 }, () => status("GET", "/player/"));
@@ -163,10 +201,11 @@ test("with HTTP/2 a page's files load together, and a back end that keeps its co
   process.kill(pid, "SIGSTOP");
   const heldUp = status("POST", `/edge0/v1/battles/${battle}/hosts/host0/unblank`);
   await status("POST", `/edge1/v1/battles/${battle}/hosts/host0/blank`).finally(() => process.kill(pid, "SIGCONT"));
-  assert.equal(await heldUp, 503);
+  assert.equal(await heldUp, 412);
 
   await cluster.call("POST", `battles/${battle}/hosts/host0/blank`);
-  await until("unblank", async () => (await status("POST", `/v1/battles/${battle}/hosts/host0/unblank`)) === 200);
+  for (const expected of [412, 200])
+    assert.equal(await status("POST", `/v1/battles/${battle}/hosts/host0/unblank`), expected);
 });
 
 test("an edge's own path keeps a slash in a host's ID", async () => {
@@ -178,7 +217,7 @@ test("an edge's own path keeps a slash in a host's ID", async () => {
   assert.equal((await answer.json()).hosts.at(-1).id, "team/cy");
 });
 
-test("with its lines for TLS, the recipe carries calls and sockets to edges whose certificate it trusts", async () => {
+test("with its lines for TLS, each recipe reaches only edges whose certificate it trusts", async () => {
   const file = (name) => join(cluster.folder, name);
   const issue = (name, issuer) => {
     const signer = issuer ? `-CA ${issuer}.crt -CAkey ${issuer}.key` : "";
@@ -205,5 +244,9 @@ test("with its lines for TLS, the recipe carries calls and sockets to edges whos
     await until(base, async () => (await statusAt(base)) === 200);
   const host = cluster.feed(battle, 0, "--edge", proxy);
   assert.match(String(await Promise.race([once(host.stdout, "data"), once(host, "exit")])), /Feeding as host 0/);
-  assert.equal(await statusAt(await startNginx(cluster, { http: oneNameRecipe(cluster, file("stranger.crt")) })), 502);
+  assert.equal(await statusAt(await startNginx(cluster, { http: oneNameRecipe(cluster, file("stranger.crt")) })), 503);
+  for (const [authority, status] of Object.entries({ root: 200, stranger: 503 })) {
+    const haproxy = await startHaproxy(cluster, haproxyRecipe(cluster, file(`${authority}.crt`)));
+    for (const base of [`${haproxy.url}/edge0`, haproxy.url]) assert.equal(await statusAt(base), status);
+  }
 });

@@ -2,6 +2,7 @@
 
 #include "common/media/synthetic/frames.h"
 #include "contracts/protocol/frame.h"
+#include "support/insist.h"
 #include "tally/tally.h"
 
 namespace duelcast::test {
@@ -116,8 +117,7 @@ BattleId StageTest::mint() {
 
 Result<BattlePtr> StageTest::run(const BattleId& id, command::Command command, size_t edge) {
   std::optional<Result<BattlePtr>> result;
-  edges[edge]->client.run(id, std::move(command),
-                          [&](Result<BattlePtr> reply) { result = std::move(reply); });
+  insist(edges[edge]->client, id, command, [&](Result<BattlePtr> reply) { result = std::move(reply); });
   wait_for([&] { return result.has_value(); });
   return *result;
 }

@@ -77,6 +77,10 @@ export class Cluster {
       const edge = this.edges[attempt++ % this.edges.length];
       const response = await fetch(`${edge}/v1/${path}`, { ...request, body: JSON.stringify(body) }).catch(() => {});
       if (!response || response.status >= 500) return;
+      if ([412, 428].includes(response.status)) {
+        request.headers["If-Match"] = response.headers.get("ETag");
+        return;
+      }
       assert.equal(response.status, 200, await response.clone().text());
       return response.json();
     });

@@ -1,15 +1,26 @@
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
-import { createServer } from "node:net";
+import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { until } from "./cluster.js";
 
-async function freePort() {
+export async function freePort() {
   const server = createServer().listen(0, "127.0.0.1");
   await once(server, "listening");
   const { port } = server.address();
   await once(server.close(), "close");
   return port;
+}
+
+/** It sends no request, from which a proxy could learn which edges fail. */
+export function listens(port) {
+  return until("the proxy", () => {
+    const socket = connect(port, "127.0.0.1");
+    return once(socket, "connect").then(
+      () => socket.destroy(),
+      () => {},
+    );
+  });
 }
 
 /**
@@ -27,7 +38,7 @@ export async function startNginx(cluster, { http = "access_log off;", server }) 
   );
   cluster.spawn("/usr/sbin/nginx", ["-p", cluster.folder, "-c", "nginx.conf", "-e", "stderr"]);
   const url = `http://127.0.0.1:${port}`;
-  await until("nginx", () => fetch(url).catch(() => {}));
+  await listens(port);
   return url;
 }
 

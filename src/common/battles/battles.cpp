@@ -72,22 +72,6 @@ void Battles::get(const BattleId& id, const Grant* grant, Test test, Reply<Held>
   sweep_.set_by(now + kSweepPeriod);
 }
 
-void Battles::tenure(const Battle& battle, HostNumber host, uint64_t enough_us, Reply<Duration> reply) {
-  const auto improve = [this, id = battle.id, host](Duration tenure) {
-    const auto found = entries_.find(id);
-    if (found == entries_.end() || host >= found->second->enrolled.size()) return tenure;
-    Time& enrolled = found->second->enrolled[host];
-    const Time now = node_.now();
-    enrolled = std::min(enrolled, now - tenure);
-    return now - enrolled;
-  };
-  if (const Duration known = improve(0us); std::cmp_greater(known / 1us, enough_us)) return reply(known);
-  stage().tenure(battle.id, battle.hosts[host].spec.id,
-                 [improve, reply = std::move(reply)](const Result<Duration>& told) {
-                   reply(told ? improve(*told) : told);
-                 });
-}
-
 // Only a room's token can name IDs that the platform never did.
 bool Battles::may_look_up(const Grant* grant) {
   return grant == nullptr || grant->battle || ++guesses_[grant->room] <= kMaxGuesses;
@@ -164,13 +148,6 @@ void Battles::on_watched(const BattleId& id, const Result<BattlePtr>& battle) {
 
 void Battles::learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint64_t answered_question) {
   if (battle && (!entry->battle || (*battle)->recency() > entry->battle->recency())) {
-    // A stage that has gone back can have other hosts in the same places.
-    const auto same = [](const Host& old, const Host& now) { return old.spec.id == now.spec.id; };
-    if (entry->battle) {
-      const auto& hosts = entry->battle->hosts;
-      entry->enrolled.resize(std::ranges::mismatch(hosts, (*battle)->hosts, same).in1 - hosts.begin());
-    }
-    entry->enrolled.resize((*battle)->hosts.size(), node_.now());
     entry->battle = *battle;
     changed_(**battle);
     if (listener_ != nullptr) listener_->on_watched((*battle)->id, battle);

@@ -44,10 +44,6 @@ class Battles : private BattleSource::Listener {
   // checked.
   void get(const BattleId& id, const Grant* grant, Test test, Reply<Held> reply);
 
-  // For how long that host of a copy has been in its roster, at least. Unless this node has known her for
-  // over `enough_us`, it asks the stage.
-  void tenure(const Battle& battle, HostNumber host, uint64_t enough_us, Reply<Duration> reply);
-
   // These pass it towards the stage, if the battle is watched here.
   void spend(const stage::Spent& spent) { source_.tell(spent); }
   void tell(const auto& voters) { source_.tell(voters); }
@@ -78,8 +74,6 @@ class Battles : private BattleSource::Listener {
     Entry(Battles& battles, const BattleId& id);
 
     Time last_used;
-    // For each host, a time by which she was in the roster.
-    std::vector<Time> enrolled;
     std::vector<Waiter> waiting;
     // `viewers_here`, as the source was last told.
     uint32_t reported = 0;

@@ -72,6 +72,7 @@ void check_spec(const BattleSpec& spec) {
 // The codec's version is the one default that changes between releases.
 bool repeats(const command::Create& create, const Battle& battle) {
   if (create.request_hash != 0 && create.request_hash == battle.request_hash) return true;
+  if (create.next && create.next != battle.next) return false;
   BattleSpec spec = create.spec;
   if (create.request_hash != 0 && spec.media.codec_version == Media().codec_version)
     spec.media.codec_version = battle.spec.media.codec_version;
@@ -210,6 +211,25 @@ struct Amendment {
   }
 };
 
+// The thing of each command that can undo another.
+struct Subject {
+  using Kind = Thing::Kind;
+  using Found = std::optional<Thing>;
+
+  Found operator()(const command::SeatHost& command) const { return of(Kind::seat, command.host.id); }
+  Found operator()(const command::UnseatHost& command) const { return of(Kind::seat, command.host); }
+  Found operator()(const command::BlankHost& command) const { return of(Kind::picture, command.host); }
+  Found operator()(const command::MuteHost& command) const { return of(Kind::sound, command.host); }
+  Found operator()(const command::NameNext& /*command*/) const { return Thing{Kind::next}; }
+  Found operator()(const command::End& end) const { return end.next ? Found(Thing{Kind::next}) : Found(); }
+  Found operator()(const auto& /*command*/) const { return {}; }
+
+  // No host can have a longer ID.
+  static Found of(Kind kind, const std::string& host) {
+    return host.size() <= kMaxIdBytes ? Found(Thing{kind, host}) : Found();
+  }
+};
+
 }  // namespace
 
 void check_command(const command::Command& command) {
@@ -233,13 +253,17 @@ bool amend(Battle& battle, const command::Command& command, WallMs now) {
   return changed;
 }
 
-bool can_undo(const command::Command& command) {
-  if (const auto* end = std::get_if<command::End>(&command)) return end->next.has_value();
-  return !std::holds_alternative<command::Create>(command) &&
-         !std::holds_alternative<command::Read>(command) &&
-         !std::holds_alternative<command::Close>(command) &&
-         !std::holds_alternative<command::SignOff>(command) &&
-         !std::holds_alternative<command::TakeDown>(command);
+std::optional<Thing> thing_of(const command::Command& command) { return std::visit(Subject{}, command); }
+
+std::string to_string(const Thing& thing) {
+  static constexpr auto kNames = std::to_array({"the seat", "the picture", "the sound", "`next`"});
+  const char* name = kNames.at(static_cast<size_t>(thing.kind));
+  return thing.host.empty() ? name : absl::StrCat(name, " of host '", thing.host, "'");
+}
+
+bool wish_holds(Battle battle, const command::Command& command) {
+  const auto* end = std::get_if<command::End>(&command);
+  return !amend(battle, end != nullptr ? command::NameNext{end->next} : command, 0);
 }
 
 const Host* find_host(const Battle& battle, std::string_view id) {

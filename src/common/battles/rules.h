@@ -18,8 +18,24 @@ Battle new_battle(const BattleId& id, const BattleSpec& spec, WallMs now);
 // Runs a command on an existing battle, and says whether that changed it. A refusal changes nothing.
 bool amend(Battle& battle, const command::Command& command, WallMs now);
 
-// Whether another command can have the opposite effect.
-bool can_undo(const command::Command& command);
+// A part of a battle that commands can change both ways, so that a late one could undo a newer one.
+struct Thing {
+  // The numbers are stored.
+  enum class Kind : uint8_t { seat = 0, picture = 1, sound = 2, next = 3 };
+
+  Kind kind = Kind::seat;
+  // Empty unless the thing is a host's.
+  std::string host{};
+
+  auto operator<=>(const Thing&) const = default;
+};
+
+// Empty for a command that can undo none.
+std::optional<Thing> thing_of(const command::Command& command);
+// For messages, as in "the seat of host 'ana'".
+std::string to_string(const Thing& thing);
+// Whether the command would leave its thing as it is. It throws what `amend` would.
+bool wish_holds(Battle battle, const command::Command& command);
 
 inline Error no_such_battle() { return {Code::unknown_battle, "no battle has this ID"}; }
 

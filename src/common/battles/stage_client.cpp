@@ -27,10 +27,6 @@ constexpr Window::Limits kWindow{.least_bytes = 32,
                                  .most_bytes = 4096,
                                  .most_messages = 4096,
                                  .queue = deadline::kStageAnswer / 2};
-// A fence is dated back too far by its way to the proxy, and a next leader has a command's time too late by
-// its way there. Each way has a busy node's nap. A caller's next call comes after both if its answer waits so
-// long.
-constexpr Duration kSettle = 25ms;
 // Beyond this many open calls, a new one is refused as overloaded.
 constexpr size_t kMaxCalls = 65'536;
 constexpr size_t kMaxPage = 1000;
@@ -49,26 +45,9 @@ class StageClient::Calls {
                          [this] { return calls_.size(); });
   }
 
-  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply, Probe probe,
-           const Fence& fence = {}, Offer offer = {}) {
-    const auto answer = [this, reply = std::move(reply), offer,
-                         dated = fence.term != 0](Result<Found> result) {
-      if (!result) return reply(result.error());
-      if (result->fence) return offer(*result->fence);
-      if (!dated) return reply(result->battles.front());
-      settling_.emplace_back(node_.now() + kSettle, std::bind_front(reply, result->battles.front()));
-      settle_timer_.set_by(settling_.front().first);
-    };
-    start(Ask{battle, 0, std::move(command), fence}, answer, std::move(probe), offer != nullptr);
-  }
-
-  void check_caller(Probe probe, CallerChecks::Done done) {
-    callers_.check(std::move(probe), node_.now() + kDeadline, std::move(done));
-  }
-
-  void tenure(const BattleId& battle, std::string host, Reply<Duration> reply) {
-    start(AskTenure{battle, 0, std::move(host)}, [reply = std::move(reply)](Result<Found> result) {
-      reply(result ? Result<Duration>(result->tenure) : result.error());
+  void run(Ask ask, std::function<void(const Ruling&)> reply) {
+    start(std::move(ask), [reply = std::move(reply)](Result<Found> result) {
+      reply(result ? Ruling{result->refusal, result->battles.front(), result->tag} : Ruling{result.error()});
     });
   }
 
@@ -123,7 +102,7 @@ class StageClient::Calls {
 
   void resend(const LogId& shard) {
     for (const auto& [number, call] : calls_) {
-      if (call.route == shard && call.ticket && node_.now() < call.deadline) call.send(call.fence);
+      if (call.route == shard && call.ticket && node_.now() < call.deadline) call.send();
     }
     for_route(watches_, shard, std::bind_front(&Calls::send_watch, this));
   }
@@ -131,24 +110,14 @@ class StageClient::Calls {
   bool needs(const LogId& shard) const { return has_route(watches_, shard) || lines_.contains(shard); }
 
   void receive(Answer answer) {
-    if (answer.battle) return finish(answer.request, Found{{share(*answer.battle)}});
+    if (answer.battle)
+      return finish(answer.request,
+                    Found{.battles = {share(*answer.battle)}, .refusal = answer.error, .tag = answer.tag});
     if (answer.error.code != Code::unavailable) return finish(answer.request, answer.error);
     const auto found = calls_.find(answer.request);
     if (found == calls_.end() || !found->second.ticket) return;
     found->second.trouble = std::move(answer.error.message);
     found->second.timer.set_by(node_.now() + kRetry);
-  }
-
-  // The call leaves the window while its caller is probed.
-  void receive(const Fenced& fenced) {
-    const auto found = calls_.find(fenced.request);
-    if (found == calls_.end() || !found->second.ticket) return;
-    Call& call = found->second;
-    if (call.hands_on_fence) return finish(fenced.request, Found{.fence = fenced.fence});
-    lines_.at(call.route).window.answered(node_.now(), *std::exchange(call.ticket, std::nullopt));
-    send_waiting(call.route);
-    call.timer.cancel();
-    callers_.check(call.probe, call.deadline, std::bind_front(&Calls::go_on, this, fenced));
   }
 
   void receive(Listed listed) {
@@ -161,10 +130,6 @@ class StageClient::Calls {
     Found found{.next = listed.next};
     for (Battle& battle : listed.battles) found.battles.push_back(share(battle));
     finish(listed.request, std::move(found));
-  }
-
-  void receive(const Tenure& tenure) {
-    finish(tenure.request, Found{.tenure = Duration(std::min<uint64_t>(tenure.us, 24h / 1us))});
   }
 
   void receive(GiftsRead read) { finish(read.request, Found{{share(read.battle)}, std::move(read.page)}); }
@@ -192,8 +157,8 @@ class StageClient::Calls {
     std::vector<BattlePtr> battles;
     GiftPage gifts;
     std::optional<BattleId> next;
-    std::optional<Fence> fence;
-    Duration tenure{};
+    Error refusal{};
+    command::Tag tag{};
   };
   struct Watching {
     // The one that the watcher has.
@@ -205,10 +170,7 @@ class StageClient::Calls {
     Call(Calls& calls, uint64_t number) : timer(calls.node_, [&calls, number] { calls.retry(number); }) {}
 
     LogId route;
-    std::function<void(const Fence&)> send;
-    Fence fence;
-    Probe probe;
-    bool hands_on_fence = false;
+    std::function<void()> send;
     Reply<Found> reply;
     Time deadline;
     // Empty unless it is with the leader.
@@ -300,13 +262,6 @@ class StageClient::Calls {
     });
   }
 
-  void settle() {
-    const auto reply = std::move(settling_.front().second);
-    settling_.pop_front();
-    if (!settling_.empty()) settle_timer_.set(settling_.front().first);
-    reply();
-  }
-
   void send_watch(const BattleId& battle, Watching& watching) {
     caller_.send(Watch{battle, watching.viewers, watching.request = ++last_call_});
   }
@@ -316,7 +271,7 @@ class StageClient::Calls {
   }
 
   template <class Request>
-  void start(Request request, Reply<Found> reply, Probe probe = {}, bool hands_on_fence = false) {
+  void start(Request request, Reply<Found> reply) {
     if (!caller_.exists(shard_of(request)))
       return later([reply, why = unlisted(node_.fleet(), shard_of(request))] { reply(why); });
     if (calls_.size() >= kMaxCalls) {
@@ -325,13 +280,7 @@ class StageClient::Calls {
     request.request = ++last_call_;
     Call& call = calls_.try_emplace(last_call_, *this, last_call_).first->second;
     call.route = Routes::any_epoch(shard_of(request));
-    if constexpr (std::is_same_v<Request, Ask>) call.fence = request.fence;
-    call.send = [this, request = std::move(request)](const Fence& fence) mutable {
-      if constexpr (std::is_same_v<Request, Ask>) request.fence = fence;
-      caller_.send(request);
-    };
-    call.probe = std::move(probe);
-    call.hands_on_fence = hands_on_fence;
+    call.send = [this, request = std::move(request)] { caller_.send(request); };
     call.reply = std::move(reply);
     call.deadline = node_.now() + kDeadline;
     call.timer.set(call.deadline);
@@ -346,20 +295,9 @@ class StageClient::Calls {
       Call& call = calls_.at(line.waiting.extract(line.waiting.begin()).value());
       if (node_.now() >= call.deadline - kRetry) continue;
       call.ticket = line.window.send(node_.now(), 1);
-      call.send(call.fence);
+      call.send();
     }
     if (line.window.messages() == 0) lines_.erase(route);
-  }
-
-  void go_on(const Fenced& fenced, const std::optional<Error>& absent) {
-    const uint64_t number = fenced.request;
-    if (!calls_.contains(number)) return;
-    if (absent) return finish(number, *absent);
-    Call& call = calls_.at(number);
-    call.fence = fenced.fence;
-    call.timer.set(call.deadline);
-    lines_[call.route].waiting.insert(number);
-    send_waiting(call.route);
   }
 
   void retry(uint64_t number) {
@@ -368,7 +306,7 @@ class StageClient::Calls {
     if (now >= call.deadline) return finish(number, Error{Code::unavailable, call.trouble});
     const bool paid = retries_.take(now, 1);
     call.timer.set(paid ? call.deadline : std::min(call.deadline, now + kRetry));
-    if (paid) call.send(call.fence);
+    if (paid) call.send();
   }
 
   void finish(uint64_t number, Result<Found> result) {
@@ -389,7 +327,6 @@ class StageClient::Calls {
 
   Node& node_;
   Watcher& watcher_;
-  CallerChecks callers_{node_};
   ShardCaller<ClientRequests, ClientReplies> caller_;
   // It starts at random, so that an answer for this node's previous life matches no call.
   uint64_t last_call_ = node_.world().random() >> 1U;
@@ -399,8 +336,6 @@ class StageClient::Calls {
   std::map<LogId, std::deque<std::pair<ReadGifts, Reply<Gifts>>>> long_searches_;
   Budget retries_{kRetries};
   absl::btree_map<BattleId, Watching, ByRoute> watches_;
-  std::deque<std::pair<Time, std::function<void()>>> settling_;
-  Timer settle_timer_{node_, [this] { settle(); }};
   std::vector<std::function<void()>> later_;
   Timer later_timer_{node_, [this] {
                        for (const auto& action : std::exchange(later_, {})) action();
@@ -416,21 +351,14 @@ void StageClient::mint(uint64_t nonce, Reply<BattleId> reply) {
   calls_->minter.mint(nonce, std::move(reply));
 }
 
-void StageClient::run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply, Probe probe) {
-  calls_->run(battle, std::move(command), std::move(reply), std::move(probe));
+void StageClient::run(const BattleId& battle, command::Command command,
+                      const std::optional<command::Tag>& seen, std::function<void(const Ruling&)> reply) {
+  calls_->run({battle, 0, std::move(command), seen}, std::move(reply));
 }
 
-void StageClient::run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply,
-                      const Fence& fence, Offer offer) {
-  calls_->run(battle, std::move(command), std::move(reply), {}, fence, std::move(offer));
-}
-
-void StageClient::check_caller(Probe probe, CallerChecks::Done done) {
-  calls_->check_caller(std::move(probe), std::move(done));
-}
-
-void StageClient::tenure(const BattleId& battle, std::string host, Reply<Duration> reply) {
-  calls_->tenure(battle, std::move(host), std::move(reply));
+void StageClient::run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply) {
+  run(battle, std::move(command), {},
+      [reply = std::move(reply)](const Ruling& ruling) { reply(ruling.result()); });
 }
 
 void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> reply) {

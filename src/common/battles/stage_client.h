@@ -1,6 +1,5 @@
 #pragma once
 
-#include "common/battles/caller_checks.h"
 #include "contracts/messages/stage.h"
 #include "runtime/log/leaders.h"
 
@@ -19,6 +18,16 @@ class StageClient {
     BattlePtr battle;
     GiftPage page;
   };
+  // What became of a command.
+  struct Ruling {
+    // Its code is `ok` if the command was served.
+    Error error;
+    // As committed after the command. See stage::Answer for refusals.
+    BattlePtr battle{};
+    command::Tag tag{};
+
+    Result<BattlePtr> result() const { return error.code == Code::ok ? Result<BattlePtr>(battle) : error; }
+  };
   class Watcher {
    public:
     virtual ~Watcher() = default;
@@ -34,18 +43,11 @@ class StageClient {
 
   // The ID with that nonce, on a shard near its home that works and has room. Nothing is stored.
   void mint(uint64_t nonce, Reply<BattleId> reply);
-  // Replies with the battle as committed after the command, or with `unavailable` after a few seconds.
-  // One that could undo a later command runs only once `probe` has shown that its caller still waits.
-  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply, Probe probe = {});
-  // For a caller whom no probe reaches. If the command needs another fence than this, it does not run, and
-  // `offer` gets one in place of the reply. The reply waits until a new call would be seen to be newer.
-  using Offer = std::function<void(const stage::Fence&)>;
-  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply,
-           const stage::Fence& fence, Offer offer);
-  // As before such a command. Unlike other callbacks, `done` may run at once.
-  void check_caller(Probe probe, CallerChecks::Done done);
-  // For how long the host has been in the battle's roster, at least.
-  void tenure(const BattleId& battle, std::string host, Reply<Duration> reply);
+  // Replies with `unavailable` after a few seconds at most. See stage::Ask for `seen`.
+  void run(const BattleId& battle, command::Command command, const std::optional<command::Tag>& seen,
+           std::function<void(const Ruling&)> reply);
+  // For a caller who needs no tag.
+  void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply);
   // The battles that have not ended. A page of large ones has fewer than `limit`.
   void list(const std::string& cursor, size_t limit, Reply<Page> reply);
   // The error is `conflict` while the battle is voting, and `out_of_window` if it has no ledger.

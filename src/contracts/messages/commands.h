@@ -7,10 +7,20 @@
 
 namespace duelcast::command {
 
+// A place in the order of one battle's commands, which callers know as its ETag. See stage/state/revisions.h.
+struct Tag {
+  uint64_t revision = 0;
+  uint64_t stamp = 0;
+
+  bool operator==(const Tag&) const = default;
+};
+
 struct Create {
   BattleSpec spec;
   // Of the request's own words, which tell a repeat even if an upgrade has changed a default. 0 if unknown.
   uint64_t request_hash = 0;
+  wire::Since<9> since9{};
+  std::optional<BattleId> next{};
 };
 struct Read {};
 // Seats a new or returning host in the lowest free seat, and gives a known one this name.

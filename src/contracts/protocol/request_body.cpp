@@ -58,8 +58,7 @@ uint64_t hash_of_request(const boost::json::value& body) {
   for_each_member(body, "",
                   [&](const std::string& path, std::string_view key, const boost::json::value& value) {
                     // The hosts' own members are visited too.
-                    if (key != "next" && key != "hosts" && !value.is_object())
-                      sum += hash64(serialize(value), hash64(path));
+                    if (key != "hosts" && !value.is_object()) sum += hash64(serialize(value), hash64(path));
                   });
   return sum;
 }

@@ -92,7 +92,7 @@ HttpResponse preflight() {
   return {.status = 204,
           .headers =
               "Access-Control-Allow-Methods: GET, POST, PUT, DELETE\r\n"
-              "Access-Control-Allow-Headers: Authorization, Content-Type, Range\r\n"
+              "Access-Control-Allow-Headers: Authorization, Content-Type, If-Match, Range\r\n"
               "Access-Control-Max-Age: 86400\r\n"};
 }
 

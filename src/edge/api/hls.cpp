@@ -4,7 +4,7 @@
 
 #include "common/media/h264/geometry.h"
 #include "contracts/model/segment.h"
-#include "edge/api/proxy_pass.h"
+#include "edge/api/call.h"
 #include "edge/api/segments.h"
 
 namespace duelcast::api {
@@ -76,8 +76,9 @@ struct SignedCall {
 void with_rendition(const Call& call, SignedCall::Serve serve) {
   const Rendition rendition = signed_rendition(call);
   const Grant grant{.battle = rendition.battle, .host = host_of_signature(call.arguments[1])};
-  // The recipe has other edges to ask first.
-  const Time wait_until = call.node.now() + (ProxyPass::of(call.request) ? 0s : kLongestOutage);
+  // A proxy says so if it has other edges to ask first.
+  const Time wait_until =
+      call.node.now() + (call.request.header("Duelcast-Proxy").empty() ? kLongestOutage : 0s);
   SignedCall{call.edge, call.node, call.playlists, call.respond,
              rendition, grant,     wait_until,     std::move(serve)}
       .look_up();

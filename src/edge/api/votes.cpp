@@ -2,7 +2,7 @@
 #include "common/battles/rules.h"
 #include "contracts/protocol/battle_json.h"
 #include "contracts/protocol/json_reader.h"
-#include "edge/api/proxy_pass.h"
+#include "edge/api/call.h"
 
 namespace duelcast::api {
 namespace {
@@ -50,36 +50,25 @@ void cast(const Call& call) {
   if (!call.from_platform() && !call.edge.admit_vote(call.claims->grant, call.battle_id(), vote.id))
     return call.respond(response_to({Verdict::rate_limited}, {}));
   const std::string id = reader.at("host").text();
-  const std::optional<ProxyPass> pass = ProxyPass::of(call.request);
-  const Respond respond = pass ? pass->minding_copies(call.respond) : call.respond;
-  const auto send = [&edge = call.edge, respond, vote, id, claims = call.claims, probe = call.request.probe,
-                     pass](const BattlePtr& battle) {
+  const auto send = [&edge = call.edge, respond = call.respond, vote, id,
+                     claims = call.claims](const BattlePtr& battle) {
     const Host* host = stage::find_host(*battle, id);
+    // She may yet be seated, and an earlier attempt then count. So nothing may invite a refund.
+    if (host == nullptr && vote.gift != 0 && battle->phase == Phase::voting) {
+      throw Refusal(Code::unavailable,
+                    "no host of this battle has this ID so far: seat her, and send the gift again");
+    }
     if (host == nullptr) throw Refusal(Code::unknown_host, "no host of this battle has this ID");
-    const auto number = static_cast<HostNumber>(host - battle->hosts.data());
-    const auto go_on = [=, &edge](const std::optional<Error>& absent) {
-      if (absent) return respond(HttpResponse::error(*absent));
-      edge.vote(
-          battle->id, {vote.id, number, vote.gift},
-          [respond, battle, vote](VoteAnswer answer) { respond(response_to(answer, *battle, vote)); },
-          claims ? &claims->grant : nullptr);
-    };
-    // Before a guest was seated, a later attempt may have been answered `unknown_host`, and the gift
-    // refunded. So its caller must be seen to wait after the seating.
-    if (claims || number < battle->spec.hosts.size() || battle->outcome != Outcome::pending)
-      return go_on(std::nullopt);
-    if (!pass) return edge.stage().check_caller(probe, go_on);
-    if (pass->reading.us > pass->age_us) return go_on(std::nullopt);
-    edge.tenure(*battle, number, pass->tries == 0 ? pass->age_us : UINT64_MAX,
-                then<Duration>(respond, [respond, pass](Duration tenure) {
-                  respond(pass->again({.us = static_cast<uint64_t>(tenure / 1us)}));
-                }));
+    edge.vote(
+        battle->id, {vote.id, static_cast<HostNumber>(host - battle->hosts.data()), vote.gift},
+        [respond, battle, vote](VoteAnswer answer) { respond(response_to(answer, *battle, vote)); },
+        claims ? &claims->grant : nullptr);
   };
   call.edge.battle(
       call.battle_id(), call.claims ? &call.claims->grant : nullptr,
       [id](const Battle& battle) { return stage::find_host(battle, id) != nullptr; },
       [&edge = call.edge, claims = call.claims, battle = call.battle_id(), vote, id,
-       next = then<BattlePtr>(respond, send)](const Result<BattlePtr>& copy) {
+       next = then<BattlePtr>(call.respond, send)](const Result<BattlePtr>& copy) {
         if (claims && !copy && copy.error().code == Code::unavailable && id.size() <= stage::kMaxIdBytes)
           edge.keep_vote(battle, vote.id, id, claims->grant);
         next(copy);

@@ -17,12 +17,11 @@ constexpr size_t kRequestsPerTurn = 16;
 // About what OpenSSL keeps during a handshake, and what Beast adds to each header.
 constexpr size_t kHandshakeBytes = 48 * 1024;
 constexpr size_t kFieldBytes = 96;
-constexpr std::string_view kOpening = "HTTP/1.1 ";
 constexpr Duration kLookAgain = 2s;
 
 std::string head_of(const HttpResponse& response, bool keep_alive, std::string_view shared_headers) {
   const std::string_view reason = beast::http::obsolete_reason(beast::http::int_to_status(response.status));
-  std::string head = fmt::format("{}{} {}\r\n{}", kOpening, response.status, reason, response.headers);
+  std::string head = fmt::format("HTTP/1.1 {} {}\r\n{}", response.status, reason, response.headers);
   if (!response.upgrade) {
     const auto out = std::back_inserter(head);
     fmt::format_to(out, "Date: {:%a, %d %b %Y %H:%M:%S} GMT\r\n", fmt::gmtime(std::time(nullptr)));
@@ -201,10 +200,7 @@ void HttpConnection::handle(const HttpRequest::Message& message) {
     const std::string target = escape_rest(without_origin(message.target()));
     const auto url = boost::urls::parse_origin_form(target);
     if (!url) throw Refusal(Code::malformed, "the address must be a path and a query, percent-encoded");
-    const HttpRequest request{message, *url, [weak = std::weak_ptr(exchange_)](bool anew) {
-                                const auto exchange = weak.lock();
-                                return exchange ? exchange->connection.probe(anew) : Presence::gone;
-                              }};
+    const HttpRequest request{message, *url};
     goes_first_ = false;
     handler_(request, respond);
     goes_first_ = request.goes_first;
@@ -213,18 +209,6 @@ void HttpConnection::handle(const HttpRequest::Message& message) {
   }
   handling_ = false;
   send_response();
-}
-
-// A close can be held up behind its request, or lost, so an open socket proves nothing. But a closed one
-// never acknowledges data, and every response has the same opening. TCP acknowledges two packets without
-// delay.
-Presence HttpConnection::probe(bool anew) {
-  if (anew && exchange_->sent == kOpening.size()) return Presence::gone;
-  for (int packet = 0; anew && packet < 2 && exchange_->sent < kOpening.size(); ++packet)
-    write(kOpening.substr(exchange_->sent++, 1));
-  const bool acknowledged = unacknowledged() == 0;
-  if (!client_stays()) return Presence::gone;
-  return acknowledged ? Presence::waiting : Presence::unsure;
 }
 
 // The caller may be the edge, with thousands more to answer, so a late response waits for its turn.
@@ -239,7 +223,7 @@ void HttpConnection::send_response() {
   const std::shared_ptr<Exchange> exchange = std::exchange(exchange_, nullptr);
   HttpResponse& response = *exchange->response;
   const bool keep_alive = exchange->keep_alive && !response.closes && options_.keeps_alive;
-  std::string head = head_of(response, keep_alive, options_.headers).erase(0, exchange->sent);
+  std::string head = head_of(response, keep_alive, options_.headers);
   if (response.upgrade) {
     upgrade_ = std::bind_front(std::move(response.upgrade), std::move(head));
     return;

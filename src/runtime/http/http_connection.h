@@ -30,8 +30,6 @@ class HttpConnection final : public Connection, private Lobby::Guest {
     bool keep_alive = false;
     bool head_only = false;
     std::optional<HttpResponse> response;
-    // So much of the status line has been sent ahead.
-    size_t sent = 0;
   };
 
   void take_turn(bool late) override;
@@ -44,7 +42,6 @@ class HttpConnection final : public Connection, private Lobby::Guest {
 
   bool parse();
   void handle(const HttpRequest::Message& message);
-  Presence probe(bool anew);
   void respond(HttpResponse response);
   void send_response();
   size_t kept_bytes() const;

@@ -25,8 +25,12 @@ unsigned status_of(Code code) {
     case Code::ended:
     case Code::taken_down:
       return 410;
+    case Code::precondition_failed:
+      return 412;
     case Code::too_large:
       return 413;
+    case Code::precondition_required:
+      return 428;
     case Code::rate_limited:
       return 429;
     case Code::timeout:
@@ -58,11 +62,12 @@ HttpResponse HttpResponse::json(const boost::json::value& body, unsigned status)
   return {status, "application/json", Bytes(json_text(body) + "\n")};
 }
 
-HttpResponse HttpResponse::error(const Error& error) {
+HttpResponse HttpResponse::error(const Error& error, boost::json::object more) {
   // A message may quote a client's bytes. The conversion drops those that are not UTF-8.
   const std::string message = boost::locale::conv::utf_to_utf<char>(error.message);
-  HttpResponse response =
-      json(boost::json::object{{"error", name_of(error.code)}, {"message", message}}, status_of(error.code));
+  boost::json::object body{{"error", name_of(error.code)}, {"message", message}};
+  body.insert(more.begin(), more.end());
+  HttpResponse response = json(body, status_of(error.code));
   if (error.code == Code::unauthorized) response.with_header("WWW-Authenticate", "Bearer");
   return response;
 }

@@ -9,7 +9,6 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "base/presence.h"
 #include "base/time.h"
 
 namespace duelcast {
@@ -33,8 +32,6 @@ struct HttpRequest {
 
   const Message& message;
   boost::urls::url_view url;
-  // A copy may be kept. After a few uses with `anew` it takes the client for gone.
-  Probe probe;
   // The handler sets it for a caller whom it trusts. The connection's next request then waits behind no
   // crowd.
   mutable bool goes_first = false;
@@ -43,8 +40,8 @@ struct HttpRequest {
 struct HttpResponse {
   static HttpResponse text(std::string body, unsigned status = 200);
   static HttpResponse json(const boost::json::value& body, unsigned status = 200);
-  // The status and body that docs/protocol.md gives for the code.
-  static HttpResponse error(const Error& error);
+  // The status and body that docs/protocol.md gives for the code. `more` has further keys for the body.
+  static HttpResponse error(const Error& error, boost::json::object more = {});
 
   HttpResponse& with_header(std::string_view name, std::string_view value);
 

@@ -84,8 +84,6 @@ class Replica : public Part {
   // When the entry that is being applied was proposed, on this node's clock. kLongAgo if no running member
   // that passed it on remembers.
   Time proposed(LogNumber log, LogIndex index) const;
-  // When it reached this process, or later. Unlike `proposed`, that is never too early.
-  Time arrived(LogNumber log, LogIndex index) const;
   // The last entry that the machine has, or 0 while it waits for a snapshot.
   LogIndex applied(LogNumber log) const;
 

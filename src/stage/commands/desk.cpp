@@ -18,17 +18,32 @@ void check_on_stored(Battle battle, const command::Command& command) { amend(bat
 
 }  // namespace
 
-Desk::Desk(Term& term, Bars& bars, const CommandTimes& commands)
+Desk::Desk(Term& term, Bars& bars)
     : term_(term),
       bars_(bars),
-      commands_(commands),
       refused_(
           term.node.metrics().counter("stage_overloaded_total", "Commands and chunks refused as overload")),
       timer_(term.node, [this] { tell_room(); }) {
   timer_.set_soon();
 }
 
-void Desk::run(const BattleId& id, command::Command command, Answered answered) {
+void Desk::ask(Ask request, std::function<void(Answer)> send) {
+  const auto answer = [this, id = request.battle, number = request.request,
+                       needs_tag = thing_of(request.command).has_value(),
+                       send = std::move(send)](const Result<const Battle*>& result, uint64_t ticket) {
+    const Staged* staged = term_.state.find(id);
+    // A stored result never changes, so any tag will do.
+    const command::Tag tag = staged != nullptr ? staged->revisions.tag(id) : Revisions().tag(id);
+    if (result) return send({number, {}, **result, ticket, tag});
+    if (staged == nullptr || !needs_tag || is_transient(result.error().code))
+      return send({number, result.error()});
+    send({number, result.error(), staged->battle, 0, tag});
+  };
+  run(request.battle, std::move(request.command), answer, request.seen);
+}
+
+void Desk::run(const BattleId& id, command::Command command, Answered answered,
+               const std::optional<command::Tag>& seen) {
   try {
     check_command(command);
   } catch (const Refusal& refusal) {
@@ -56,7 +71,7 @@ void Desk::run(const BattleId& id, command::Command command, Answered answered) 
       answered(Error{Code::ended, "no more of the battle is served, but its stored result cannot say so"}, 0);
     };
   }
-  step::RunCommand step{.battle = id, .command = std::move(command)};
+  step::RunCommand step{.battle = id, .command = std::move(command), .seen = seen, .leader = term_.caller};
   if (term_.state.find(id) == nullptr) return search(std::move(step), std::move(answered));
   // If the battle is retired before this step applies, the step is refused and so starts nothing.
   step.searched = term_.state.books().retired;
@@ -87,15 +102,6 @@ void Desk::list(NodeId from, const List& list) {
             }
             term_.services.clients.send(from, std::move(listed));
           });
-}
-
-// A roster only grows, so even a deposed leader may say this.
-void Desk::tell_tenure(NodeId from, const AskTenure& ask) {
-  const Staged* staged = term_.state.find(ask.battle);
-  const bool known = staged != nullptr && find_host(staged->battle, ask.host) != nullptr;
-  const Time seated = commands_.of(*CommandTimes::slot(ask.battle, command::UnseatHost{ask.host}));
-  term_.services.clients.send(
-      from, Tenure{ask.request, known ? static_cast<uint64_t>((term_.node.now() - seated) / 1us) : 0});
 }
 
 void Desk::read_gifts(NodeId from, ReadGifts request) {
@@ -137,11 +143,8 @@ void Desk::on_feed(const Feed& feed, uint64_t sequence, Code code) {
 void Desk::search(step::RunCommand step, Answered answered) {
   Archive& archive = term_.services.archive;
   step.searched = archive.stored(term_.shard);
-  const uint64_t fence = fences_.latest(step.battle, step.command);
   archive.find(step.battle, term_.guard([=, this](const Result<BattlePtr>& found) {
     if (!found) return answered(found.error(), 0);
-    if (!*found && can_undo(step.command) && fences_.latest(step.battle, step.command) != fence)
-      return answered(Error{Code::unavailable, "a later command has overtaken this one"}, 0);
     step::RunCommand admitted = step;
     try {
       if (*found) {

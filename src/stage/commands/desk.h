@@ -1,6 +1,5 @@
 #pragma once
 
-#include "stage/commands/fences.h"
 #include "stage/lanes/bars.h"
 
 namespace duelcast::stage {
@@ -12,16 +11,15 @@ class Desk : public Observer {
   // May be called at once, and is never called once the term is over.
   using Answered = std::function<void(const Result<const Battle*>&, uint64_t ticket)>;
 
-  Desk(Term& term, Bars& bars, const CommandTimes& commands);
+  Desk(Term& term, Bars& bars);
 
   // Whether the shard holds so many battles, running or lately ended, that no ID is minted on it.
   static bool full(const ShardState& state);
 
-  // A command that changes a battle must have passed them just now.
-  Fences& fences() { return fences_; }
-  void run(const BattleId& id, command::Command command, Answered answered);
+  void ask(Ask request, std::function<void(Answer)> send);
+  void run(const BattleId& id, command::Command command, Answered answered,
+           const std::optional<command::Tag>& seen = {});
   void list(NodeId from, const List& list);
-  void tell_tenure(NodeId from, const AskTenure& ask);
   void read_gifts(NodeId from, ReadGifts request);
   void add_chunk(const step::AddChunk& chunk);
 
@@ -38,8 +36,6 @@ class Desk : public Observer {
 
   Term& term_;
   Bars& bars_;
-  const CommandTimes& commands_;
-  Fences fences_{term_.caller, commands_, term_.node.now()};
   absl::flat_hash_map<uint64_t, Answered> waiting_;
   uint64_t last_request_ = 0;
   // Counts the battles that were given lanes.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "contracts/messages/lane_report.h"
+#include "stage/state/revisions.h"
 #include "stage/state/steps.h"
 
 namespace duelcast::stage {
@@ -43,6 +44,7 @@ struct BattleState {
   wire::Since<9> since9{};
   // The hosts who could win at the close. See note_contenders.
   std::optional<HostSet> contenders{};
+  Revisions revisions{};
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }

@@ -47,13 +47,12 @@ class ShardState::Applier {
     try {
       Staged* staged = look_up(shard_.by_id_, step.battle);
       if (staged != nullptr) check_heard(*staged, step.command);
-      if (staged != nullptr) run(*staged, step.command);
+      if (staged != nullptr) run_in_order(*staged, step);
       result = staged != nullptr ? &staged->battle : &create(step).battle;
     } catch (const Refusal& refusal) {
       result = refusal.error();
     }
     if (std::holds_alternative<command::TakeDown>(step.command)) tell(&Observer::on_take_down, step.battle);
-    tell(&Observer::on_command, step.battle, step.command);
     tell(&Observer::on_answer, step.request, result, next_number(books_.last_ticket));
   }
 
@@ -352,6 +351,7 @@ class ShardState::Applier {
     state.battle.ballot = {{step.battle.shard, next_number(books_.last_serial)}, step.lanes, step.key};
     state.rank = books_.created++;
     state.battle.request_hash = command->request_hash;
+    state.battle.next = command->next;
     state.battle.keep_ids_ms = step.keep_ids_ms;
     state.maxima.resize(step.lanes.size());
     if (format_ == 1) state.unheard = step.lanes;
@@ -374,6 +374,12 @@ class ShardState::Applier {
                         find_host(staged.battle, seat->host.id) == nullptr;
     if ((closes || enrols) && shard_.doubts(staged))
       throw Refusal(Code::unavailable, "the stage has restarted, and has yet to hear the battle's tally");
+  }
+
+  void run_in_order(Staged& staged, const step::RunCommand& step) {
+    const auto run_it = [&] { run(staged, step.command); };
+    format_ >= 9 ? staged.revisions.guard(staged.battle, step.command, step.seen, step.leader, run_it)
+                 : run_it();
   }
 
   void run(Staged& staged, const command::Command& command) {

@@ -33,8 +33,6 @@ struct Staged : BattleState {
 class Observer {
  public:
   virtual ~Observer() = default;
-  // Whatever its answer.
-  virtual void on_command(const BattleId& /*id*/, const command::Command& /*command*/) {}
   // `ticket` is higher than that of any earlier command.
   virtual void on_answer(uint64_t /*request*/, const Result<const Battle*>& /*result*/, uint64_t /*ticket*/) {
   }

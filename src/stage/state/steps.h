@@ -48,6 +48,11 @@ struct RunCommand {
   uint32_t keep_ids_ms = 0;
   // The cell of those lanes has no leader.
   bool clock_stopped = false;
+  wire::Since<9> since9{};
+  // See Ask.
+  std::optional<command::Tag> seen{};
+  // A random number that the leader keeps for its term. See Revisions.
+  uint64_t leader = 0;
 };
 // A majority of the members has the chunk in memory.
 struct TakeChunk {

@@ -28,6 +28,8 @@ export class Session {
   #numbers = 0;
   #turn = 0;
   #hashes = new Set<string>();
+  /** By battle, the last ETag. */
+  #tags = new Map<string, string>();
 
   constructor(
     readonly plan: Plan,
@@ -90,17 +92,27 @@ export class Session {
 
   /** One attempt. The status is 0 if the edge gave no answer. */
   requestAt(edge: Edge, method: string, path: string, body?: object | string, credential = this.platformKey) {
+    const battle = path.split("/")[1];
+    const tag = this.#tags.get(battle);
     return fetch(`${edge.url}/v1/${path}`, {
       method,
-      headers: { Authorization: `Bearer ${credential}`, "Content-Type": "application/json" },
+      headers: {
+        Authorization: `Bearer ${credential}`,
+        "Content-Type": "application/json",
+        ...(tag && { "If-Match": tag }),
+      },
       body: typeof body === "object" ? JSON.stringify(body) : body,
       signal: AbortSignal.timeout(2000),
     })
-      .then(async (got) => ({ status: got.status, headers: got.headers, data: Buffer.from(await got.arrayBuffer()) }))
+      .then(async (got) => {
+        const etag = got.headers.get("ETag");
+        if (etag) this.#tags.set(battle, etag);
+        return { status: got.status, headers: got.headers, data: Buffer.from(await got.arrayBuffer()) };
+      })
       .catch(() => NO_REPLY);
   }
 
-  /** Goes round the edges until one gives a lasting answer. The status is 0 if none did. */
+  /** Goes round the edges until one gives a lasting answer. A 412 has brought a newer tag. The status is 0 if none did. */
   async request(
     method: string,
     path: string,
@@ -111,7 +123,7 @@ export class Session {
     const deadline = now() + patienceMs;
     for (let edge = this.nextEdge(); now() < deadline; edge = this.edgeAfter(edge)) {
       const reply = await this.requestAt(edge, method, path, body, credential);
-      if (![0, 429, 503, 504].includes(reply.status)) return reply;
+      if (![0, 412, 429, 503, 504].includes(reply.status)) return reply;
       await sleep(150);
     }
     return NO_REPLY;

@@ -22,7 +22,11 @@ def main():
             cluster.must("POST", f"{at}/close")
             until(lambda: cluster.must("GET", at)["outcome"] != "pending", 10)
             points = cluster.must("GET", at)["hosts"][2]["points"]
-            return points != 0, f"the gift's retry was answered {retry}, and the guest has {points} points"
+            invites_refund = retry != "unavailable"
+            return (
+                invites_refund and points != 0,
+                f"the gift's retry was answered {retry}, and the guest has {points} points",
+            )
         finally:
             nginx.kill()
 

@@ -1,4 +1,4 @@
-"""The manual's nginx recipe in front of a cluster's first two edges, and cuts between it and its callers."""
+"""The manual's proxy recipes in front of a cluster's first two edges, and cuts between them and their callers."""
 import re
 
 from cluster import *
@@ -15,19 +15,40 @@ def cut(port, which=""):
     nft(f"table ip faults {{ chain input {{ type filter hook input priority 0; tcp sport {port} {which} drop; }}\n}}")
 
 
-def start_nginx(cluster, tls=False):
-    f = cluster.folder
-    recipe = re.search(r"```nginx\n([^`]*upstream edges[^`]*)```", open("docs/operations.md").read())[1]
-    recipe = recipe.replace("10.0.0.", "127.3.0.").replace("/var/log/nginx", f)
-    more = f" ssl; ssl_certificate {f}/crt; ssl_certificate_key {f}/key" if tls else ""
-    if tls:
-        request = f"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=live -keyout {f}/key -out {f}/crt"
+def recipe_of(kind, word):
+    recipe = re.search(rf"```{kind}\n([^`]*{word} edges[^`]*)```", open("docs/operations.md").read())[1]
+    return recipe.replace("10.0.0.", "127.3.0.")
+
+
+def certificate(cluster):
+    """A file with a certificate and its key."""
+    path = f"{cluster.folder}/live.pem"
+    if not os.path.exists(path):
+        request = f"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=live -keyout {path} -out {path}"
         subprocess.run(request.split(), check=True, capture_output=True)
-    recipe = recipe.replace("server {", "server { listen %s:%d%s;" % (*PROXY, more))
+    return path
+
+
+def launch(command, path, text, address):
+    open(path, "w").write(text)
+    proxy = subprocess.Popen([*command, path])
+    if not until(lambda: socket.socket().connect_ex(address) == 0, 10):
+        raise RuntimeError(f"{command[0]} does not listen")
+    return proxy
+
+
+def start_nginx(cluster, tls=False, address=PROXY):
+    f = tempfile.mkdtemp(dir=cluster.folder)
+    more = " ssl; ssl_certificate {0}; ssl_certificate_key {0}".format(certificate(cluster)) if tls else ""
+    recipe = recipe_of("nginx", "upstream").replace("/var/log/nginx", f)
+    recipe = recipe.replace("server {", "server { listen %s:%d%s;" % (*address, more))
     temp = "".join(f"{kind}_temp_path {f}/{kind};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
-    open(f"{f}/nginx.conf", "w").write(
-        f"daemon off; master_process off; user root; pid {f}/pid; events {{}} http {{ access_log off; {temp}\n{recipe} }}"
-    )
-    nginx = subprocess.Popen(["nginx", "-e", "stderr", "-c", f"{f}/nginx.conf"])
-    until(lambda: socket.socket().connect_ex(PROXY) == 0, 10)
-    return nginx
+    head = f"daemon off; master_process off; user root; pid {f}/pid; events {{}}"
+    text = f"{head} http {{ access_log off; {temp}\n{recipe} }}"
+    return launch(["nginx", "-e", "stderr", "-c"], f"{f}/nginx.conf", text, address)
+
+
+def start_haproxy(cluster, tls=False, address=PROXY):
+    bind = "bind %s:%d" % address + (f" ssl crt {certificate(cluster)}" if tls else "")
+    text = "global\n  maxconn 500\n" + re.sub("bind .*", bind, recipe_of("haproxy", "backend"))
+    return launch(["haproxy", "-q", "-db", "-f"], f"{cluster.folder}/haproxy-{address[1]}.cfg", text, address)

@@ -6,15 +6,22 @@ from proxy import *
 def main():
     with Cluster() as cluster:
         nginx = start_nginx(cluster)
-        failures = []
+        failures, headers = [], {"Authorization": f"Bearer {cluster.key}", "If-Match": ""}
 
         def call(story, method, path, body=None, connected=lambda: None):
-            link = http.client.HTTPConnection(*PROXY, timeout=15)
-            link.connect()
-            connected()
-            began = time.monotonic()
-            link.request(method, path, body and json.dumps(body), {"Authorization": f"Bearer {cluster.key}"})
-            status, took = link.getresponse().status, time.monotonic() - began
+            # The recipe leaves a paused edge out once a call has failed there, and the caller repeats that call.
+            began = None
+            for _ in range(2 if story == "pause" else 1):
+                link = http.client.HTTPConnection(*PROXY, timeout=15)
+                link.connect()
+                connected()
+                began = began or time.monotonic()
+                link.request(method, path, body and json.dumps(body), headers)
+                answer = link.getresponse()
+                headers["If-Match"] = answer.getheader("ETag", headers["If-Match"])
+                status, took = answer.status, time.monotonic() - began
+                if status != 503:
+                    break
             if status != 200 or story == "pause" and took > 3.9:
                 failures.append(f"{story}: {path.split('/')[-1]} got {status} after {took:.1f} s")
 
@@ -39,6 +46,7 @@ def main():
             for _ in range(4):
                 call("pause", "POST", f"{at}/votes", gift())
             fault(cluster.edges[0], signal.SIGCONT)
+            time.sleep(0.5)  # for the call that waited there
 
             leader = cluster.leader(battle)
             call("calm", "POST", f"{at}/hosts/ana/blank")

@@ -54,9 +54,9 @@ class Lab {
   /** The platform's call. It comes from an address of its own, so it works while the phone is offline. */
   async call(method, path, body) {
     let turn = 0;
+    const headers = { Authorization: `Bearer ${this.fleet.secrets.platform_keys[0]}` };
     const once = () =>
       new Promise((done) => {
-        const headers = { Authorization: `Bearer ${this.fleet.secrets.platform_keys[0]}` };
         const url = `${this.edges[turn++ % this.edges.length]}/v1/${path}`;
         const sent = request(
           url,
@@ -69,7 +69,9 @@ class Lab {
             } catch {
               return done();
             }
-            done(answer.statusCode < 500 && { status: answer.statusCode, text });
+            const outdated = [412, 428].includes(answer.statusCode);
+            if (outdated) headers["If-Match"] = answer.headers.etag;
+            done(answer.statusCode < 500 && !outdated && { status: answer.statusCode, text });
           },
         );
         sent.on("error", () => done()).on("timeout", () => sent.destroy());

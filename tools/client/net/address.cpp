@@ -60,7 +60,8 @@ Error http_error(unsigned status, std::string_view body) {
   const boost::json::value* message = json.find_pointer("/message", unreadable);
   if (!name || !name->is_string() || !message || !message->is_string()) return error;
   error.message = message->get_string();
-  for (auto code = Code::malformed; code <= Code::draining; code = Code(static_cast<uint8_t>(code) + 1)) {
+  for (auto code = Code::malformed; code <= Code::precondition_required;
+       code = Code(static_cast<uint8_t>(code) + 1)) {
     if (name->get_string() == name_of(code)) error.code = code;
   }
   return error;
