@@ -2,6 +2,7 @@
 find_package(Threads REQUIRED)
 find_package(Boost 1.81 REQUIRED COMPONENTS json url)
 find_package(OpenSSL REQUIRED)
+find_package(CURL 7.87 REQUIRED)
 find_package(absl REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(SQLite3 REQUIRED)
@@ -14,6 +15,7 @@ target_link_libraries(duelcast_dependencies INTERFACE
   Threads::Threads
   Boost::json Boost::url
   OpenSSL::SSL
+  CURL::libcurl
   absl::flat_hash_map absl::flat_hash_set absl::btree absl::strings
   spdlog::spdlog
   SQLite::SQLite3

@@ -54,16 +54,12 @@ void WebhookSender::post(const Battle& battle, std::function<void(bool)> done) {
                  {"Duelcast-Signature", "v1=" + signature}},
                 kAnswerLimit,
                 tls_,
-                first_address_[url],
                 true};
   ++open_;
-  call_http(
-      io_, std::move(call),
-      [this, url, tried = first_address_[url], done = std::move(done)](const Result<HttpAnswer>& answer) {
-        --open_;
-        if (!answer && tried == first_address_[url]) ++first_address_[url];
-        done(note(trouble_with(answer)));
-      });
+  call_http(io_, std::move(call), [this, done = std::move(done)](const Result<HttpAnswer>& answer) {
+    --open_;
+    done(note(trouble_with(answer)));
+  });
 }
 
 bool WebhookSender::note(const std::string& trouble) {

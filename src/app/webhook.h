@@ -27,8 +27,6 @@ class WebhookSender {
   std::optional<Webhook> webhook_;
   TlsContext tls_;
   size_t open_ = 0;
-  // By URL. Posts stay with one of its name's addresses until that gives no answer.
-  std::map<std::string, size_t> first_address_;
   uint64_t& delivered_;
   uint64_t& failed_;
   // The last failure logged, so that an outage takes one line.

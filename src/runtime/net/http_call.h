@@ -1,4 +1,4 @@
-// One HTTP or HTTPS request on a connection of its own, for webhooks and the operator's commands.
+// HTTP and HTTPS requests, each on a connection of its own, for webhooks and the operator's commands.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -20,10 +20,8 @@ struct HttpCall {
   std::vector<std::pair<std::string, std::string>> headers;
   // Counts from when the name has been looked up, which the system's resolver bounds by its own settings.
   Duration limit = 2s;
-  // Needed for an https URL.
+  // Has the authorities to trust. Needed for an https URL.
   TlsContext tls;
-  // Which of the name's addresses to try first, counting round.
-  size_t first_address = 0;
   // The answer's body is not awaited.
   bool status_only = false;
 };
@@ -31,9 +29,12 @@ struct HttpCall {
 struct HttpAnswer {
   unsigned status = 0;
   std::string body;
+  // Its `Date` header, which has whole seconds.
+  std::optional<WallMs> date_ms;
 };
 
-// Replies later, with `timeout` or `unavailable` if no whole answer came.
+// Replies later on `io`, with `timeout` or `unavailable` if no whole answer came. If the name has several
+// addresses, calls to a URL stay with one until it gives no answer.
 void call_http(boost::asio::io_context& io, HttpCall call, Reply<HttpAnswer> reply);
 // Makes the calls, many at a time, and blocks until all are over.
 std::vector<Result<HttpAnswer>> call_http(const std::vector<HttpCall>& calls);
