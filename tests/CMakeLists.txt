@@ -10,6 +10,9 @@ compile_by_folder(test_support)
 target_compile_definitions(test_support PUBLIC
   DUELCAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}" DUELCAST_BINARY="${PROJECT_BINARY_DIR}/duelcast")
 
+# No test in these folders goes by the real clock, so a busy machine only makes it slower.
+set(untimed_folders base check client edge formats log model node sim stage tally)
+
 set(seeds_test Seeds.KeepEveryPromiseAndRecover)
 set(long_tests Seeds.ReplayExactly Growth.LinksPingsAndPacketsDoNotGrowWithTheFleet)
 list(JOIN long_tests : long_filter)
@@ -21,12 +24,12 @@ foreach(folder ${test_files})
   add_executable(${folder}_test ${sources})
   target_link_libraries(${folder}_test PRIVATE test_support GTest::gtest_main)
   compile_by_folder(${folder}_test)
-  # Some tests run whole clusters in real time, and need a second core for their nodes.
+  # Tests in real time run whole clusters, and need a second core for their nodes.
   set(cores 2)
-  if(folder STREQUAL sim)
+  if(folder IN_LIST untimed_folders)
     set(cores 1)
   endif()
-  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST TEST_FILTER -${seeds_test}:${long_filter}
+  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 TEST_FILTER -${seeds_test}:${long_filter}
     PROPERTIES LABELS ${folder} PROCESSORS ${cores})
 endforeach()
 
@@ -35,6 +38,7 @@ foreach(test ${long_tests})
   add_test(NAME ${test} COMMAND sim_test --gtest_filter=${test})
   set_tests_properties(${test} PROPERTIES LABELS "sim;long" COST 1000)
 endforeach()
+set_tests_properties(Growth.LinksPingsAndPacketsDoNotGrowWithTheFleet PROPERTIES PROCESSORS 2)
 foreach(seeds 1-31 32-62 63-93 94-124)
   add_test(NAME ${seeds_test}/${seeds} COMMAND sim_test --gtest_filter=${seeds_test})
   set_tests_properties(${seeds_test}/${seeds} PROPERTIES LABELS "sim;long" ENVIRONMENT DUELCAST_SEEDS=${seeds} COST 1000)
@@ -44,6 +48,8 @@ endforeach()
 file(GLOB planted_bugs CONFIGURE_DEPENDS sim/planted/*.patch)
 add_test(NAME planted_bugs_still_apply COMMAND git apply --check ${planted_bugs}
   WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+
+add_test(NAME the_checks_are_scheduled_safely COMMAND python3 -B ${PROJECT_SOURCE_DIR}/scripts/checks/schedule_test.py)
 
 add_test(NAME the_package_adds_bbr_to_what_is_allowed
   COMMAND sh -c "echo reno dctcp >allowed && \"$0\" allowed && \"$0\" allowed && grep -qx 'reno dctcp bbr' allowed"

@@ -1,0 +1,69 @@
+"""Plays random jobs through the schedule, on machines of every size."""
+
+import heapq
+import random
+import unittest
+
+from job import Job, Kind
+from schedule import SPARE_CORES, Schedule
+
+
+def play(jobs, core_count: int, on_start=lambda schedule, job: None) -> dict[Job, float]:
+    """When each job ends, if each takes its `seconds`."""
+    schedule = Schedule(list(range(100, 100 + core_count)), most_untimed=core_count)
+    schedule.add(jobs)
+    now, running, ends = 0.0, [], {}
+    while any(map(schedule.has, Kind)):
+        while start := schedule.next():
+            on_start(schedule, start[0])
+            heapq.heappush(running, (now + start[0].seconds, id(start[0]), start[0]))
+        now, _, job = heapq.heappop(running)
+        ends[job] = now
+        schedule.end(job)
+        schedule.add(job.then())
+    return ends
+
+
+def some(kind: Kind, count: int, seconds: float, cores: float = 1) -> list[Job]:
+    return [Job("", kind, [], seconds, cores) for _ in range(count)]
+
+
+class ScheduleTest(unittest.TestCase):
+    def check_cores(self, schedule: Schedule, started: Job):
+        builds, timed, untimed = (schedule.running[kind] for kind in (Kind.BUILD, Kind.TIMED, Kind.UNTIMED))
+        self.assertFalse(builds and timed)
+        held = [core for cores in untimed.values() for core in cores]
+        self.assertEqual(len(held), len(set(held)))
+        for cores in timed.values():
+            self.assertFalse(set(cores) & set(held))
+            self.assertGreaterEqual(len(cores), min(8, len(schedule.cores)))
+        if started in timed and len(timed) > 1:
+            self.assertLessEqual(sum(job.cores for job in timed), len(timed[started]) - SPARE_CORES)
+
+    def test_every_job_runs_and_no_timed_one_is_crowded(self):
+        for core_count in range(1, 65):
+            draw = random.Random(core_count)
+            kinds = draw.choices([Kind.TIMED, Kind.UNTIMED], [draw.random(), draw.random()], k=200)
+            jobs = [Job("", kind, [], draw.expovariate(1 / 30), draw.choice([1, 1, 2, 3.5, 40])) for kind in kinds]
+            first = [job for job in jobs[:60] if job.kind is Kind.UNTIMED]
+            builds = [
+                Job("", Kind.BUILD, [], 100, then=lambda: jobs[60:130]),
+                Job("", Kind.BUILD, [], 150, then=lambda: jobs[130:]),
+            ]
+            with self.subTest(cores=core_count):
+                ends = play(first + builds, core_count, self.check_cores)
+                self.assertEqual(set(ends), {*first, *builds, *jobs[60:]})
+
+    def test_the_longest_go_first(self):
+        jobs = some(Kind.UNTIMED, 31 * 10, seconds=10) + some(Kind.UNTIMED, 1, seconds=100)
+        self.assertEqual(max(play(jobs, 32).values()), 100)
+
+    def test_a_side_that_is_done_leaves_its_cores_to_the_other(self):
+        jobs = some(Kind.TIMED, 18, seconds=10) + some(Kind.UNTIMED, 12 + 32, seconds=10)
+        self.assertEqual(max(play(jobs, 32).values()), 20)
+        jobs = some(Kind.TIMED, 18 + 30, seconds=10) + some(Kind.UNTIMED, 12, seconds=9)
+        self.assertEqual(max(play(jobs, 32).values()), 20)
+
+
+if __name__ == "__main__":
+    unittest.main()

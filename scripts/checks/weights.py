@@ -1,0 +1,47 @@
+"""How long each job took and how many cores it used, from which the next run is planned."""
+
+from pathlib import Path
+from typing import NamedTuple
+
+from job import Job, Kind
+from process import Process
+
+RECORDED = Path(__file__).with_name("weights.tsv")
+# Shorter jobs hardly move the end of a run.
+SHORTEST_RECORDED_S = {Kind.TIMED: 2, Kind.UNTIMED: 5}
+# A timed job books its busiest 3 s or twice its mean, whichever is more, and never less than a core.
+OVER_THE_MEAN = 2
+
+
+class Weight(NamedTuple):
+    seconds: float
+    cpu_seconds: float
+    peak_cores: float
+
+
+class Weights:
+    def __init__(self):
+        rows = [line.split("\t") for line in RECORDED.read_text().splitlines()[1:]]
+        self.by_name = {name: Weight(*map(float, figures)) for name, *figures in rows}
+
+    def apply(self, job: Job) -> Job:
+        if weight := self.by_name.get(job.name):
+            job.seconds = weight.seconds
+            if job.kind is Kind.TIMED:
+                job.cores = max(1, weight.peak_cores, OVER_THE_MEAN * weight.cpu_seconds / weight.seconds)
+        return job
+
+    def note(self, process: Process):
+        job = process.job
+        if not process.passed or job.step in ("build", "lint"):
+            return
+        # An untimed job may have waited behind a build.
+        seconds = process.seconds if job.kind is Kind.TIMED else process.cpu_seconds / job.cores
+        self.by_name.pop(job.name, None)
+        if seconds >= SHORTEST_RECORDED_S[job.kind]:
+            self.by_name[job.name] = Weight(seconds, process.cpu_seconds, process.peak_cores)
+
+    def save(self, path: Path):
+        rows = ["\t".join(["name", *Weight._fields])]
+        rows += ["{}\t{:.0f}\t{:.0f}\t{:.1f}".format(name, *weight) for name, weight in sorted(self.by_name.items())]
+        path.write_text("\n".join(rows) + "\n")
