@@ -14,3 +14,9 @@
 
 Member A has stopped, and B and C each hear nothing of the other. If each could give A its vote, then A could commit an entry with B, start again from the backup that was taken at its stop, and elect with C, which lacks the entry.
 That is one old disk, and C holds the same bytes as if B had died. So only one of the two may give the vote. `DeathMeanwhile.TheCellGoesOnThoughItsKeeperHasDied` is expected to fail.
+
+## A cut during the stop
+
+A review by reading suspected that a cut could make a member miss its held vote. An heir that is cut off as the seat is handed on gets it in its next session (`CleanRestart.ASeatReachesAnHeirThatIsCutOffAsItIsHandedOn`).
+But a member that hears nobody as it stops leaves its seat with nobody, and so has as good as crashed. If the third is dead, the cell then waits for it. Nothing is lost.
+Putting the stop off until a peer is heard would make every stop of a whole cell slow, and would end only the shorter cuts. `CleanRestart.ARunningMajorityGoesOnAfterOneOfItHasStoppedWhileCutOff` is expected to fail.

@@ -1,6 +1,6 @@
 # A VM that is reverted with its memory voted with an old log
 
-**Partly fixed.**
+**Fixed as far as a node can know.** The rest is the assumption on reverts in the guarantees.
 
 - **Found by** a model-made review of the log's membership rules, by reading.
 - **Showed:** in the simulator, a member confirms an entry, goes back to before it, and elects a third that lacks it once the leader has died.
@@ -11,8 +11,34 @@
 - **Narrowed later:** the argument below overlooked a third member that hears the leader but lags, and does not hear the VM. It knows of a commit that neither has. Votes now carry that index, and a log that ends before it wins no majority.
   `Reverted.AMemberThatHasOnlyHeardOfTheCommitElectsNobodyWithIt` shows it.
 - **Rejected:** giving up the seat after every long pause. A pause beside a dead member would then be a wait with no end, and a revert need not show on any clock.
-- **What remains:** nobody who has heard the VM or the leader since its snapshot is left, as when the third member was cut off for all that time. The two then hold just the bytes that they would hold had the VM
-  been paused and the entry never committed, and there the promises demand that they elect. No rule in the log can tell these apart. It takes evidence from outside the VM, such as a hypervisor's generation ID, which could not be tried here.
+- **What the log cannot see:** nobody who has heard the VM or the leader since its snapshot is left, as when the third member was cut off for all that time. The two then hold just the bytes that they would hold had the VM
+  been paused and the entry never committed, and there the promises demand that they elect. No rule in the log can tell these apart. It takes evidence from outside the VM, such as a hypervisor's generation ID.
   The same goes for a clone at its original's address whose original nobody has heard since.
-- **Tests:** `Reverted.AMemberThatHasHeardItSinceTakesItsVoteAway` fails without the fix. `Reverted.NobodyWhoHasHeardItSinceIsLeft` is expected to fail. Both model the revert, and no real VM was used.
+- **Tests:** `Reverted.AMemberThatHasHeardItSinceTakesItsVoteAway` fails without the fix. It models the revert, and no real VM was used.
 - **Cost:** about 4 bytes a pulse. After a link's reset, entries wait for the next pulse, up to 60 ms.
+
+## The proof
+
+Take members A, B and C, with C cut off from a moment T on. In one history B is paused at T, A dies, and B wakes. B and C are a majority with sound disks, and must elect.
+In the other, B's VM is saved at T, A and B commit a vote, A dies, the voter leaves and B is reverted. B and C hold the same bytes and get the same messages in both, so they act alike and lose the vote.
+B's clock jumps in both. The battle's other cell knows of the vote, but on three machines its members share these fates.
+`Reverted.APausedMemberElectsWithOneThatWasCutOff` plays the first history.
+
+## The hypervisor's word
+
+With `[vm] generation_file`, a member reads the generation ID, and takes a new nonce when that has changed. The ID goes into the nonce, since its random numbers have gone back too. It also forgets the seats that it holds for others.
+
+| When to read it | |
+|---|---|
+| Before each ballot, as first planned | A reverted leader needs none: it can commit another entry in the place of a lost one, with the member that was cut off |
+| At each tick, or each new session | A revert within 1.5 s may keep the session, and a commit takes less than a tick |
+| At the start of each turn of work, before anything is sent or applied | Chosen. It is one `pread` of 64 bytes |
+
+| Where to read it | |
+|---|---|
+| Debian 12's kernel log, which has a line for each change | The service may not read it, and the line comes some time after the VM runs again |
+| `vmclock` | It needs a far newer kernel |
+| A file that the operator names | Chosen, and unset by default. By QEMU's source, its `etc/vmgenid_guid` has the ID at byte 40 |
+
+No hypervisor was at hand, so neither that path nor the cost of reading it was tried. The generation belongs to `Disk` and not to `World`, since only the log asks for it.
+`Reverted.ItsHypervisorTellsItIfNobodyWhoHasHeardItSinceIsLeft` was seen to fail without the check.

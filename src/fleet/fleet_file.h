@@ -82,6 +82,10 @@ struct FleetFile {
   std::optional<TlsFiles> client_tls;
   std::optional<TlsFiles> link_tls;
   std::optional<Webhook> webhook;
+  // Where the hypervisor shows a VM's generation ID. With it, a member that is reverted with its memory gives
+  // up its vote. It is unset by default, as no path serves all hypervisors. Set it wherever a VM with a
+  // cell's member can be reverted. See journal/bugs/reverted-vm.md.
+  std::filesystem::path vm_generation_file;
   RemovedCells removed;
   // How the file that was loaded wrote each path.
   std::map<std::filesystem::path, std::string> spellings;

@@ -4,6 +4,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "support/system.h"
 
 namespace {
@@ -32,6 +34,19 @@ class Folder : public testing::Test {
   TempFolder root_;
   const std::filesystem::path path_ = root_ / "data" / "node";
 };
+
+TEST_F(Folder, ItsGenerationFollowsTheFileThatItIsGiven) {
+  FolderDisk disk(path_);
+  const std::filesystem::path file = root_ / "generation";
+  EXPECT_THAT([&] { disk.read_generation_from(file); }, ThrowsMessage<std::system_error>(HasSubstr(file)));
+  const auto show = [&](char id) { std::ofstream(file) << std::string(55, 0) << id << std::string(4040, 0); };
+  show('a');
+  disk.read_generation_from(file);
+  const uint64_t first = disk.generation();
+  EXPECT_EQ(disk.generation(), first);
+  show('b');
+  EXPECT_NE(disk.generation(), first);
+}
 
 TEST_F(Folder, KeepsWhatIsAppendedTruncatedAndRenamed) {
   {

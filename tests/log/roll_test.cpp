@@ -302,6 +302,30 @@ TEST_F(CleanRestart, NoSeatIsLeftWithAMemberThatHasJustFallenSilent) {
   EXPECT_TRUE(rig_.commit("second"));
 }
 
+TEST_F(CleanRestart, ASeatReachesAnHeirThatIsCutOffAsItIsHandedOn) {
+  lose(c_);
+  stop(b_);
+  rig_.sim.tap = [&](NodeId /*from*/, NodeId /*to*/, const Bytes& message) {
+    if (wire::decode<uint16_t>(message) == raft::TakeSeat::kType) rig_.partition({});
+  };
+  rig_.start(b_);
+  rig_.sim.run_for(15s);
+  ASSERT_FALSE(rig_.voter(b_));
+  rig_.sim.tap = nullptr;
+  rig_.heal();
+  EXPECT_TRUE(rig_.commit("second", 0, 20s));
+}
+
+TEST_F(CleanRestart, ARunningMajorityGoesOnAfterOneOfItHasStoppedWhileCutOff) {
+  lose(c_);
+  rig_.partition({});
+  rig_.sim.run_for(1s);
+  stop(b_);
+  rig_.heal();
+  rig_.start(b_);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(rig_.commit("second", 0, 20s)) << "the cell waits", "the cell waits");
+}
+
 TEST_F(Roll, ARunningMajorityGoesOnAfterOneOfItHasCrashed) {
   rig_.sim.crash(c_);
   rig_.restart(b_);
@@ -378,10 +402,30 @@ TEST_F(Reverted, AMemberThatHasOnlyHeardOfTheCommitElectsNobodyWithIt) {
   expect_recovery("second");
 }
 
-TEST_F(Reverted, NobodyWhoHasHeardItSinceIsLeft) {
+TEST_F(Reverted, ItsHypervisorTellsItIfNobodyWhoHasHeardItSinceIsLeft) {
   confirm_and_forget(false);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(rig_.stays_leaderless()) << "a leader lacks the entry",
-                   "a leader lacks the entry");
+  ++rig_.disks[b_].vm_generation;
+  expect_no_commit();
+  rig_.start(a_);
+  expect_recovery("second");
+}
+
+// Without a hypervisor's word, the two hold the same bytes as after the revert above.
+TEST_F(Reverted, APausedMemberElectsWithOneThatWasCutOff) {
+  rig_.sim.pause(b_, true);
+  rig_.partition({{b_, c_}});
+  rig_.sim.run_for(40ms);
+  rig_.sim.crash(a_);
+  rig_.sim.pause(b_, false);
+  EXPECT_TRUE(rig_.commit("second"));
+}
+
+TEST_F(Reverted, ANewGenerationCostsAHealthyCellNothing) {
+  for (const NodeId id : order_) {
+    ++rig_.disks[id].vm_generation;
+    rig_.sim.run_for(1s);
+    expect_recovery("first");
+  }
 }
 
 TEST(Seats, AFolderRefusesAFleetFileWithOtherMembers) {

@@ -17,6 +17,7 @@ class SimDisk : public Disk {
   void truncate(const std::string& name, size_t size) override;
   void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
+  uint64_t generation() override { return vm_generation; }
 
   // Keeps, drops, cuts or garbles what each file has had appended since its last sync. Call it after
   // Sim::crash for a power loss, and leave it out for a killed process.
@@ -33,6 +34,7 @@ class SimDisk : public Disk {
   int read_error = 0;
   // All that was ever appended.
   uint64_t written = 0;
+  uint64_t vm_generation = 0;
 
  private:
   struct File {

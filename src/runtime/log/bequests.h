@@ -19,6 +19,8 @@ class Bequests {
   // For a process that is about to stop. Once it is silent, this is repeated until its seat is kept.
   void leave();
   void on_pulse(const Peer& peer, bool first_of_session);
+  // This member's memory has gone back, so it may have passed them on already.
+  void forget_held() { held_.clear(); }
 
  private:
   struct Held {

@@ -9,6 +9,8 @@
 #include <algorithm>
 #include <climits>
 
+#include "base/hash.h"
+
 namespace duelcast {
 namespace {
 
@@ -48,6 +50,13 @@ class FolderDisk::OpenFile {
   void sync_and_close() {
     checked(::fdatasync(descriptor_), "sync", path_);
     checked(::close(std::exchange(descriptor_, -1)), "close", path_);
+  }
+
+  // Each further byte that a hypervisor serves is an exit from the VM. QEMU's ID is bytes 40 to 55.
+  uint64_t hash_of_start() const {
+    std::array<char, 64> start{};
+    const ssize_t size = checked(::pread(descriptor_, start.data(), start.size(), 0), "read", path_);
+    return hash64({start.data(), static_cast<size_t>(size)});
   }
 
   std::string read() const {
@@ -92,6 +101,12 @@ FolderDisk::FolderDisk(fs::path path, Access access)
 }
 
 FolderDisk::~FolderDisk() = default;
+
+void FolderDisk::read_generation_from(const fs::path& file) {
+  generation_ = std::make_unique<OpenFile>(file, O_RDONLY | O_NONBLOCK);
+}
+
+uint64_t FolderDisk::generation() { return generation_ ? generation_->hash_of_start() : 0; }
 
 std::vector<std::string> FolderDisk::list() {
   std::vector<std::string> names;

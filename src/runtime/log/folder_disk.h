@@ -28,6 +28,10 @@ class FolderDisk : public Disk {
   void truncate(const std::string& name, size_t size) override;
   void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
+  uint64_t generation() override;
+
+  // The generation is then the start of that file, which must change in place. Throws std::system_error.
+  void read_generation_from(const std::filesystem::path& file);
 
  private:
   class OpenFile;
@@ -40,6 +44,7 @@ class FolderDisk : public Disk {
   std::filesystem::path path_;
   bool repairs_;
   std::unique_ptr<OpenFile> folder_;
+  std::unique_ptr<OpenFile> generation_;
   // Syncing these files again needs no sync of the folder.
   std::set<std::string> durable_names_;
   // A failed write-back is reported only to a descriptor that was open, so each stays open until its sync.

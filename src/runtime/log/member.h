@@ -31,7 +31,7 @@ class CellMember {
   template <class Message>
   void on_flow(NodeId from, Message message);
   bool has_gone_back(Peer& peer, const Pulse& pulse);
-  void start_afresh(const Pulse& told);
+  void start_afresh(uint64_t news);
   void on_pulse(NodeId from, const Pulse& pulse);
   void tick();
   void work();
@@ -49,6 +49,7 @@ class CellMember {
   const uint32_t seats_;
   Founding founding_;
   std::deque<Log> logs_;
+  uint64_t generation_ = context_.disk.generation();
   bool started_ = false;
   bool pulse_due_ = false;
   uint64_t last_pulse_ = 0;
