@@ -10,7 +10,13 @@
 
 Between two machines, the third opinion is the edge's own clock as it ran before any step that the other has not made (`TokenClock.OneOfTwoMachinesFindsThatItIsAhead`).
 
-**Open.** A lone machine that steps ahead looks just like a slow one that is put right. One of two that starts ahead cannot tell that from the other being behind. Taking the earlier time would let expired tokens vote (`TokenClock.ALoneMachineFindsThatItIsAhead` and `OneOfTwoMachinesFindsThatItHasStartedAhead`, expected to fail).
+**What no node can know.** Take a lone machine whose clock steps two hours on, and a token that expired an hour ago by that clock. If the clock was slow and has been put right, the token must be refused. If it was right, the token is fresh and must vote.
+The machine sees the same in both. So does one of two that starts ahead, which may as well be right beside one that is behind. Two tests asked for the impossible here, and were expected to fail.
+
+**The platform as a witness.** Its clock dates the tokens, so it now counts as one more and wins a tie. It is read from `Duelcast-Timestamp` on calls with the platform's key, and from the `Date` of the webhook's answers.
+A call's own `Date` header was rejected, since a back end that sends a wrong one today would begin to revive tokens. A reading within 5 s of the edge's clock counts as agreeing, so that whole seconds and slow calls lengthen no token.
+A call that was held up for longer lengthens them by that much until the next reading. A reading lapses after an hour. In a fleet of one or two machines, the node that has the newest tells the edges once a second.
+Without any, the clock is an assumption in the guarantees. `TokenClock.ThePlatformTells*` and `Door.OnlyThePlatformsTimestamp*` replace the two tests, and the first was seen to fail.
 
 **Test.** `TokenClock.OneMachinesWrongClockMovesNoOtherAndIsOutvotedIfItIsAhead`.
 

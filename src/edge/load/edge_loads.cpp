@@ -110,6 +110,11 @@ WallMs EdgeLoads::token_clock() const {
   for (const auto& reading : std::views::values(clocks_)) {
     if (node_.now() < reading.second + kClockKept) add(reading);
   }
+  if (const std::optional<WallMs> platform = platform_.now()) {
+    // It states whole seconds, which take a while to come.
+    const bool agrees = *platform + kClockKept / 1ms > own;
+    clocks.insert(clocks.end(), clocks.size() == 1 ? 2 : 1, agrees ? own : *platform);
+  }
   if (clocks.size() == 2) add(agreed_);
   std::ranges::sort(clocks);
   return std::min(own, clocks[clocks.size() / 2]);

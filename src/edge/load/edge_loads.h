@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/clocks/platform_clock.h"
 #include "contracts/placement/homes.h"
 #include "runtime/node/node.h"
 
@@ -28,8 +29,10 @@ class EdgeLoads : public Part {
   bool worse_off() const { return worse_off_; }
   // The upper median of these machines' wall clocks, or this one's if that is earlier. Tokens expire by it,
   // so that an edge whose clock is ahead does not refuse them all. If they are few, a stage cell's count too.
-  // Between two, this one's counts as it ran before any step that the other has not made.
+  // So does the platform's, which wins a tie. Without that, this one's counts between two as it ran before
+  // any step that the other has not made.
   WallMs token_clock() const;
+  PlatformClock& platform_clock() { return platform_; }
   // Sends each of the others a packet.
   void knock();
 
@@ -48,6 +51,7 @@ class EdgeLoads : public Part {
   absl::btree_map<MachineNumber, std::pair<WallMs, Time>> clocks_;
   // What this machine's wall clock read at the start, or when it last agreed with another's, and when.
   std::pair<WallMs, Time> agreed_{node_.world().wall_ms(), node_.now()};
+  PlatformClock platform_{node_};
   // When each last posted, if it then was open, its links held and it did not stall.
   absl::btree_map<NodeId, Time> firm_;
   bool worse_off_ = false;
