@@ -16,3 +16,6 @@ A battle could also go on counting in a draining cell while it was capped in ano
 **A second way,** found by a model-made test of the operator's tools: the second order waited only for the lanes that were capped. A quiet lane of an earlier cell had yet to learn of its spill, and took one more batch after the last cell's `full`.
 It now waits for those lanes too, and they are sent their spills. So `full` waits while such a lane is silent, as the clock does.
 `TwoRooms.NoLaneTakesANewIdOnceAFurtherCellHasAnsweredFull` was seen to fail, and `tests/bugs/operator/quiet-lane-counts-after-full.py` is the finder's case.
+
+**The wait had no end in a lost battle,** which was found by reading. A lane that has lost its votes logs no cap, so the second order never came, and the battle's other lanes handed back every batch with one of its new IDs, other battles' votes included.
+A lost battle has no final to protect, so its second order now goes at once. `VoteRoom.ALostBattleThatIsCappedHoldsUpNoOthersVotes` was seen to fail.

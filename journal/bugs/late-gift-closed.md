@@ -1,12 +1,13 @@
-# A late gift is `closed` although its ID is in the final (open)
+# A late gift is `closed` although its ID is in the final
 
 - **Found by** the auditor, a model-made check of clients' records.
 - **Showed:** an ID counts as a free vote. Once the lanes have dropped their IDs, it is sent as a gift and answered `closed`. A free vote's own retry is `expired` by then.
 - **Cause:** the ledger has only gifts, and absence from it is read as absence from the final.
 - **Done:** the `votes` promise and the auditor had been weakened to allow this. Both are strict again.
-- **Test:** `tests/bugs/votes/late-gift-closed.py`, which is expected to fail.
+- **Fix:** gifts and free votes have [IDs of their own](../vote-names.md), so the late gift is another vote and `closed` is true. The table below had rejected that, as one ID can then count twice. A retry has the same kind, so no vote does.
+- **Test:** `tests/bugs/votes/late-gift-closed.py`.
 
-No cure was built. These were weighed:
+These were weighed under the old rule:
 
 | Cure | Why not |
 |---|---|

@@ -20,3 +20,8 @@
 - **Cost of these two:** the confirmation has changed, in link version 8. A restart without a loss looks the same, so such a battle's new votes then wait for the silent cell too, as its close does.
   If a battle closes before a lane has its spill, its late votes need the further cell for their `closed`.
   At first they did so even if no further lane had a vote, which a model-made test of the fix found. Such a seal now goes alone (`EarlySpill.ALateVoteNeedsNoFurtherCell*`).
+- **A third way to the same answer,** found by a model-made test on real processes: the request for a battle's gift list carried a seal too, without the spills, and mostly came first as it needs no commit. A sealed lane takes no spill.
+  Sending the spills along would have kept two paths that must agree. The request now only makes the lane report the battle, and `add_seal` makes every seal. `Gifts.AFollowerServesThemOnceTheShardHasSealedTheLane*` was seen to fail.
+  A lane that has missed its seal gives its list one commit of the stage later.
+- **A spill that went with a seal did not wait for a removal,** found by reading and shown in the simulator. The first lane refused a gift for a removed host. After a whole stage's restart and a take-down it forwarded a late copy to a lane that lacked the removal and still counted, and the final had the gift.
+  Holding the seal back would have held the confirmations of the shard's other battles. While any lane is unheard, such a spill now lets further lanes only look votes up, by a flag on its round. `EarlySpill.AGiftThatWasRefusedForARemovedHost*` was seen to fail.

@@ -19,13 +19,13 @@ void GiftServer::take(NodeId from, const AskGifts& ask) {
   GiftsSent refusal{ask.request, ask.battle};
   if (ask.lane.log >= lanes_.size() || !lanes_[ask.lane.log]->caught_up()) return node_.send(from, refusal);
   Lane& lane = *lanes_[ask.lane.log];
-  if (lane.id() == ask.lane && lane.state().open(ask.seal.poll)) {
-    lane.take(from, tally::Orders{ask.lane, {.seal = {ask.seal}}});
+  if (lane.id() == ask.lane && lane.state().open(ask.poll)) {
+    lane.ask_for_orders(from, ask.poll);
     return node_.send(from, refusal);
   }
-  const Key key{ask.lane, ask.seal.poll};
+  const Key key{ask.lane, ask.poll};
   if (!sorted_.contains(key)) {
-    auto records = lane.id() == ask.lane ? lane.state().sealed_records(ask.seal.poll) : std::nullopt;
+    auto records = lane.id() == ask.lane ? lane.state().sealed_records(ask.poll) : std::nullopt;
     refusal.gone = lane.leads();
     if (!records) return node_.send(from, refusal);
     sort(key, std::move(*records));

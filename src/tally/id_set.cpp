@@ -139,11 +139,12 @@ void IdSet::add_gifts(std::string_view records, std::vector<Gift>& gifts) {
   }
 }
 
-void IdSet::insert_records(std::string_view records, uint32_t unknown) {
+void IdSet::insert_records(std::string_view records, uint32_t unknown,
+                           const std::function<void(const VoteId& id, uint32_t round)>& limited) {
   struct Record {
     VoteId id;
     uint8_t tag = 0;
-    uint32_t gift = 0;
+    uint32_t tail = 0;
     uint32_t hash = 0;
   };
   std::array<Record, 32> room;
@@ -153,12 +154,13 @@ void IdSet::insert_records(std::string_view records, uint32_t unknown) {
       Record& record = room[count];
       reader.get(record.id);
       reader.get(record.tag);
-      if ((record.tag & kGift) != 0) reader.get(record.gift);
+      if (bytes_of(record.tag) > kRecordBytes) reader.get(record.tail);
+      if ((record.tag & kLimited) != 0 && limited) limited(record.id, record.tail);
       if ((unknown >> (record.tag & kHost) & 1U) != 0) record.tag |= kUnknown;
       record.hash = prepare(record.id);
     }
     for (const Record& record : std::span(room).first(count))
-      add(record.id, record.hash, record.tag, record.gift);
+      add(record.id, record.hash, record.tag, record.tail);
   }
 }
 

@@ -19,7 +19,7 @@ namespace duelcast {
 
 class IdSet {
  public:
-  // The ID, then a tag with the host's number. A gift's points follow.
+  // The ID, then a tag with the host's number. A gift's points follow, or a limited vote's round.
   static constexpr size_t kRecordBytes = sizeof(VoteId) + 1;
 
   struct Counted {
@@ -50,6 +50,9 @@ class IdSet {
   Counted insert(const VoteId& id, uint32_t hash, HostNumber host, uint32_t gift = 0) {
     return add(id, hash, gift == 0 ? host : host | kGift, gift);
   }
+  Counted insert_limited(const VoteId& id, uint32_t hash, HostNumber host, uint32_t round) {
+    return add(id, hash, host | kLimited, round);
+  }
 
   size_t size() const { return size_; }
   // Appends the records so far, without copying. Later inserts leave those bytes alone.
@@ -57,8 +60,9 @@ class IdSet {
   // Appends the gifts among the records of one such piece, and those that may be gifts.
   static void add_gifts(std::string_view records, std::vector<Gift>& gifts);
   // Inserts the records of one such piece. Format 1 kept no points, so `unknown` has a bit for each host
-  // whose votes may have been gifts.
-  void insert_records(std::string_view records, uint32_t unknown = 0);
+  // whose votes may have been gifts. Each limited vote is shown to `limited`.
+  void insert_records(std::string_view records, uint32_t unknown = 0,
+                      const std::function<void(const VoteId& id, uint32_t round)>& limited = {});
   // Offers the records from the newest on, and drops them until `drop` declines one. No insert may follow.
   void drop_newest(const std::function<bool(const Counted&)>& drop);
 
@@ -74,6 +78,7 @@ class IdSet {
   static constexpr uint8_t kHost = 0x1f;
   static constexpr uint8_t kGift = 0x20;
   static constexpr uint8_t kUnknown = 0x40;
+  static constexpr uint8_t kLimited = 0x80;
 
   // It fills from the front, and overflows into the next bucket of its part.
   struct Bucket {
@@ -114,14 +119,14 @@ class IdSet {
     }
   }
 
-  Counted add(const VoteId& id, uint32_t hash, uint8_t tag, uint32_t gift) {
+  Counted add(const VoteId& id, uint32_t hash, uint8_t tag, uint32_t tail) {
     if (size_ == grow_at_) grow();
     const Probe found = probe(id, hash);
     if (found.record != nullptr) return read(found.record);
     if (block_room_ < kLongestRecord) add_block();
     std::memcpy(next_record_, &id, sizeof id);
     next_record_[sizeof id] = static_cast<char>(tag);
-    std::memcpy(next_record_ + kRecordBytes, &gift, sizeof gift);
+    std::memcpy(next_record_ + kRecordBytes, &tail, sizeof tail);
     found.bucket->hashes[found.slot] = hash | kUsed;
     found.bucket->places[found.slot] = next_place_;
     const uint32_t bytes = bytes_of(tag);
@@ -132,7 +137,9 @@ class IdSet {
     return {};
   }
 
-  static uint32_t bytes_of(uint8_t tag) { return (tag & kGift) != 0 ? kLongestRecord : kRecordBytes; }
+  static uint32_t bytes_of(uint8_t tag) {
+    return (tag & (kGift | kLimited)) != 0 ? kLongestRecord : kRecordBytes;
+  }
   static Counted read(const char* record);
   const char* match(const Bucket& bucket, const VoteId& id, uint32_t hash) const;
   std::string_view records_of(size_t block) const;

@@ -134,13 +134,19 @@ void Lane::take(const tally::Confirm::Item& item) {
 
 // A bar of nobody makes an entry, for which followers recount if the stage cannot hear this member. It also
 // puts the battle among the holdings, so it expires if the shard has retired it and watches no more.
-void Lane::ask_for_orders(const Bytes& batch) {
+void Lane::ask_for_briefing(const Bytes& batch) {
   Poll poll;
   Vote vote;
   for (BatchReader reader(batch.view()); !reader.done();) {
     if (reader.read(poll, vote) && state_.open(poll)) orders_.bar.push_back({poll});
   }
   tally_.gathered(0);
+  reporter_.report_all(*this, poll.shard);
+}
+
+// A lane that has gone back may know nothing of the battle, and reports it only once it has that bar.
+void Lane::ask_for_orders(NodeId stage, const Poll& poll) {
+  take(stage, tally::Orders{id(), {.bar = {{poll}}}});
   reporter_.report_all(*this, poll.shard);
 }
 

@@ -28,6 +28,8 @@ class Lane : public Machine {
   void take(const tally::Confirm::Item& item);
   // For a follower. A stage may have no link to the leader.
   void pass_on(NodeId from, const Bytes& message);
+  // Shows a battle that is open here to its shard, which answers with the orders that the lane lacks.
+  void ask_for_orders(NodeId stage, const Poll& poll);
   // Proposes what it has gathered, if anything.
   void propose();
 
@@ -80,7 +82,7 @@ class Lane : public Machine {
   void forward(const LogId& shard, std::map<LaneState::Place, LaneState::Part> parts, size_t votes,
                const tally::Votes& message, HeldAnswers::Reply reply);
   void answer(Proposal& proposal);
-  void ask_for_orders(const Bytes& batch);
+  void ask_for_briefing(const Bytes& batch);
 
   Node& node_;
   Tally& tally_;
@@ -88,7 +90,7 @@ class Lane : public Machine {
   LogNumber number_;
   LaneState state_;
   HeldAnswers held_;
-  Briefing briefing_{node_, [this](const Bytes& batch) { ask_for_orders(batch); }};
+  Briefing briefing_{node_, [this](const Bytes& batch) { ask_for_briefing(batch); }};
   bool founded_ = false;
   bool leads_ = false;
   uint32_t reign_ = 0;

@@ -34,6 +34,11 @@ const LaneReport& LaneState::Box::report(LaneReport& report) const {
   return report;
 }
 
+uint16_t LaneState::Box::quota_left(const Vote& vote, uint32_t round) const {
+  const auto found = spent.find(vote.id.low + round);
+  return found == spent.end() ? vote.quota : vote.quota - std::min(vote.quota, found->second);
+}
+
 struct LaneState::Step {
   Poll poll;
   Vote vote;
@@ -67,7 +72,7 @@ struct LaneState::Step {
     for (Step& step : steps) {
       if (step.new_poll) {
         box = box_for(step.poll);
-        most = std::min(head.share, head.pause.of(step.poll));
+        most = (head.round & Spill::kLookOnly) != 0 ? 0 : std::min(head.share, head.pause.of(step.poll));
       }
       if (step.new_poll && box != nullptr) {
         __builtin_prefetch(box, 1);
@@ -103,14 +108,19 @@ inline VoteAnswer LaneState::decide(const Step& step, const tally::EntryHead& he
   const Spill* spill = box->shut ? spill_of(box->poll, head.round) : nullptr;
   const bool taking = box->status == Status::open && !barred && spill == nullptr && !box->full &&
                       box->ids.size() < step.most && ids_ < head.pause.lane;
-  const IdSet::Counted first =
-      taking ? box->ids.insert(vote.id, step.hash, vote.host, vote.gift) : box->ids.find(vote.id, step.hash);
+  const bool over_quota = vote.limited() && box->quota_left(vote, head.round) == 0;
+  const IdSet::Counted first = !taking || over_quota ? box->ids.find(vote.id, step.hash)
+                               : vote.limited()
+                                   ? box->ids.insert_limited(vote.id, step.hash, vote.host, head.round)
+                                   : box->ids.insert(vote.id, step.hash, vote.host, vote.gift);
   if (first.host != kNoHost) return repeated(first, vote);
   if (spill != nullptr && (!spill->to.empty() || (!spill->everywhere && box->status == Status::open)))
     return kSpilled;
   if (barred && box->status == Status::open) return {Verdict::unknown_host};
   if (!taking) return {refuse(*box, head.share, spill != nullptr)};
+  if (over_quota) return {Verdict::forbidden};
 
+  if (vote.limited()) box->spend(vote.id, head.round);
   if (vote.host >= box->points.size()) box->points.resize(vote.host + 1);
   Points& points = box->points[vote.host];
   (vote.gift == 0 ? points.free : points.gift) += vote.points();
@@ -179,7 +189,9 @@ std::map<LaneState::Place, LaneState::Part> LaneState::split(std::string_view ba
     if (!leaving || (box != nullptr && box->ids.find(vote.id, box->ids.prepare(vote.id)).host != kNoHost)) {
       next = own;
     } else if (spill != nullptr) {
-      next = {spill->to[lane_of(vote.id, spill->key, spill->to.size())], spill->to_round};
+      next = {spill->to[lane_of_vote(vote, spill->key, spill->to.size())],
+              spill->to_round | (own.second & Spill::kLookOnly)};
+      if (vote.limited()) vote.quota = box->quota_left(vote, own.second);
     }
     Part& part = parts[next];
     part.batch.add(poll, vote);
@@ -201,6 +213,7 @@ uint32_t LaneState::round_of(const Poll& poll) const {
 }
 
 const Spill* LaneState::spill_of(const Poll& poll, uint32_t round) const {
+  round &= ~Spill::kLookOnly;
   const auto found = spills_.find(poll);
   return found != spills_.end() && round < found->second.size() ? &found->second[round] : nullptr;
 }
@@ -233,7 +246,7 @@ size_t LaneState::revise(std::string_view batch, bool confirmed, std::span<VoteA
   size_t withheld = 0;
   for (VoteAnswer& answer : answers) {
     if (reader.read(poll, vote)) box = find(poll);
-    if (!answer.saved() && answer.verdict != Verdict::full) continue;
+    if (!answer.saved() && answer.verdict != Verdict::full && answer.verdict != Verdict::forbidden) continue;
     if (box == nullptr || box->status >= Status::expired) {
       answer = {Verdict::expired};
     } else if (box->status == Status::sealed) {
@@ -361,6 +374,7 @@ void LaneState::lose(Box& box) {
 void LaneState::drop_ids(Box& box) {
   ids_ -= box.ids.size();
   box.ids = IdSet(key_);
+  box.spent = {};
   box.status = Status::expired;
   box.reigns = std::vector<Reign>();
   spills_.erase(box.poll);
@@ -529,7 +543,7 @@ bool LaneState::keep_restoring() {
   for (const size_t enough = ids_ + 30'000; ids_ < enough && !unrestored_.empty(); unrestored_.pop_front()) {
     const auto& [box, records, unknown] = unrestored_.front();
     const size_t before = box->ids.size();
-    box->ids.insert_records(records.view(), unknown);
+    box->ids.insert_records(records.view(), unknown, std::bind_front(&Box::spend, box));
     ids_ += box->ids.size() - before;
   }
   return !unrestored_.empty();

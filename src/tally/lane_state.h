@@ -44,7 +44,8 @@ class LaneState {
   // and gives a batch of those.
   Bytes look_up(std::string_view batch, std::vector<VoteAnswer>& answers);
   // The batch by the lanes that must decide its votes, of which `own` is this one. Empty if it decides them
-  // all. It may have forgotten a spill of the `unspilled` battles, so it gives their new IDs to kNowhere.
+  // all. A limited vote goes on with what is left of its quota. It may have forgotten a spill of the
+  // `unspilled` battles, so it gives their new IDs to kNowhere.
   std::map<Place, Part> split(std::string_view batch, const Place& own, std::span<const uint64_t> unspilled);
   // Whether every battle of the batch has closed, so that its answers need no stage.
   bool all_closed(std::string_view batch) const;
@@ -102,6 +103,9 @@ class LaneState {
     // Fills in `report`, whose room is thus reused, and gives it back.
     const LaneReport& report(LaneReport& report) const;
     uint64_t position() const { return position_of({points.data(), points.size()}); }
+    // Of a limited vote's quota, what its viewer's votes of that round have left.
+    uint16_t quota_left(const Vote& vote, uint32_t round) const;
+    void spend(const VoteId& id, uint32_t round) { ++spent[id.low + round]; }
 
     Status status = Status::open;
     bool changed = false;
@@ -116,6 +120,9 @@ class LaneState {
     std::vector<Reign> reigns;
     // See Standing::flags.
     uint8_t seal = 0;
+    // How many limited votes have counted, by the sum of their viewer's hash and their round. A chain of
+    // lanes may come here twice, and must take each off the quota once.
+    absl::flat_hash_map<uint64_t, uint16_t> spent;
   };
   struct PollHash {
     size_t operator()(const Poll& poll) const {

@@ -46,5 +46,31 @@ TEST_F(Door, AGiftsFateIsKnownLongAfterTheLanesHaveForgottenIt) {
     EXPECT_THAT(refusal("GET", battle + "/gifts" + bad), StartsWith("400")) << bad;
 }
 
+TEST_F(Door, AGiftAndAFreeVoteWithOneIdAreTwoVotes) {
+  const std::string battle = create(R"("result_s": 1)");
+  const std::string viewer = token({.battle = id_of(battle)});
+  const auto cast = [&](uint64_t number, bool gift) {
+    return ok("POST", battle + "/votes", gift ? kKey : viewer,
+              fmt::format(R"({{"id": "{}", {}}})", to_string(VoteId{number, 0}),
+                          gift ? R"("host": "ana", "points": 100)" : R"("host": "bo")"));
+  };
+  for (const std::string verdict : {"counted", "already_counted"}) {
+    for (const auto& [number, gift] : {std::pair(1, false), {1, true}, {2, true}, {2, false}, {3, false}}) {
+      EXPECT_EQ(cast(number, gift),
+                boost::json::value(
+                    {{"verdict", verdict}, {"host", gift ? "ana" : "bo"}, {"points", gift ? 100 : 1}}));
+    }
+  }
+  ok("POST", battle + "/end");
+  EXPECT_EQ(cast(3, true).at("verdict"), "closed");
+  sim.run_for(130s);
+  EXPECT_EQ(cast(1, true).at("verdict"), "already_counted");
+  EXPECT_EQ(cast(3, true).at("verdict"), "closed");
+  const boost::json::value result = ok("GET", battle);
+  EXPECT_EQ(result.at_pointer("/hosts/0/gift_points"), 200);
+  EXPECT_EQ(result.at_pointer("/hosts/1/free_points"), 3);
+  EXPECT_EQ(ok("GET", battle + "/gifts").at("gifts").as_array().size(), 2);
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "contracts/messages/tally.h"
 #include "contracts/messages/vote_batch.h"
 #include "support/fleet_draft.h"
 #include "support/known_bug.h"
@@ -125,6 +126,42 @@ TEST_P(VoteRoom, AFullBattleClosesOnTime) {
   const BattlePtr read = *cluster.command(greedy.id, command::Read{});
   EXPECT_NEAR(read->closed_ms - read->created_ms, 15'000, 1000);
   expect_final(greedy, "capped");
+}
+
+// One of its lanes loses its votes. The other one is shared with a calm battle.
+TEST_P(VoteRoom, ALostBattleThatIsCappedHoldsUpNoOthersVotes) {
+  Voted& lost = create();
+  Voted* calm = &create();
+  while (calm->id.shard != lost.id.shard) calm = &create();
+  const Ballot ballot = ballot_of(lost);
+  uint64_t id = 0;
+  const auto cast_in = [&](size_t lane, int votes) {
+    for (; votes > 0; ++id) {
+      if (lane_of({id, 1}, ballot.key, ballot.lanes.size()) != lane) continue;
+      --votes;
+      ++open;
+      cast(lost, id);
+    }
+  };
+  const std::vector<NodeId> members = members_of(ballot.lanes[0].cell);
+  for (const NodeId member : members) cluster.back_up(member);
+  cast_in(0, 5);
+  cluster.await("the answers", [&] { return open == 0; });
+  for (const NodeId member : members) cluster.crash(member);
+  for (const NodeId member : members) cluster.restart(member, DiskState::old);
+  cluster.run_for(5s);
+  cast_in(0, 1);
+  cluster.await("the loss", [&] { return lost.count(Verdict::expired) == 1; });
+
+  for (uint64_t turn = 0; turn < kRoom / 100; ++turn, cluster.run_for(50ms)) {
+    cast_in(1, 100);
+    ++open;
+    cast(*calm, turn);
+  }
+  cluster.run_for(2s);
+  EXPECT_EQ(calm->count(Verdict::counted), kRoom / 100);
+  EXPECT_GT(lost.count(Verdict::full), 0);
+  EXPECT_EQ(cluster.end(lost.id), std::nullopt);
 }
 
 class Spill : public VoteRoom {
@@ -409,6 +446,44 @@ TEST_P(EarlySpill, AResentVoteCountsOnceAfterARestoreWithARemovalAndASilentCell)
   const uint64_t points = cluster.end(battle.id).value().at(0);
   EXPECT_EQ((*cluster.command(battle.id, command::Read{}))->outcome, Outcome::exact);
   EXPECT_EQ(points, 1);
+}
+
+// The further cells miss the removal, so the first gets its spill only with its seal. After the stage's
+// restart they count on until it has heard them.
+TEST_P(EarlySpill, AGiftThatWasRefusedForARemovedHostDoesNotCountAfterATakeDown) {
+  Voted& battle = create();
+  cluster.command(battle.id, command::UnseatHost{"host1", true});
+  const Ballot ballot = ballot_of(battle);
+  const std::vector<NodeId> stages = cluster.with_role(Role::stage);
+  const auto cut_further_cells = [&](bool cut) {
+    for (const NodeId tally : cluster.with_role(Role::tally)) {
+      if (cluster.member(tally).cell == ballot.lanes[0].cell) continue;
+      for (const NodeId stage : stages) cluster.sim().block(stage, tally, cut);
+    }
+  };
+  for (const client::EdgeNumber edge : {0, 0, 1, 1}) cluster.add_viewer(edge).join(battle.id, {});
+  ASSERT_TRUE(cluster.sim().run_until([&] { return cluster.total(Role::stage, "stage_spills_total") > 0; }));
+  cut_further_cells(true);
+  const VoteId gift = cluster.gift(battle.id, 1, 500);
+  cluster.await("the refusal", [&] { return cluster.gift_answers.contains(gift); });
+  ASSERT_EQ(cluster.gift_answers.at(gift).verdict, Verdict::unknown_host);
+
+  for (const NodeId id : stages) cluster.crash(id);
+  for (const NodeId id : stages) cluster.restart(id);
+  cluster.run_for(3s);
+  cluster.begin_command(battle.id, command::TakeDown{});
+  cluster.run_for(3s);
+  // A copy that was held up on its way. The lane's report of it brings the seal.
+  const LogId lane = ballot.lanes[lane_of(gift, ballot.key, ballot.lanes.size())];
+  const NodeId leader = leader_of(cluster.sim(), lane.cell, lane.log);
+  for (const Vote& vote : {Vote{{1, 1}}, Vote{gift, 1, 500}}) {
+    BatchWriter copy;
+    copy.add(ballot.poll, vote);
+    cluster.sim().node(leader).receive(node_id("edge0"), pack(tally::Votes{0, lane, copy.take()}));
+    cluster.run_for(1s);
+  }
+  cut_further_cells(false);
+  EXPECT_EQ(cluster.end(battle.id).value().at(1), 0);
 }
 
 TEST_P(EarlySpill, ALateVoteNeedsNoFurtherCellIfNoneWasForwarded) {

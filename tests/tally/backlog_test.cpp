@@ -63,7 +63,7 @@ TEST_F(Backlog, AResendJoinsItsVoteAndIsToldWhatThatCounted) {
 }
 
 TEST_F(Backlog, AnIdThatIsRefusedForARemovedHostStillCountsForAnother) {
-  rig.watcher->bar(rig.ballot.lanes[0], {rig.ballot.poll, 1U << 1U});
+  rig.watcher->orders_for(rig.ballot.lanes[0]).bar.push_back({rig.ballot.poll, 1U << 1U});
   rig.sim.run_for(200ms);
   freeze_stage();
   rig.cast(many_votes(10, 2));

@@ -15,7 +15,8 @@ TEST(Forwarding, AFurtherCellsOutageHoldsUpNoOtherVoteOfASharedBatch) {
   Ballot calm = rig.ballot;
   ++calm.poll.serial;
   const LogId further = replica_of(rig.sim, rig.members(102)[0]).id(0);
-  for (const LogId& lane : rig.ballot.lanes) rig.watcher->spill(lane, {rig.ballot.poll, {further}});
+  for (const LogId& lane : rig.ballot.lanes)
+    rig.watcher->orders_for(lane).spill.push_back({rig.ballot.poll, {further}});
   rig.sim.run_for(200ms);
   for (const NodeId id : rig.members(102)) rig.sim.crash(id, true);
 
@@ -48,7 +49,8 @@ TEST(Forwarding, VotesThatWaitForOneCellLeaveRoomForAnothers) {
   EXPECT_FALSE(refused(103, 1));
 }
 
-TEST(Gifts, AFollowerServesThemOnceItHasPassedTheSealOnButCallsNoneGone) {
+// Only the shard's own seal comes with the lane's spills.
+TEST(Gifts, AFollowerServesThemOnceTheShardHasSealedTheLaneButCallsNoneGone) {
   VoteRig rig({.logs = 1});
   ASSERT_EQ(rig.await(rig.cast(std::array{Vote{{1, 1}, 0, 5}})).verdict, Verdict::counted);
   const NodeId follower = rig.members()[rig.members()[0] == rig.lane_leader() ? 1 : 0];
@@ -56,13 +58,15 @@ TEST(Gifts, AFollowerServesThemOnceItHasPassedTheSealOnButCallsNoneGone) {
   std::optional<GiftsSent> sent;
   rig.sim.node(stage).on<GiftsSent>([&](NodeId /*from*/, GiftsSent message) { sent = std::move(message); });
   const auto ask = [&](NodeId member) {
-    rig.sim.node(stage).send(member, AskGifts{.lane = rig.ballot.lanes[0], .seal = {rig.ballot.poll, 5}});
+    rig.sim.node(stage).send(member, AskGifts{.lane = rig.ballot.lanes[0], .poll = rig.ballot.poll});
     rig.sim.run_for(200ms);
     return std::exchange(sent, std::nullopt).value();
   };
+  EXPECT_FALSE(ask(rig.lane_leader()).page);
+  EXPECT_EQ(rig.vote(2, 0).verdict, Verdict::counted);
+  rig.close(/*told=*/false);
   EXPECT_FALSE(ask(follower).page);
   EXPECT_EQ(ask(follower).page.value().gifts.size(), 1);
-  rig.close();
   rig.expire();
   EXPECT_FALSE(ask(follower).gone);
   EXPECT_TRUE(ask(rig.lane_leader()).gone);

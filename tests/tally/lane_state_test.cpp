@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "common/votes/vote_names.h"
 #include "contracts/messages/vote_batch.h"
+#include "contracts/model/grant.h"
 #include "tally/lane_formats.h"
 
 namespace duelcast {
@@ -86,6 +88,80 @@ TEST(LaneState, TakesAllTheSpillsThatComeWithASeal) {
       needed);
   state.obey(needed);
   EXPECT_EQ(state.round_of(kPoll), 2);
+}
+
+Bytes limited_batch(uint64_t viewer, uint64_t id, uint16_t quota) {
+  BatchWriter writer;
+  writer.add(kPoll, {.id = {viewer << 32U, id}, .quota = quota});
+  return writer.take();
+}
+
+Verdict cast_limited(LaneState& state, uint64_t viewer, uint64_t id, uint16_t quota, uint32_t round = 0) {
+  std::vector<VoteAnswer> answers;
+  state.count(limited_batch(viewer, id, quota).view(), {.round = round}, answers);
+  return answers.at(0).verdict;
+}
+
+TEST(LaneState, KeepsEachViewerToItsQuotaThroughASnapshot) {
+  LaneState state(1);
+  for (const uint64_t id : {1, 2}) EXPECT_EQ(cast_limited(state, 7, id, 2), Verdict::counted);
+  EXPECT_EQ(cast_limited(state, 8, 1, 2), Verdict::counted);
+  LaneState copy(2);
+  copy.restore(state.snapshot());
+  for (LaneState* each : {&state, &copy}) {
+    EXPECT_EQ(cast_limited(*each, 7, 3, 2), Verdict::forbidden);
+    EXPECT_EQ(cast_limited(*each, 7, 1, 2), Verdict::already_counted);
+    EXPECT_EQ(cast_limited(*each, 8, 2, 2), Verdict::counted);
+    EXPECT_EQ(cast_limited(*each, 8, 3, 2), Verdict::forbidden);
+    EXPECT_THAT(reports(*each).at(0).points, ElementsAre(Points{4, 0}));
+  }
+}
+
+TEST(LaneState, TakesEachRoundOffAQuotaOnceWhenTheChainComesBack) {
+  const LogId own{9, 101, 0};
+  const LogId further{9, 102, 0};
+  LaneState first(1);
+  cast_limited(first, 7, 1, 10);
+  first.obey({.spill = {{kPoll, {further}}}});
+  for (const uint64_t id : {2, 3}) EXPECT_EQ(cast_limited(first, 7, id, 2, 1), Verdict::counted);
+  EXPECT_EQ(cast_limited(first, 7, 4, 2, 1), Verdict::forbidden);
+  first.obey({.spill = {{.poll = kPoll, .to = {further}, .round = 1, .to_round = 1}}});
+  LaneState state(2);
+  state.restore(first.snapshot());
+  const auto passed_on = [&](uint32_t round) {
+    auto parts = state.split(limited_batch(7, 5, 10).view(), {own, round}, {});
+    const Bytes batch = parts.at({further, round}).batch.take();
+    Poll poll;
+    Vote vote;
+    BatchReader(batch.view()).read(poll, vote);
+    return vote.quota;
+  };
+  EXPECT_EQ(passed_on(0), 9);
+  EXPECT_EQ(passed_on(1), 8);
+}
+
+TEST(LaneState, ARefusalForAQuotaStandsOnlyOnConfirmedVotes) {
+  LaneState state(1);
+  cast_limited(state, 7, 1, 1);
+  const auto revised = [&](bool confirmed) {
+    std::array answers{VoteAnswer{Verdict::forbidden}};
+    state.revise(limited_batch(7, 2, 1).view(), confirmed, answers);
+    return answers[0].verdict;
+  };
+  EXPECT_EQ(revised(true), Verdict::forbidden);
+  EXPECT_EQ(revised(false), Verdict::retry);
+  state.obey({.seal = {{kPoll, 0}}});
+  EXPECT_EQ(revised(true), Verdict::closed);
+}
+
+// The values are those of the release that brought them.
+TEST(VoteNames, NeverChange) {
+  const Ballot ballot{.key = 12345, .kinds_apart = true};
+  EXPECT_EQ(to_string(name_in(ballot, {{1, 2}})), "01000000000000006583e89bf312e7af");
+  EXPECT_EQ(to_string(limited_vote(ballot, {{1, 2}}, person_of("ana"), 3).id),
+            "65e83f12ae857ccb7bad7ad87be1fc6b");
+  EXPECT_EQ(name_in(ballot, {{1, 2}, 0, 5}), (VoteId{1, 2}));
+  EXPECT_EQ(name_in({.key = 12345}, {{1, 2}}), (VoteId{1, 2}));
 }
 
 TEST(VoteBatch, ADamagedBatchIsRefused) {

@@ -115,7 +115,7 @@ void VoteRig::cast_until_answered(std::vector<Vote> votes) {
 void VoteRig::close(bool told) {
   open_from_ = ballot.poll.serial + 1;
   for (const LogId& lane : ballot.lanes) {
-    if (told) watcher->seal(lane, {ballot.poll, positions_[lane]});
+    if (told) watcher->orders_for(lane).seal.push_back({ballot.poll, positions_[lane]});
   }
 }
 

@@ -1,7 +1,6 @@
 // How a stage member copies a ledger: from the sealed lanes, or from another member.
 #pragma once
 
-#include "contracts/messages/lane_report.h"
 #include "contracts/model/gift.h"
 
 namespace duelcast {
@@ -16,8 +15,8 @@ struct AskGifts {
   VoteId from;
   // Only for a lane.
   LogId lane;
-  // A lane that has missed its seal takes this for it. A member goes only by its serial.
-  Standing seal;
+  // A member goes only by its serial.
+  Poll poll;
   uint32_t limit = kMost;
   // Only for a member. See LedgerPart.
   WallMs closed_ms = 0;

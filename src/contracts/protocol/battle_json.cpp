@@ -103,6 +103,7 @@ void write_settings(const BattleSpec& spec, json::object& out) {
   out["rooms"] = json::array(spec.rooms.begin(), spec.rooms.end());
   out["sizes"] = list_bits(spec.sizes, kSizes, size_name);
   if (spec.await_sign_off) out["await_sign_off"] = true;
+  if (spec.free_votes_per_viewer) out["free_votes_per_viewer"] = *spec.free_votes_per_viewer;
 }
 
 BattleSpec read_settings(const JsonReader& reader) {
@@ -118,6 +119,8 @@ BattleSpec read_settings(const JsonReader& reader) {
       spec.rooms.emplace_back(room.text());
   }
   if (const auto awaits = reader.find("await_sign_off")) spec.await_sign_off = awaits->boolean();
+  if (const auto limit = reader.find("free_votes_per_viewer"))
+    spec.free_votes_per_viewer = limit->whole(0, BattleSpec::kMaxFreeVotes);
   return spec;
 }
 
@@ -194,7 +197,7 @@ json::object spec_to_json(const BattleSpec& spec) {
 BattleSpec spec_from_json(const json::value& json) {
   const JsonReader reader(json);
   reader.allow_only({"hosts", "voting_s", "result_s", "reference", "media", "focuses", "sizes", "rooms",
-                     "next", "await_sign_off"});
+                     "next", "await_sign_off", "free_votes_per_viewer"});
   if (const auto media = reader.find("media")) {
     media->allow_only({"codec", "codec_version", "segment_ms", "fps", "rungs_kbit", "mix_cpu_ms"});
   }

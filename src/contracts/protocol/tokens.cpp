@@ -149,10 +149,11 @@ Claims check_token(const Keys& keys, std::string_view token, WallMs now) {
   try {
     Claims claims = read_claims(JsonReader(body), static_cast<double>(now) / 1000);
     claims.grant.key = key;
-    // Beside a `jti`, a `sub` may be shared by many viewers.
     const auto* sub = body.get_object().if_contains("sub");
-    if (sub != nullptr && !sub->is_null() && *sub != "" && !body.get_object().contains("jti"))
-      claims.grant.subject = hash64(json_text(*sub));
+    if (sub != nullptr && !sub->is_null() && *sub != "")
+      claims.grant.person = person_of(sub->is_string() ? std::string(sub->get_string()) : json_text(*sub));
+    // Beside a `jti`, a `sub` may be shared by many viewers.
+    if (!body.get_object().contains("jti")) claims.grant.subject = claims.grant.person;
     // Only the signed part counts, so that another spelling of the signature makes no other viewer.
     claims.grant.token = hash64(token.substr(0, token.find('.', token.find('.') + 1)));
     return claims;

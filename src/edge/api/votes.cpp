@@ -1,4 +1,6 @@
 // One vote or gift over HTTP.
+#include <fmt/format.h>
+
 #include "common/battles/rules.h"
 #include "contracts/protocol/battle_json.h"
 #include "contracts/protocol/json_reader.h"
@@ -6,6 +8,14 @@
 
 namespace duelcast::api {
 namespace {
+
+std::string why_forbidden(std::optional<uint16_t> limit) {
+  if (!limit) return "this vote is not allowed";
+  if (limit == 0) return "this battle takes only gifts";
+  return fmt::format(
+      "free_votes_per_viewer is {}: a free vote needs a viewer's token with a sub that has some left",
+      *limit);
+}
 
 HttpResponse response_to(VoteAnswer answer, const Battle& battle, const Vote& vote = {}) {
   switch (answer.verdict) {
@@ -18,7 +28,7 @@ HttpResponse response_to(VoteAnswer answer, const Battle& battle, const Vote& vo
     case Verdict::unknown_battle:
       return HttpResponse::error({Code::unknown_battle, "no battle has this ID"});
     case Verdict::forbidden:
-      return HttpResponse::error({Code::forbidden, "this vote is not allowed"});
+      return HttpResponse::error({Code::forbidden, why_forbidden(battle.spec.free_votes_per_viewer)});
     case Verdict::rate_limited:
       return HttpResponse::error(
           {Code::rate_limited, "too many votes: send it again later under the same ID"});

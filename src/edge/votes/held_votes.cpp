@@ -1,5 +1,6 @@
 #include "edge/votes/held_votes.h"
 
+#include "common/votes/vote_names.h"
 #include "contracts/model/deadlines.h"
 
 namespace duelcast {
@@ -37,7 +38,10 @@ HeldVotes::Ticket HeldVotes::open(std::span<const Stretch> stretches, std::span<
   cast.answers.assign(votes.size(), kUnsettled);
   cast.runs.reserve(stretches.size());
   size_t end = 0;
-  for (const Stretch& stretch : stretches) cast.runs.push_back({stretch.ballot->poll, end += stretch.votes});
+  for (const auto& [ballot, count] : stretches) {
+    for (Vote& vote : std::span(cast.votes).subspan(end, count)) vote.id = name_in(*ballot, vote);
+    cast.runs.push_back({ballot->poll, end += count});
+  }
   votes_ += votes.size();
   bytes_ += bytes_of(votes.size());
   if (!index_timer_.pending()) index_timer_.set_in(kIndexAfter);

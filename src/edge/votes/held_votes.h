@@ -53,6 +53,7 @@ class HeldVotes {
   // Calls back for the casts that are settled. Otherwise that happens at the end of the turn.
   void answer();
 
+  // Under its name in the tally. Those of one cast lie side by side.
   const Vote& vote(Ticket ticket) const { return casts_[ticket.cast].votes[ticket.place]; }
   Time arrived(Ticket ticket) const { return casts_[ticket.cast].arrived; }
   size_t votes() const { return votes_; }

@@ -40,6 +40,7 @@ void VoteRouter::cast(std::span<const Stretch> stretches, std::span<const Vote> 
   const bool room = has_room(stretches, votes.size());
   Ticket next = held_.open(stretches, votes, asker, std::move(answered));
   for (const auto& [ballot, count] : stretches) {
+    if (count == 0) continue;
     if (room && !ballot->first_lanes().empty()) {
       add(*ballot, votes.subspan(next.place, count), next, votes.size() == 1);
     } else if (asker == Asker::other || !held_.join(next, ballot->poll)) {
@@ -80,13 +81,15 @@ bool VoteRouter::reserve(size_t votes) {
 void VoteRouter::add(const Ballot& ballot, std::span<const Vote> votes, Ticket ticket, bool alone) {
   absl::InlinedVector<VoteLine*, 8> lines(ballot.first_lanes().size());
   const Time now = held_.arrived(ticket);
+  const Vote* named = &held_.vote(ticket);
   for (const Vote& vote : votes) {
-    const size_t lane = lane_of(vote.id, ballot.key, lines.size());
+    const size_t lane = lane_of_vote(vote, ballot.key, lines.size());
     VoteLine*& line = lines[lane];
     if (line == nullptr) line = &line_for(line_of(ballot, ballot.lanes[lane]));
     if (line->stalled() ? held_.keep_unasked(ticket, ballot.poll) : !held_.join(ticket, ballot.poll))
-      line->add(ballot.poll.serial, ticket, vote, alone, now);
+      line->add(ballot.poll.serial, ticket, *named, alone, now);
     ++ticket.place;
+    ++named;
   }
 }
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "common/battles/rules.h"
+#include "common/votes/vote_names.h"
 #include "contracts/model/deadlines.h"
 #include "edge/votes/late_gifts.h"
 
@@ -28,6 +29,8 @@ bool all_hosts_below(size_t hosts, std::span<const Vote> votes) {
 bool awaits_final(const Battle& battle) {
   return battle.phase != Phase::voting && battle.outcome == Outcome::pending;
 }
+
+bool all_gifts(std::span<const Vote> votes) { return std::ranges::count(votes, 0, &Vote::gift) == 0; }
 
 bool can_route(const Battle& battle, std::span<const Vote> votes) {
   return !awaits_final(battle) && all_hosts_below(battle.hosts.size(), votes);
@@ -70,17 +73,19 @@ Voting::Voting(Node& node, Leaders& leaders, Battles& battles)
 void Voting::cast(const BattleId& id, const Grant* grant, std::span<const Vote> votes,
                   VoteRouter::Answered answered, VoteRouter::Asker asker) {
   const Battle* battle = battles_.find(id);
+  const uint64_t person = grant != nullptr ? grant->person : 0;
   if (battle != nullptr && (grant == nullptr || grant->opens(*battle)) && can_route(*battle, votes))
-    return cast_in(*battle, votes, std::move(answered), asker);
+    return cast_in(*battle, person, votes, std::move(answered), asker);
   if (!router_.reserve(votes.size())) return answer_all(votes.size(), Verdict::retry, answered);
   const auto kept = std::make_shared<const std::vector<Vote>>(votes.begin(), votes.end());
   std::optional<Unchecked> viewers;
   if (asker != VoteRouter::Asker::other) viewers = {votes.front(), *grant, node_.now()};
   battles_.get(
       id, grant, [kept](const Battle& copy) { return can_route(copy, *kept); },
-      [this, id, kept, asker, viewers, answered = std::move(answered)](const Result<Battles::Held>& copy) {
+      [this, id, person, kept, asker, viewers,
+       answered = std::move(answered)](const Result<Battles::Held>& copy) {
         router_.release(kept->size());
-        if (copy) return cast_in(*(*copy)->battle, *kept, answered, asker);
+        if (copy) return cast_in(*(*copy)->battle, person, *kept, answered, asker);
         if (viewers && copy.error().code == Code::unavailable) keep_unchecked(id, *viewers);
         answer_all(kept->size(), verdict_for(copy.error().code), answered);
       });
@@ -183,7 +188,7 @@ void Voting::check(const BattleId& id, const VoteId& vote) {
         router_.release(1);
         if (const auto vote = copy ? unchecked.vote_in(*(*copy)->battle) : std::nullopt)
           cast_in(
-              *(*copy)->battle, {&*vote, 1}, [](auto /*answers*/) {}, new_asker());
+              *(*copy)->battle, unchecked.grant.person, {&*vote, 1}, [](auto /*answers*/) {}, new_asker());
       });
 }
 
@@ -227,38 +232,52 @@ bool Voting::outlived_its_tally(const Battle& battle) const {
          });
 }
 
-// Null unless the battle is here and has all these hosts. An old one gets none, as a new one may take its ID.
+// Null unless the battle is here and takes these votes as they are. An old one gets none, as a new one may
+// take its ID.
 const Voting::Route* Voting::route_for(const BattleId& id, std::span<const Vote> votes) {
   const auto found = routes_.find(id);
-  if (found != routes_.end() && all_hosts_below(found->second.hosts, votes)) return &found->second;
+  const auto unless_limited = [votes](const Route& route) {
+    return route.limits_free_votes && !all_gifts(votes) ? nullptr : &route;
+  };
+  if (found != routes_.end() && all_hosts_below(found->second.hosts, votes))
+    return unless_limited(found->second);
   const Battle* battle = battles_.find(id);
   if (battle == nullptr || outlived_its_ids(*battle) || !can_route(*battle, votes)) return nullptr;
-  return &(routes_[id] = {battle->ballot, battle->hosts.size()});
+  return unless_limited(routes_[id] = {battle->ballot, static_cast<uint32_t>(battle->hosts.size()),
+                                       battle->spec.free_votes_per_viewer.has_value()});
 }
 
 // If a vote names a host that `battle` lacks, the stage has confirmed that.
-void Voting::cast_in(const Battle& battle, std::span<const Vote> votes, VoteRouter::Answered answered,
-                     VoteRouter::Asker asker) {
+void Voting::cast_in(const Battle& battle, uint64_t person, std::span<const Vote> votes,
+                     VoteRouter::Answered answered, VoteRouter::Asker asker) {
   if (outlived_its_tally(battle)) return answer_all(votes.size(), Verdict::expired, answered);
   if (awaits_final(battle)) return answer_all(votes.size(), Verdict::retry, answered);
   if (asker != VoteRouter::Asker::other) keep(battle);
-  if (!votes.empty() && all_hosts_below(battle.hosts.size(), votes))
+  const std::optional<uint16_t> quota = battle.spec.free_votes_per_viewer;
+  if (!votes.empty() && all_hosts_below(battle.hosts.size(), votes) && (!quota || all_gifts(votes)))
     return router_.cast(battle.ballot, votes, std::move(answered), asker);
 
+  std::vector<VoteAnswer> answers(votes.size(), {Verdict::unknown_host});
   std::vector<Vote> valid;
   std::vector<size_t> places;
   for (size_t place = 0; place < votes.size(); ++place) {
-    if (votes[place].host >= battle.hosts.size()) continue;
-    valid.push_back(votes[place]);
+    const Vote& vote = votes[place];
+    if (vote.host >= battle.hosts.size()) continue;
+    const bool limited = quota && vote.gift == 0;
+    answers[place] = {Verdict::forbidden};
+    if (limited && (person == 0 || quota == 0)) continue;
+    valid.push_back(limited ? limited_vote(battle.ballot, vote, person, *quota) : vote);
     places.push_back(place);
   }
-  if (valid.empty()) return answer_all(votes.size(), Verdict::unknown_host, answered);
-  router_.cast(battle.ballot, valid,
-               [places, count = votes.size(), answered](std::span<const VoteAnswer> given) {
-                 std::vector<VoteAnswer> answers(count, {Verdict::unknown_host});
-                 for (size_t i = 0; i < given.size(); ++i) answers[places[i]] = given[i];
-                 answered(answers);
-               });
+  if (valid.empty()) return answered(answers);
+  router_.cast(
+      battle.ballot, valid,
+      [places = std::move(places), answers = std::move(answers),
+       answered = std::move(answered)](std::span<const VoteAnswer> given) mutable {
+        for (size_t i = 0; i < given.size(); ++i) answers[places[i]] = given[i];
+        answered(answers);
+      },
+      asker);
 }
 
 }  // namespace duelcast

@@ -44,7 +44,8 @@ class Voting {
   // All that votes need of a battle. A ballot's first lanes never change, and a roster only grows.
   struct Route {
     Ballot ballot;
-    size_t hosts = 0;
+    uint32_t hosts = 0;
+    bool limits_free_votes = false;
   };
   struct BattleHash {
     size_t operator()(const BattleId& id) const { return mix64(std::bit_cast<uint64_t>(id.shard), id.nonce); }
@@ -58,8 +59,9 @@ class Voting {
   bool outlived_its_ids(const Battle& battle) const;
   bool outlived_its_tally(const Battle& battle) const;
   const Route* route_for(const BattleId& id, std::span<const Vote> votes);
-  void cast_in(const Battle& battle, std::span<const Vote> votes, VoteRouter::Answered answered,
-               VoteRouter::Asker asker);
+  // `person` is 0 for the platform, and for a token that names none.
+  void cast_in(const Battle& battle, uint64_t person, std::span<const Vote> votes,
+               VoteRouter::Answered answered, VoteRouter::Asker asker);
 
   Node& node_;
   Battles& battles_;

@@ -90,19 +90,9 @@ bool LaneWatcher::heard_within(const tally::Pair& pair, Duration span) const {
          cells_.at(pair.lane.cell).pairs.at(pair).begun > since;
 }
 
-void LaneWatcher::seal(const LogId& lane, const Standing& standing) {
-  orders_[lane].seal.push_back(standing);
+LaneOrders& LaneWatcher::orders_for(const LogId& lane) {
   flush_timer_.set_soon();
-}
-
-void LaneWatcher::bar(const LogId& lane, const Bar& bar) {
-  orders_[lane].bar.push_back(bar);
-  flush_timer_.set_soon();
-}
-
-void LaneWatcher::spill(const LogId& lane, Spill spill) {
-  orders_[lane].spill.push_back(std::move(spill));
-  flush_timer_.set_soon();
+  return orders_[lane];
 }
 
 LaneWatcher::Listener* LaneWatcher::listener_of(const LogId& shard) const {

@@ -50,10 +50,8 @@ class LaneWatcher : public Part {
   // Whether its lanes tell new IDs to retry for lack of room, and have done so for that long.
   bool lacks_room(const Ballot& ballot, Duration span) const;
 
-  // Best effort: a lane that misses it is told when it next reports the battle.
-  void seal(const LogId& lane, const Standing& standing);
-  void bar(const LogId& lane, const Bar& bar);
-  void spill(const LogId& lane, Spill spill);
+  // What is added at once goes in one message. A lane that misses it is told when it next reports the battle.
+  LaneOrders& orders_for(const LogId& lane);
 
   void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override;

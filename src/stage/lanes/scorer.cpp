@@ -156,9 +156,10 @@ void Scorer::on_counted(const LaneOrders& orders) {
   const auto& [lane, committed] = committed_.front();
   LaneOrders own = orders;
   for (Poll& poll : own.expire) poll.shard = term_.shard;
-  for (const Standing& seal : own.seal)
-    std::ranges::move(spills_at_seal(*term_.state.find(seal.poll.serial), lane),
-                      std::back_inserter(own.spill));
+  for (const Standing& seal : std::exchange(own.seal, {})) {
+    const Staged& staged = *term_.state.find(seal.poll.serial);
+    add_seal(staged, staged.battle.ballot.position_of(lane), own);
+  }
   committed(std::move(own));
   committed_.pop_front();
 }
@@ -224,11 +225,8 @@ void Scorer::on_change(const Staged& staged) {
     if (battle.phase == Phase::voting || !staged.unheard.empty() || std::exchange(finalizing, true)) return;
     term_.propose(step::Finalize{staged.serial(), term_.notifies()});
   } else if (std::exchange(finalizing, false)) {
-    for (size_t lane = 0; lane < staged.maxima.size(); ++lane) {
-      const LogId& id = battle.ballot.lanes[lane];
-      for (Spill& order : spills_at_seal(staged, id)) term_.services.lanes.spill(id, std::move(order));
-      term_.services.lanes.seal(id, staged.standing(lane));
-    }
+    for (size_t lane = 0; lane < staged.maxima.size(); ++lane)
+      add_seal(staged, lane, term_.services.lanes.orders_for(battle.ballot.lanes[lane]));
     if (battle.outcome != Outcome::lost) return;
     ++lost_;
     spdlog::error("battle {} has no final, because a tally cell lost counted votes", to_string(battle.id));

@@ -40,13 +40,15 @@ bool counts_further_on(const Staged& staged) {
 
 }  // namespace
 
-std::vector<Spill> spills_at_seal(const Staged& staged, const LogId& lane) {
-  if (!counts_further_on(staged)) return {};
-  std::vector<Spill> orders;
+void add_seal(const Staged& staged, size_t lane, LaneOrders& orders) {
+  orders.seal.push_back(staged.standing(lane));
+  if (!counts_further_on(staged)) return;
   for (const Outlet& outlet : staged.outlets) {
-    if (outlet.from == lane && !outlet.to.empty()) orders.push_back(order_for(staged.battle, outlet));
+    if (outlet.from != staged.battle.ballot.lanes[lane] || outlet.to.empty()) continue;
+    orders.spill.push_back(order_for(staged.battle, outlet));
+    // An unheard lane counts on, and may not know of a removal for which this one has refused the vote.
+    if (!staged.unheard.empty()) orders.spill.back().to_round |= Spill::kLookOnly;
   }
-  return orders;
 }
 
 Spills::Spills(Term& term, Bars& bars)
@@ -92,7 +94,7 @@ void Spills::on_vacancy(const tally::Vacancy& vacancy) {
 void Spills::send_due(const Staged& staged, const LogId& lane) {
   std::vector<Spill> orders;
   add_due(staged, lane, orders);
-  for (Spill& order : orders) term_.services.lanes.spill(lane, std::move(order));
+  for (Spill& order : orders) term_.services.lanes.orders_for(lane).spill.push_back(std::move(order));
 }
 
 void Spills::on_audience(const Staged& staged, uint32_t viewers) {
@@ -110,9 +112,9 @@ std::vector<Spill> Spills::due_in(const LogId& lane) {
 // A new lane must know of a host's removal before it is sent any vote.
 void Spills::add_due(const Staged& staged, const LogId& lane, std::vector<Spill>& orders) {
   if (staged.round_of(lane) == 0 || !bars_.insist(staged.battle)) return;
-  // A lane that is full or lost logs no order to forward.
+  // A lane that is lost logs no order, and one that is full none to forward.
   const auto logged = [&, &rounds = spilled_.at(staged.serial()).rounds](const Outlet& outlet) {
-    return rounds[outlet.from] > outlet.round || (!outlet.to.empty() && (staged.capped || staged.lost));
+    return rounds[outlet.from] > outlet.round || staged.lost || (!outlet.to.empty() && staged.capped);
   };
   for (const Outlet& outlet : staged.outlets) {
     if (outlet.from != lane) continue;

@@ -4,9 +4,9 @@
 
 namespace duelcast::stage {
 
-// These go with the lane's seal. If it has forgotten one, it would answer `closed` for votes that have
-// counted further on.
-std::vector<Spill> spills_at_seal(const Staged& staged, const LogId& lane);
+// The only way to seal a lane, by its place in the ballot. Its spills go along: if it has forgotten one, it
+// would answer `closed` for votes that have counted further on.
+void add_seal(const Staged& staged, size_t lane, LaneOrders& orders);
 
 // Gives a battle further lanes when it outgrows a tally cell, and caps it once no cell has room.
 //

@@ -138,7 +138,7 @@ void Ledgers::serve(NodeId to, const AskGifts& ask) {
   if (store_.busy() || !store_.speaks_for(ask.battle.shard)) return node_.send(to, refusal);
   store_.run(
       [ask, dropped = dropped_before()](ResultStore& own) {
-        if (!own.has_ledger(ask.battle, ask.seal.poll.serial, dropped, ask.closed_ms))
+        if (!own.has_ledger(ask.battle, ask.poll.serial, dropped, ask.closed_ms))
           return GiftsSent{ask.request, ask.battle, std::nullopt, true};
         return GiftsSent{ask.request, ask.battle, own.list_gifts(ask.battle, ask.from, ask.limit)};
       },
@@ -235,7 +235,7 @@ void Ledgers::start(const BattleId& id, Entry& entry) {
     put_first(peers, replica_.status()[id.shard.log].leader);
     std::ranges::stable_partition(peers, [&](NodeId peer) { return entry.holders.contains(peer); });
     sources.push_back(
-        {std::move(peers), {.battle = id, .seal = {{id.shard, entry.serial}}, .closed_ms = entry.closed_ms}});
+        {std::move(peers), {.battle = id, .poll = {id.shard, entry.serial}, .closed_ms = entry.closed_ms}});
   }
   if (from_lanes) entry.gone_from_lanes = sources.empty();
   if (sources.empty()) return finish(id, entry, false);
@@ -255,8 +255,7 @@ std::vector<Ledgers::Source> Ledgers::lanes_of(const BattleState& state) {
     std::vector<NodeId> members = cell != nullptr ? cell->members : std::vector<NodeId>();
     put_first(members, leaders_.reader(ballot.lanes[lane]));
     sources.push_back(
-        {std::move(members),
-         {.battle = state.battle.id, .lane = ballot.lanes[lane], .seal = state.standing(lane)}});
+        {std::move(members), {.battle = state.battle.id, .lane = ballot.lanes[lane], .poll = ballot.poll}});
   }
   return sources;
 }

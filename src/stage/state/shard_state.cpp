@@ -349,6 +349,7 @@ class ShardState::Applier {
     if (command == nullptr) throw Refusal(Code::unknown_battle, no_such_battle().message);
     BattleState state{new_battle(step.battle, command->spec, wall_ms_), {step.window}};
     state.battle.ballot = {{step.battle.shard, next_number(books_.last_serial)}, step.lanes, step.key};
+    state.battle.ballot.kinds_apart = format_ >= 9;
     state.rank = books_.created++;
     state.battle.request_hash = command->request_hash;
     state.battle.next = command->next;

@@ -8,11 +8,11 @@ export const isSaved = (attempt: Attempt) => ["counted", "already_counted"].incl
 export const worth = (attempt: Attempt) => attempt.gift || 1;
 const KEEP_IDS_MS = 120_000;
 
-/** For each vote ID: every attempt, the first answer that says it is saved, and the attempt which that answer describes. */
+/** For each vote, which its kind and its ID name: every attempt, the first answer that says it is saved, and the attempt which that answer describes. */
 export function votesOf(history: History) {
   const answers = new Map(history.all("verdict").map((verdict) => [verdict.ballot, verdict]));
   const all = history.all("vote").map((vote): Attempt => ({ ...vote, answer: answers.get(vote.ballot) }));
-  return [...groupBy(all, ({ battle, id }) => battle + id).values()].map((attempts) => {
+  return [...groupBy(all, ({ battle, id, gift }) => `${battle} ${id} ${gift > 0}`).values()].map((attempts) => {
     const saved = attempts
       .filter(isSaved)
       .flatMap(({ answer }) => answer ?? [])

@@ -177,9 +177,9 @@ export class Contest {
     return choice;
   }
 
-  /** For any host, and often with other points. A gift of 1 keeps its own, as no answer tells it from a free vote. */
+  /** For any host, and often with other points. As the other kind, it is another vote. */
   #duplicate(of = this.#random.pick(this.#choices)) {
-    const gift = of.gift !== 1 && this.#random.chance(0.3) ? this.#random.pick([0, 5, 500]) : of.gift;
+    const gift = this.#random.chance(0.3) ? this.#random.pick([0, 1, 5, 500]) : of.gift;
     return { ...of, host: this.#random.below(this.#seated), gift };
   }
 

@@ -7,10 +7,13 @@ import { type Edge, freshId, type Session, until } from "./session.ts";
 /** A host who has no feed, in the seat of its number. */
 export type Guest = { battle: string; number: number; room: string };
 
-/** Has a gift for the guest counted. It gives a function that asks every question, once or until it is answered. */
+/**
+ * Has a gift for the guest counted, and a free vote with the same ID. It gives a function that asks every question,
+ * once or until it is answered.
+ */
 export async function prepareInquiries(session: Session, edge: Edge, { battle, number, room }: Guest) {
   const gift = { battle, id: freshId(), host: number, gift: 70 };
-  await postVote(session, gift);
+  await Promise.all([postVote(session, gift), postVote(session, { ...gift, gift: 0 })]);
   const viewer = session.token({ role: "viewer", battle });
   const fan = session.token({ role: "viewer", room });
   const guest = session.token({ role: "host", battle, sub: hostId(number) });
@@ -26,9 +29,9 @@ export async function prepareInquiries(session: Session, edge: Edge, { battle, n
   const repeat = { id: gift.id, host: hostId(number) };
   const questions: [string, string, () => Promise<string>][] = [
     ["the gift again", "already_counted", () => http("POST", "/votes", undefined, { ...repeat, points: 70 })],
-    ["its ID from the guest's room", "already_counted", () => http("POST", "/votes", fan, repeat)],
+    ["the free vote from the guest's room", "already_counted", () => http("POST", "/votes", fan, repeat)],
     [
-      "its ID in a Vote",
+      "the free vote in a Vote",
       "already_counted",
       () => socket("watch", viewer, message(Type.vote).u16(1).id(battle).id(gift.id).u8(number)),
     ],
