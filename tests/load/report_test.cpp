@@ -221,6 +221,35 @@ TEST_F(Report, CountsEachExcuseByItsCause) {
               HasSubstr("Excused for bitrate: own_link 2, blackout 1."));
 }
 
+TEST_F(Report, SaysWhereEachKindOfViolationHappened) {
+  for (PartRecord& part : evidence_.parts) {
+    part.run.start_ms = 50'000;
+    part.run.edge_machines = {"m0", "m1"};
+    part.record.scores.violate(check::Promise::switching, std::to_string(part.part) + " s late", 2,
+                               {evidence_.ids[1], 57'300, 1});
+  }
+  first().record.scores.violate(check::Promise::switching, "not answered");
+  EXPECT_EQ(at("/where").as_array().size(), 2);
+  EXPECT_EQ(serialize(at("/where/0")),
+            R"({"promise":"switch","count":4,"example":"1 s late","machines":{"m1":4},"edges":{"edge1":4},)"
+            R"("battles":{"rank 2":4},"seconds":{"7 s":4}})");
+  EXPECT_THAT(summarize(make_report(scenario_, evidence_)), HasSubstr("machines: m1: 4"));
+}
+
+TEST_F(Report, NamesTheMachinesThatWereShortOfCpuAndStaysSmall) {
+  for (int number = 0; number < 256; ++number) {
+    MachineUsage& machine = evidence_.machines.emplace_back(MachineUsage{"m" + std::to_string(number)});
+    for (int64_t second = -60; second < 90; ++second) {
+      const double stolen = number == 7 && second >= 30 && second < 40 ? 3.5 : 0;
+      machine.seconds[second] = {{"busy_cores", 4}, {"stolen_cores", stolen}, {"idle_cores", 4 - stolen}};
+    }
+  }
+  EXPECT_EQ(at("/machines/short_of_cpu").as_object().size(), 1);
+  EXPECT_THAT(summarize(make_report(scenario_, evidence_)),
+              HasSubstr("Short of CPU: m7, for 10 s between 30 and 39 s. Of its 8 cores, 3.5 were stolen"));
+  EXPECT_LT(serialize(at("")).size(), 100'000);
+}
+
 TEST_F(Report, APhonesPathSetsTheLimits) {
   scenario_.viewers.round_trip = 100ms;
   scenario_.viewers.link_ratio = 2;

@@ -257,11 +257,11 @@ class FleetRun : public LoadRun {
     return std::async(std::launch::async, [=, this] { return load("--machine " + machine + " " + options); });
   }
 
-  json::value rehearse(const std::string& shape) {
+  json::value rehearse(const std::string& shape, const std::string& program = DUELCAST_BINARY) {
     return expect_promises_kept(test::shell(fmt::format(
         "unshare --net --pid --fork --kill-child --mount-proc {0}/bench/machines/play '{1}' '{2}' {3} "
         "'{2}/test.toml' --report '{2}/report.json'",
-        DUELCAST_SOURCE_DIR, DUELCAST_BINARY, folder_.path().string(), shape)));
+        DUELCAST_SOURCE_DIR, program, folder_.path().string(), shape)));
   }
 
   std::string network_ = fmt::format("127.252.{}", getpid() % 256);
@@ -304,6 +304,33 @@ TEST_F(FleetRun, ViewersOnLoopbackAreBlackedOutAndStayOnTheirMachine) {
   };
   EXPECT_GT(pictures(0), 0);
   EXPECT_EQ(pictures(3), 0);
+}
+
+TEST_F(FleetRun, APackedProgramPlaysALostMachineOverTlsAndEachMachineKeepsItsRecord) {
+  if (geteuid() != 0) GTEST_SKIP() << "namespaces with links need root";
+  write_scenario(R"({kind = "restart", at_s = 1, battles = [1, 1], role = "machine", for_s = 1})");
+  const test::Ran packed = in_folder(DUELCAST_SOURCE_DIR "/bench/machines/pack kit $duelcast");
+  ASSERT_EQ(packed.status, 0) << packed.output;
+  const json::value report =
+      rehearse("--machines 5 --players 1 --edges 2 --tls --watch-packets", folder_ / "kit/duelcast");
+  EXPECT_EQ(report.at_pointer("/nodes/edge"), 9);
+  EXPECT_EQ(report.at_pointer("/faults/0/nodes").as_array().size(), 5);
+  EXPECT_EQ(json::parse(in_folder("zcat m1-out/report.json.gz").output).at("votes_counted"),
+            report.at("votes_counted"));
+  EXPECT_THAT(in_folder("zcat m2-out/seconds.jsonl.gz").output, testing::HasSubstr("out stage link data"));
+  EXPECT_THAT(in_folder("zcat m2-out/nodes.log.gz").output, testing::HasSubstr("(relay1)"));
+}
+
+TEST_F(FleetRun, ViewersWhomTheirMachineTurnsAwayLeaveIt) {
+  if (geteuid() != 0) GTEST_SKIP() << "namespaces with links need root";
+  std::ofstream(folder_ / "test.toml") << R"(
+    duration_s = 5
+    battles = {count = 1, top_hosts = 2, timed_share = 0}
+    viewers = {count = 20, switches_per_s = 10}
+    votes = {per_s = 50}
+    event = [{kind = "join", at_s = 0, count = 200, over_s = 2}])";
+  const json::value report = rehearse("--machines 5 --edges 2 --set edge_viewers=40");
+  EXPECT_GT(report.at("across_network_share").to_number<double>(), 0);
 }
 
 TEST_F(FleetRun, AMachineThatNeverCallsIsReported) {

@@ -1,5 +1,7 @@
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <sched.h>
+#include <spdlog/spdlog.h>
 
 #include <ranges>
 
@@ -8,8 +10,10 @@
 #include "base/temp_folder.h"
 #include "commands/options.h"
 #include "common/media/codec.h"
+#include "load/keepsakes.h"
 #include "load/run.h"
 #include "load/sizing.h"
+#include "load/test_fleet.h"
 
 namespace duelcast {
 namespace {
@@ -24,10 +28,15 @@ struct LoadOptions {
   bool picture_first = false;
 
   fs::path data;
+  fs::path out;
 
   bool local = false;
   load::Sizing sizing;
   bool tls = false;
+
+  load::TestFleet fleet;
+  size_t index = 0;
+  fs::path secret;
 
   load::RunOptions run;
 };
@@ -43,7 +52,9 @@ void require_writable(const fs::path& file) {
   if (!file.empty() && !std::ofstream(file)) throw Refusal(Code::malformed, "cannot write " + file.string());
 }
 
-void save(const boost::json::object& report, const fs::path& file) {
+void save(const boost::json::object& report, const LoadOptions& options) {
+  if (!options.out.empty()) replace_file(options.out / "report.json.gz", load::gzip(json_text(report)));
+  const fs::path& file = options.report;
   if (!file.empty() && !(std::ofstream(file) << json_text(report) << '\n' << std::flush))
     throw std::runtime_error("cannot write " + file.string());
 }
@@ -54,12 +65,20 @@ void report(const LoadOptions& options, const load::Scenario& scenario, load::Ru
   boost::json::object report =
       report_breakdown(scenario, result.breakdown.value_or(unjudged), result.evidence);
   if (!result.breakdown) {
-    if (is_regular_file(options.report)) save(report, options.report);
+    if (options.report.empty() || is_regular_file(options.report)) save(report, options);
     report = load::make_report(scenario, std::move(result.evidence));
   }
-  fmt::print("{}", result.breakdown ? load::summarize_breakdown(report) : load::summarize(report));
-  save(report, options.report);
+  const std::string summary = result.breakdown ? load::summarize_breakdown(report) : load::summarize(report);
+  fmt::print("{}", summary);
+  if (!options.out.empty()) replace_file(options.out / "summary.txt", summary);
+  save(report, options);
   if (!report.at("passed").as_bool()) throw CLI::RuntimeError(1);
+}
+
+// The options were parsed over the defaults, so those given are read again over the sizing.
+void size_unless_given(const CLI::App& command, LoadOptions& options, const load::Sizing& sizing) {
+  options.sizing = sizing;
+  for (CLI::Option* option : command.parse_order()) option->run_callback();
 }
 
 void plan_locally(const CLI::App& command, LoadOptions& options, const load::Scenario& scenario) {
@@ -70,9 +89,7 @@ void plan_locally(const CLI::App& command, LoadOptions& options, const load::Sce
                   fmt::format("{} cores cannot carry {} viewers: lower --scale, or insist with --parts",
                               usable_cores(), scenario.viewers.count));
   }
-  // The options were parsed over the defaults, so those given are read again over the sizing.
-  options.sizing = load::size_for(scenario, usable_cores());
-  for (CLI::Option* option : command.parse_order()) option->run_callback();
+  size_unless_given(command, options, load::size_for(scenario, usable_cores()));
   load::RunOptions& run = options.run;
   run.fleet_path = run.folder / "fleet.toml";
   FleetFile planned =
@@ -83,6 +100,21 @@ void plan_locally(const CLI::App& command, LoadOptions& options, const load::Sce
   run.fleet = FleetFile::load(run.fleet_path);
   run.parts = options.sizing.parts;
   if (options.tls) run.ca = run.fleet.client_tls->cert;
+}
+
+void plan_test_fleet(const CLI::App& command, LoadOptions& options, const load::Scenario& scenario) {
+  load::RunOptions& run = options.run;
+  load::TestFleet& fleet = options.fleet;
+  if (options.secret.empty()) throw Refusal(Code::malformed, "--machines needs a --secret");
+  fleet.players = run.roster.players;
+  fleet.secret = read_whole_file(options.secret);
+  fleet.tls = options.tls;
+  size_unless_given(command, options, {.shape = fleet.shape()});
+  const FleetFile planned = fleet.plan(scenario, options.sizing.shape, run.folder);
+  run.machine = fleet.name_of(options.index);
+  run.fleet_path = run.folder / "fleet.toml";
+  planned.save(run.fleet_path);
+  if (options.tls) run.ca = planned.link_tls->ca;
 }
 
 void join_fleet(load::RunOptions& run, const load::Scenario& scenario) {
@@ -111,44 +143,90 @@ void run(const CLI::App& command, LoadOptions& options) {
   scenario.media.segment_ms = options.segment_ms;
   scenario.picture_first = options.picture_first;
   find_codec(scenario.media)->check_media(scenario.media);
-  if (!options.local && options.run.machine.empty()) {
-    throw Refusal(Code::malformed, "say where to run: --local or --machine");
+  const bool own_fleet = !options.fleet.machines.empty();
+  if (!options.local && !own_fleet && options.run.machine.empty()) {
+    throw Refusal(Code::malformed, "say where to run: --local, --machines or --machine");
   }
   require_writable(options.report);
   raise_descriptor_limit();
   const TempFolder scratch;
   options.run.folder = options.data.empty() ? scratch.path() : empty_folder(options.data);
+  if (!options.out.empty()) create_directories(options.out);
+  const absl::Cleanup keep = [&] {
+    try {
+      if (!options.out.empty()) load::keep_logs(options.run.folder, options.out);
+    } catch (const std::exception& error) {
+      spdlog::error("the logs are not kept: {}", error.what());
+    }
+  };
+  if (own_fleet) plan_test_fleet(command, options, scenario);
   options.local ? plan_locally(command, options, scenario) : join_fleet(options.run, scenario);
   if (auto result = load::play_run(scenario, options.run)) report(options, scenario, std::move(*result));
 }
 
-CLI::Option* add_local_options(CLI::App& command, LoadOptions& options) {
-  command.option_defaults()->group("On this machine");
-  CLI::Option* local = command.add_flag("--local", options.local, "Start a cluster that suits the scenario");
-  const size_t earlier = command.get_options().size();
-  add_shape_options(command, options.sizing.shape);
-  command.add_option("--parts", options.sizing.parts, "Generator processes")->check(CLI::Range(1, 1000));
-  command.add_flag("--tls", options.tls, "Use TLS to clients and between nodes");
-  for (CLI::Option* option : command.get_options() | std::views::drop(earlier))
-    option->needs(local)->default_str("");
-  return local;
+// Gives the options that `add` adds.
+std::vector<CLI::Option*> add_group(CLI::App& command, const std::string& title,
+                                    const std::function<void()>& add) {
+  command.option_defaults()->group(title);
+  const auto earlier = std::ssize(command.get_options());
+  add();
+  const std::vector<CLI::Option*> all = command.get_options();
+  return {all.begin() + earlier, all.end()};
 }
 
-CLI::Option* add_fleet_options(CLI::App& command, load::RunOptions& run) {
-  command.option_defaults()->group("On a fleet, with the same command on each machine");
-  CLI::Option* machine =
-      command.add_option("--machine", run.machine, "This machine's name in the fleet file");
+void add_places(CLI::App& command, LoadOptions& options) {
+  load::RunOptions& run = options.run;
+  const auto local = add_group(command, "On this machine", [&] {
+    command.add_flag("--local", options.local, "Start a cluster that suits the scenario");
+    command.add_option("--parts", options.sizing.parts, "Generator processes")->check(CLI::Range(1, 1000));
+  });
+  const auto test_fleet =
+      add_group(command, "On machines that get a fleet for the run, with the same command on each", [&] {
+        command
+            .add_option("--machines", options.fleet.machines, "All of them, as host names or NAME=ADDRESS")
+            ->allow_extra_args(false)
+            ->delimiter(',');
+        command.add_option("--index", options.index, "This machine's place among them, from 0");
+        command.add_option("--edges-each", options.fleet.edges_each, "Edges on each machine")
+            ->check(CLI::Range(1, 100))
+            ->capture_default_str();
+        command.add_option("--mixers-each", options.fleet.mixers_each, "Mixers on each machine")
+            ->check(CLI::Range(1, 100))
+            ->capture_default_str();
+        command.add_option("--set", options.fleet.settings, "KEY=VALUE in the fleet's [settings]")
+            ->allow_extra_args(false);
+      });
+  test_fleet[0]->needs(test_fleet[1]);
+  command.add_option("--secret", options.secret, "A file of random bytes that all of them have")
+      ->envname("DUELCAST_RUN_SECRET");
+  const auto given_fleet =
+      add_group(command, "On the machines of a fleet file, with the same command on each", [&] {
+        command.add_option("--machine", run.machine, "This machine's name in the fleet file");
+        command.add_flag("--running", run.running, "The nodes already run, and are left alone");
+        command.add_option("--ca", run.ca, "The authority of the edges' certificates");
+      });
   add_fleet_option(command, run.fleet_path);
-  const size_t earlier = command.get_options().size();
-  command.add_option("--port", run.port, "Where the first node's machine waits for the others")
-      ->capture_default_str();
-  command.add_flag("--across", run.roster.across, "No machine plays the viewers of its own edges");
-  command.add_option("--players", run.roster.players, "The machines that play others' viewers")
-      ->delimiter(',');
-  command.add_flag("--running", run.running, "The nodes already run, and are left alone");
-  command.add_option("--ca", run.ca, "The authority of the edges' certificates");
-  for (CLI::Option* option : command.get_options() | std::views::drop(earlier)) option->needs(machine);
-  return machine;
+  for (const auto& place : {local, test_fleet, given_fleet}) {
+    for (CLI::Option* option : place | std::views::drop(1)) option->needs(place[0]);
+  }
+  local[0]->excludes(test_fleet[0], given_fleet[0]);
+  test_fleet[0]->excludes(given_fleet[0]);
+
+  const auto own_cluster = add_group(command, "With --local or --machines", [&] {
+    add_shape_options(command, options.sizing.shape);
+    command.add_flag("--tls", options.tls, "Use TLS to clients and between nodes");
+  });
+  for (CLI::Option* option : own_cluster) option->excludes(given_fleet[0])->default_str("");
+  const auto any_fleet = add_group(command, "With --machines or --machine", [&] {
+    command.add_option("--port", run.port, "Where the first node's machine waits for the others")
+        ->capture_default_str();
+    command.add_flag("--across", run.roster.across, "No machine plays the viewers of its own edges");
+    command.add_option("--players", run.roster.players, "The machines that play others' viewers")
+        ->delimiter(',');
+    command.add_flag("--watch-packets", run.watch_packets,
+                     "Note what fills this machine's link in each second");
+  });
+  for (CLI::Option* option : any_fleet) option->excludes(local[0]);
 }
 
 }  // namespace
@@ -164,13 +242,13 @@ void add_load(CLI::App& app) {
   command.add_option("--segment-ms", options->segment_ms, "Every battle's segment length")
       ->capture_default_str();
   command.add_option("--data", options->data, "Keep the logs, disks and records in this empty folder");
+  command.add_option("--out", options->out, "Keep a short, compressed record of the run in this folder");
   command
       .add_option("--patience-s", options->run.patience_s,
                   "A machine or a part that is silent for so long ends the run")
       ->check(CLI::Range(1.0, 3600.0))
       ->capture_default_str();
-  CLI::Option* local = add_local_options(command, *options);
-  add_fleet_options(command, options->run)->excludes(local);
+  add_places(command, *options);
   command.callback([&command, options] { run(command, *options); });
 }
 

@@ -26,6 +26,9 @@ class BattleIds {
   std::vector<BattleId> ids_;
 };
 
+// That of a run on nodes that have held no other.
+inline uint64_t first_key(const Scenario& scenario) { return mix64(scenario.seed, 0); }
+
 std::vector<uint64_t> nonces_of(const std::vector<BattleId>& ids);
 
 }  // namespace duelcast::load

@@ -121,19 +121,24 @@ void Crew::take(Answer answer, Round& round) {
 
 void follow_orders(Site& site) {
   boost::asio::io_context io;
-  tcp::socket socket(io);
+  std::optional<ControlLine> called;
   const Duration patience = site.options().patience();
   repeat_until_done(patience, [&]() -> std::string {
     site.idle();
-    boost::system::error_code error;
-    socket = tcp::socket(io);
-    return socket.connect(meeting_point(site.options()), error)
-               ? "cannot call the first machine: " + error.message()
-               : "";
+    try {
+      tcp::socket socket(io);
+      socket.connect(meeting_point(site.options()));
+      // The first machine hangs up on a caller that is slow to answer, as one may be that has only just
+      // started.
+      called.emplace(std::move(socket), [&site] { site.idle(); })
+          .prove(site.options().fleet.secrets.node, true);
+      return "";
+    } catch (const boost::system::system_error& error) {
+      return "cannot call the first machine: " + error.code().message();
+    }
   });
-  ControlLine line(std::move(socket), [&site] { site.idle(); });
+  ControlLine& line = *called;
   try {
-    line.prove(site.options().fleet.secrets.node, true);
     line.send(wire::encode(Hello{site.options().machine, site.digest()}));
     for (Order order; !std::holds_alternative<order::Finish>(order);) {
       order = wire::decode<Order>(std::string_view(line.receive(2 * patience + kLongestStep)));

@@ -1,6 +1,7 @@
 #include "load/machine_meter.h"
 
 #include <fmt/format.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include <boost/json.hpp>
@@ -11,6 +12,7 @@
 #include "base/json_text.h"
 #include "client/net/network.h"
 #include "fleet/admin_client.h"
+#include "load/machine_usage.h"
 
 namespace duelcast::load {
 namespace {
@@ -23,6 +25,8 @@ struct NodeFigure {
   const char* metric;
   // For each unit that a counter grows. It is 0 for a gauge.
   double rate;
+  // The role's worst node counts, and not their sum.
+  bool worst = false;
 };
 constexpr auto kNodeFigures =
     std::to_array<NodeFigure>({{"cores", "duelcast_cpu_seconds", 1},
@@ -30,7 +34,16 @@ constexpr auto kNodeFigures =
                                {"client_mbit", "duelcast_client_sent_bytes_total", kMbitPerByte},
                                {"pings", "duelcast_link_pings_total", 1},
                                {"links", "duelcast_links_open", 0},
-                               {"viewers", "duelcast_viewers", 0}});
+                               {"viewers", "duelcast_viewers", 0},
+                               {"viewers_shed", "duelcast_viewers_shed_total", 1},
+                               {"bridges", "duelcast_bridges_sent_total", 1},
+                               {"starved", "duelcast_starved", 0},
+                               {"link_resets", "duelcast_link_resets_total", 1},
+                               {"upstream_moves", "duelcast_upstream_moves_total", 1},
+                               {"renditions", "duelcast_renditions", 0},
+                               {"missed_periods", "duelcast_stage_missed_periods_total", 1},
+                               {"lateness_s", "duelcast_edge_lateness_seconds", 0, true},
+                               {"longest_turn_s", "duelcast_loop_longest_turn_seconds", 0, true}});
 
 // The numbers on the last line of a kernel's table that starts with `label`, or zeros.
 std::array<double, 12> row_of(const char* table, const std::string& label) {
@@ -43,6 +56,30 @@ std::array<double, 12> row_of(const char* table, const std::string& label) {
     for (double& number : numbers) rest >> number;
   }
   return numbers;
+}
+
+// Of the cores that this process may use.
+Reading core_seconds() {
+  cpu_set_t usable;
+  sched_getaffinity(0, sizeof usable, &usable);
+  const auto ticks = static_cast<double>(sysconf(_SC_CLK_TCK));
+  Reading sums;
+  std::ifstream file("/proc/stat");
+  std::string line;
+  std::getline(file, line);
+  while (std::getline(file, line) && line.starts_with("cpu")) {
+    std::istringstream row(line.substr(3));
+    size_t core = 0;
+    std::array<double, 8> spent{};
+    row >> core;
+    for (double& number : spent) row >> number;
+    if (!CPU_ISSET(core, &usable)) continue;
+    const auto [user, nice, system, idle, disk, irq, softirq, steal] = spent;
+    sums["busy_cores"] += (user + nice + system + irq + softirq) / ticks;
+    sums["idle_cores"] += (idle + disk) / ticks;
+    sums["stolen_cores"] += steal / ticks;
+  }
+  return sums;
 }
 
 // Lets a thread sleep for the span. False if it was told to stop.
@@ -58,6 +95,8 @@ bool pause_for(Duration span, const std::stop_token& stop) {
 MachineMeter::MachineMeter(const FleetFile& fleet, Options options)
     : fleet_(fleet),
       options_(std::move(options)),
+      packets_(options_.watch_packets ? std::make_optional<PacketWatch>(fleet, options_.interface)
+                                      : std::nullopt),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 std::map<int64_t, Reading> MachineMeter::take_seconds() {
@@ -68,16 +107,14 @@ std::map<int64_t, Reading> MachineMeter::take_seconds() {
 Reading MachineMeter::totals() const {
   const auto link = row_of("/proc/net/dev", options_.interface + ":");
   const auto tcp = row_of("/proc/net/snmp", "Tcp:");
-  const auto cpu = row_of("/proc/stat", "cpu ");
-  const auto [user, nice, system, irq, softirq] = std::tuple(cpu[0], cpu[1], cpu[2], cpu[5], cpu[6]);
-  Reading all = {
-      {"packets_in", link[1]},
-      {"packets_out", link[9]},
-      {"mbit_in", link[0] * kMbitPerByte},
-      {"mbit_out", link[8] * kMbitPerByte},
-      {"tcp_dials", tcp[4]},
-      {"tcp_resent", tcp[11]},
-      {"busy_cores", (user + nice + system + irq + softirq) / static_cast<double>(sysconf(_SC_CLK_TCK))}};
+  Reading all = {{"packets_in", link[1]},
+                 {"packets_out", link[9]},
+                 {"mbit_in", link[0] * kMbitPerByte},
+                 {"mbit_out", link[8] * kMbitPerByte},
+                 {"packets_dropped", link[3] + link[11]},
+                 {"tcp_dials", tcp[4]},
+                 {"tcp_resent", tcp[11]}};
+  all.merge(core_seconds());
   all.merge(options_.totals());
   return all;
 }
@@ -91,12 +128,13 @@ void MachineMeter::add_nodes(double passed_s, Reading& figures) {
     figures["silent_nodes"] += answers[i] ? 0 : 1;
     if (!answers[i]) continue;
     const Reading metrics = parse_metrics(answers[i]->body);
-    for (const auto& [name, metric, rate] : kNodeFigures) {
+    for (const auto& [name, metric, rate, worst] : kNodeFigures) {
       const auto now = metrics.find(metric);
       if (now == metrics.end()) continue;
       const double before = std::exchange(last_metrics_[node.member.name][metric], now->second);
-      figures[fmt::format("{}_{}", name_of(node.member.role), name)] +=
-          rate == 0 ? now->second : std::max(now->second - before, 0.0) * rate / passed_s;
+      const double value = rate == 0 ? now->second : std::max(now->second - before, 0.0) * rate / passed_s;
+      double& figure = figures[fmt::format("{}_{}", name_of(node.member.role), name)];
+      figure = worst ? std::max(figure, value) : figure + value;
     }
   }
 }
@@ -113,11 +151,13 @@ void MachineMeter::run(const std::stop_token& stop) {
     Reading figures = totals();
     for (auto& [key, value] : figures) value = (value - std::exchange(last[key], value)) / passed_s;
     add_nodes(passed_s, figures);
+    boost::json::object line{{"wall_s", 0}, {"figures", rounded(figures)}};
+    if (packets_) line["packets"] = rounded(packets_->take());
     if (before == 0s) continue;
     // A thread that was held up gives the same rates to each second that it missed.
     for (int64_t second = before / 1s; second < now / 1s; ++second) {
-      file << json_text({{"wall_s", second}, {"figures", boost::json::value_from(figures)}}) << '\n'
-           << std::flush;
+      line["wall_s"] = second;
+      file << json_text(line) << '\n' << std::flush;
       const std::scoped_lock lock(mutex_);
       seconds_[second] = figures;
     }

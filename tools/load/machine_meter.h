@@ -3,9 +3,11 @@
 #include <mutex>
 #include <thread>
 
-#include "load/usage.h"
+#include "load/packet_watch.h"
 
 namespace duelcast::load {
+
+inline constexpr const char* kSecondsFile = "seconds.jsonl";
 
 // Notes what a machine's link, cores and nodes did in each whole second of the fleet's clock. It has a
 // thread, and so goes on while the machine waits for another.
@@ -20,6 +22,8 @@ class MachineMeter {
     std::function<Reading()> totals;
     // Gets a line for each second, which is all that is left of a machine that could not be reached.
     std::filesystem::path file;
+    // Only the file gets those figures.
+    bool watch_packets = false;
   };
 
   MachineMeter(const FleetFile& fleet, Options options);
@@ -35,6 +39,7 @@ class MachineMeter {
   const FleetFile& fleet_;
   Options options_;
   std::map<std::string, Reading> last_metrics_;
+  std::optional<PacketWatch> packets_;
   std::mutex mutex_;
   std::map<int64_t, Reading> seconds_;
   std::jthread thread_;

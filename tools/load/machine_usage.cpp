@@ -9,6 +9,16 @@ namespace {
 namespace json = boost::json;
 
 constexpr int64_t kTenths = 10;
+// A larger fleet's machines keep their own seconds, which would fill megabytes.
+constexpr size_t kMostMachinesBySecond = 24;
+// With less than this share of its cores idle, a machine's work waits for them.
+constexpr double kLeastIdle = 1.0 / 8;
+
+json::value rounded(double value) {
+  if (!std::isfinite(value)) return nullptr;
+  const double steps = value < 1 ? 1000 : value < 100 ? 100 : 1;
+  return std::round(value * steps) / steps;
+}
 
 // A list for each figure, with null for a second that lacks it.
 json::object columns_of(const std::map<int64_t, Reading>& seconds) {
@@ -18,8 +28,7 @@ json::object columns_of(const std::map<int64_t, Reading>& seconds) {
   for (const auto& [second, figures] : seconds) {
     for (const auto& [key, value] : figures) {
       if (!columns.contains(key)) columns[key] = json::array(seconds.rbegin()->first - first + 1);
-      columns[key].as_array()[second - first] =
-          value < 100 ? std::round(value * 100) / 100 : std::round(value);
+      columns[key].as_array()[second - first] = rounded(value);
     }
   }
   return columns;
@@ -41,14 +50,70 @@ std::map<int64_t, Reading> mean_seconds(const std::vector<MachineUsage>& machine
   return seconds;
 }
 
+std::map<int64_t, Reading> most_seconds(const std::vector<MachineUsage>& machines) {
+  std::map<int64_t, Reading> seconds;
+  for (const MachineUsage& machine : machines) {
+    for (const auto& [second, figures] : machine.seconds) {
+      for (const auto& [key, value] : figures) seconds[second][key] = std::max(seconds[second][key], value);
+    }
+  }
+  return seconds;
+}
+
+// The seconds from 0 to `end` in which it had too few idle cores, and its means in those. Empty if there were
+// none.
+Reading shortage_of(const MachineUsage& machine, int64_t end) {
+  Reading sums;
+  for (int64_t second = 0; second < end; ++second) {
+    const auto figure = [&](std::string_view key) { return machine.mean({key}, second, second + 1); };
+    const double cores = figure("busy_cores") + figure("idle_cores") + figure("stolen_cores");
+    if (figure("idle_cores") >= kLeastIdle * cores) continue;
+    sums.try_emplace("first_s", second);
+    sums["last_s"] = static_cast<double>(second);
+    ++sums["seconds"];
+    sums["cores"] = std::round(cores);
+    for (const char* key : {"busy_cores", "stolen_cores", "generator_cores"}) sums[key] += figure(key);
+  }
+  if (sums.empty()) return sums;
+  for (const char* key : {"busy_cores", "stolen_cores", "generator_cores"}) sums[key] /= sums["seconds"];
+  return sums;
+}
+
+// The longest shortage first.
+json::object short_of_cpu(const std::vector<MachineUsage>& machines, int64_t end) {
+  std::multimap<double, std::pair<std::string, Reading>, std::greater<>> by_length;
+  for (const MachineUsage& machine : machines) {
+    const Reading shortage = shortage_of(machine, end);
+    if (!shortage.empty()) by_length.emplace(shortage.at("seconds"), std::pair(machine.name, shortage));
+  }
+  json::object named;
+  for (const auto& [seconds, machine] : by_length) named[machine.first] = load::rounded(machine.second);
+  return named;
+}
+
 }  // namespace
+
+json::object rounded(const Reading& figures) {
+  json::object object;
+  for (const auto& [key, value] : figures) object[key] = rounded(value);
+  return object;
+}
+
+Reading waits_of(const check::Timings& timings, const check::Histogram& lateness) {
+  return {{"join_p99_s", timings.join.quantile(0.99)},
+          {"vote_ack_p99_s", timings.vote_ack.quantile(0.99)},
+          {"stall_share", timings.stall_share()},
+          {"generator_late_p99_s", lateness.quantile(0.99)}};
+}
 
 double MachineUsage::mean(std::initializer_list<std::string_view> summed, int64_t first, int64_t end) const {
   double sum = 0;
   double count = 0;
   for (auto second = seconds.lower_bound(first); second != seconds.end() && second->first < end; ++second) {
     ++count;
-    for (const std::string_view key : summed) sum += second->second.at(std::string(key));
+    for (const std::string_view key : summed) {
+      if (const auto figure = second->second.find(key); figure != second->second.end()) sum += figure->second;
+    }
   }
   return count == 0 ? 0 : sum / count;
 }
@@ -71,6 +136,7 @@ json::object report_machines(const std::vector<MachineUsage>& machines, Duration
     add("packets_per_s", {"packets_in", "packets_out"});
     add("mbit_per_s", {"mbit_in", "mbit_out"});
     add("busy_cores", {"busy_cores"});
+    add("stolen_cores", {"stolen_cores"});
     for (int64_t tenth = 0; tenth < kTenths; ++tenth) {
       const int64_t first = tenth * end / kTenths;
       course[tenth] += machine.packets_per_s(first, std::max(first + 1, (tenth + 1) * end / kTenths)) / count;
@@ -79,14 +145,18 @@ json::object report_machines(const std::vector<MachineUsage>& machines, Duration
       mean[key] += value / count;
       most[key] = std::max(most[key], value);
     }
-    each[machine.name] = json::value_from(own);
-    each[machine.name].as_object()["by_second"] = columns_of(machine.seconds);
+    own.insert(machine.waits.begin(), machine.waits.end());
+    each[machine.name] = rounded(own);
+    if (machines.size() <= kMostMachinesBySecond)
+      each[machine.name].as_object()["by_second"] = columns_of(machine.seconds);
   }
   return {{"count", machines.size()},
-          {"mean", json::value_from(mean)},
-          {"most", json::value_from(most)},
+          {"mean", rounded(mean)},
+          {"most", rounded(most)},
+          {"short_of_cpu", short_of_cpu(machines, end)},
           {"packets_per_s_by_tenth", json::value_from(course)},
           {"by_second", columns_of(mean_seconds(machines))},
+          {"most_by_second", columns_of(most_seconds(machines))},
           {"each", each}};
 }
 

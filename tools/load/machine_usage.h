@@ -3,6 +3,7 @@
 
 #include <boost/json/object.hpp>
 
+#include "check/timings.h"
 #include "load/usage.h"
 
 namespace duelcast::load {
@@ -15,6 +16,8 @@ struct MachineUsage {
   // The figures of each second, by its start. That is a wall time on the machine itself, and counts from time
   // 0 in the evidence.
   std::map<int64_t, Reading> seconds;
+  // What the clients that it played went through.
+  Reading waits;
 
   // Of the seconds that it has from `first` to before `end`, or 0.
   double mean(std::initializer_list<std::string_view> summed, int64_t first, int64_t end) const;
@@ -24,7 +27,13 @@ struct MachineUsage {
   }
 };
 
-// Each machine and their mean, from time 0 to `duration` and second by second.
+Reading waits_of(const check::Timings& timings, const check::Histogram& lateness);
+
+// To the digits that matter, with null for what is infinite.
+boost::json::object rounded(const Reading& figures);
+
+// Each machine and their mean, from time 0 to `duration` and second by second. It names those that were short
+// of CPU.
 boost::json::object report_machines(const std::vector<MachineUsage>& machines, Duration duration);
 
 }  // namespace duelcast::load

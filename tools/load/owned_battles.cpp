@@ -77,6 +77,13 @@ void OwnedBattles::read_final(BattleNumber battle) {
     points.reserve(read.points.size());
     for (const Points& host : read.points) points.push_back(host.total());
     context_.recorder.read_final(platform.id(battle), std::move(points), read.closed_ms, read.outcome);
+    std::vector<std::string> winners;
+    for (size_t host = 0; host < read.hosts.size(); ++host) {
+      if ((read.winners() >> host & 1U) != 0) winners.push_back(read.hosts[host].spec.id);
+    }
+    context_.recorder.read_winners(platform.id(battle), std::move(winners));
+    if (read.voter_count)
+      context_.recorder.read_unheard_voters(platform.id(battle), read.voter_count->unheard);
   });
 }
 

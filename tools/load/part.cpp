@@ -51,7 +51,9 @@ RunIdentity identity_of(const Scenario& scenario, const FleetFile& fleet, Share 
                   .segment_ms = scenario.media.segment_ms};
   for (const NodeEntry& node : fleet.nodes) {
     ++run.nodes[node.member.role];
-    if (node.member.role == Role::edge) run.edge_names.push_back(node.member.name);
+    if (node.member.role != Role::edge) continue;
+    run.edge_names.push_back(node.member.name);
+    run.edge_machines.push_back(node.machine);
   }
   return run;
 }

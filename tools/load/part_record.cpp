@@ -4,23 +4,16 @@
 
 #include "base/wire.h"
 #include "check/packing.h"
+#include "load/keepsakes.h"
 
 namespace duelcast::load {
 namespace {
 
 constexpr std::string_view kFormat = "duelcast load record 4\n";
-constexpr int kEffort = 9;
 // No deflate stream grows by more.
 constexpr uint64_t kMostExpansion = 1032;
 
-std::string compress(std::string_view plain) {
-  const std::unique_ptr<libdeflate_compressor, void (*)(libdeflate_compressor*)> compressor(
-      libdeflate_alloc_compressor(kEffort), libdeflate_free_compressor);
-  std::string packed(libdeflate_gzip_compress_bound(compressor.get(), plain.size()), 0);
-  packed.resize(
-      libdeflate_gzip_compress(compressor.get(), plain.data(), plain.size(), packed.data(), packed.size()));
-  return wire::encode(uint64_t{plain.size()}, packed);
-}
+std::string compress(std::string_view plain) { return wire::encode(uint64_t{plain.size()}, gzip(plain)); }
 
 std::string expand(std::string_view bytes) {
   const auto [size, packed] = wire::decode<std::pair<uint64_t, std::string_view>>(bytes);

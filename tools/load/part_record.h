@@ -17,6 +17,7 @@ struct RunIdentity {
   // Of the whole fleet, edges in the order of their numbers.
   std::vector<std::string> edge_names;
   std::map<Role, uint64_t> nodes;
+  std::vector<std::string> edge_machines;
 
   bool operator==(const RunIdentity&) const = default;
 };

@@ -9,6 +9,7 @@
 #include "load/battle_ids.h"
 #include "load/excuses.h"
 #include "load/recovery.h"
+#include "load/whereabouts.h"
 
 namespace duelcast::load {
 namespace {
@@ -144,6 +145,7 @@ class Reporter {
     findings_ = check::judge(all_.record);
     group_taps(std::move(all_.taps), evidence.notices, all_.run.edge_names, plan, evidence.ids,
                findings_.timings);
+    where_ = report_whereabouts(findings_.scores, all_.run, plan, evidence.ids);
   }
 
   json::object report() {
@@ -276,6 +278,7 @@ class Reporter {
     report_["promises"] = promises;
     report_["excuses"] = excuses;
     report_["violations"] = examples;
+    report_["where"] = where_;
   }
 
   void add_switches() {
@@ -388,6 +391,7 @@ class Reporter {
   // Whether any fault was carried out, a blackout or a lag included.
   bool struck_ = false;
   check::Findings findings_;
+  json::array where_;
   json::object report_;
   json::object limits_;
 };

@@ -3,12 +3,9 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "contracts/placement/homes.h"
 
 namespace duelcast::load {
-namespace {
 
 // A machine that has failed passes its battles on, so each further fault on a rank may find its next home.
 std::set<std::string> doomed_machines(const Scenario& scenario, const FleetFile& file, const BattleIds& ids) {
@@ -29,8 +26,6 @@ std::set<std::string> doomed_machines(const Scenario& scenario, const FleetFile&
   }
   return doomed;
 }
-
-}  // namespace
 
 std::vector<std::string> plan_roster(const Scenario& scenario, const FleetFile& fleet, const BattleIds& ids,
                                      const RosterOptions& options) {

@@ -1,6 +1,8 @@
 // Which machine of a fleet run plays which part.
 #pragma once
 
+#include <set>
+
 #include "load/territory.h"
 
 namespace duelcast::load {
@@ -11,6 +13,9 @@ struct RosterOptions {
   // These play the viewers that their own machine does not. They need have no node. Without any, all help.
   std::vector<std::string> players;
 };
+
+// Those that the scenario's faults are expected to take whole.
+std::set<std::string> doomed_machines(const Scenario& scenario, const FleetFile& file, const BattleIds& ids);
 
 // By part, of which there is one for each edge. A machine plays its own edges' viewers, unless the options
 // say otherwise or a fault of the scenario will take the whole machine.

@@ -94,7 +94,6 @@ class Conductor {
 
   std::vector<MachineUsage> machines_since(WallMs origin) const {
     std::vector<MachineUsage> machines;
-    if (!site_.metered()) return machines;
     for (const auto& [name, told] : crew_.machines()) {
       MachineUsage& machine = machines.emplace_back(MachineUsage{name, told.links, told.pings});
       for (const auto& [second, figures] : told.seconds)
@@ -116,8 +115,9 @@ class Conductor {
     if (!options_.running) found_cells(fleet, cells, kFoundingLimit, [this] { site_.idle(); });
     crew_.ask(order::AwaitNodes{});
     // The key tells a run's battles and votes from those of earlier runs on the same nodes.
-    crew_.ask(order::StartParts{mix64(scenario_.seed, options_.running ? client::wall_now() : 0),
-                                read_epochs(fleet)});
+    crew_.ask(
+        order::StartParts{options_.running ? mix64(scenario_.seed, client::wall_now()) : first_key(scenario_),
+                          read_epochs(fleet)});
     spdlog::info("{} nodes are up, and the parts are connecting", fleet.nodes.size());
   }
 
@@ -151,8 +151,7 @@ class Conductor {
   // The machines' meters count whole seconds of the clock.
   void fix_zero(Duration ahead) {
     const WallMs now = site_.wall_now();
-    const WallMs step = site_.metered() ? 1000 : 1;
-    zero_ms_ = (now + ahead / 1ms + step - 1) / step * step;
+    zero_ms_ = (now + ahead / 1ms + 999) / 1000 * 1000;
     zero_ = steady_now() + 1ms * static_cast<int64_t>(zero_ms_ - now);
     crew_.ask(order::SetZero{zero_ms_});
   }
@@ -182,16 +181,23 @@ class Conductor {
   Evidence gather() {
     Evidence evidence{.notices = faults_.notices(), .failures = faults_.failures(), .ids = site_.ids().all()};
     std::ranges::copy(hiccups_of(scenario_), std::back_inserter(evidence.notices));
+    std::map<std::string, Reading> waits;
     for (Answer& answer : crew_.ask(order::Finish{})) {
+      check::Timings timings;
+      check::Histogram lateness;
       evidence.usage.add(answer.usage);
       std::ranges::move(answer.failures, std::back_inserter(evidence.failures));
       for (std::string& record : answer.records) {
         PartRecord& part = evidence.parts.emplace_back(PartRecord::unpack(std::exchange(record, {})));
+        timings.merge(part.record.timings);
+        lateness.merge(part.lateness);
         // The parts have much in common, and a thousand whole ones would fill the memory.
         if (evidence.parts.size() > 1) evidence.parts.front().record.merge(std::exchange(part.record, {}));
       }
+      waits[answer.machine.name] = waits_of(timings, lateness);
     }
     evidence.machines = machines_since(zero_ms_);
+    for (MachineUsage& machine : evidence.machines) machine.waits = waits[machine.name];
     return evidence;
   }
 

@@ -23,6 +23,10 @@ struct RunOptions {
   bool running = false;
   // For the nodes' logs and disks, and the parts' records.
   std::filesystem::path folder;
+  // Each second's figures say what the machine's link carried, by a sample of its packets. That shows who
+  // fills a link, and is off because it needs root and costs the kernel a look at every packet. See
+  // journal/load-rig.md.
+  bool watch_packets = false;
   // Trusted for the edges' TLS.
   std::filesystem::path ca;
 

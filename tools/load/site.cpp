@@ -27,10 +27,7 @@ Site::Site(const Scenario& scenario, const RunOptions& options)
 uint64_t Site::digest() const {
   std::string agreed = wire::encode(scenario_.hash, scenario_.media.segment_ms, scenario_.picture_first,
                                     options_.running, options_.roster, std::string_view(DUELCAST_VERSION));
-  for (const NodeEntry& node : options_.fleet.nodes) {
-    agreed += wire::encode(node.member.name, node.member.cell, node.machine, node.address, node.link_port);
-  }
-  return std::hash<std::string>()(agreed);
+  return std::hash<std::string>()(agreed + options_.fleet.digest());
 }
 
 Answer Site::obey(const Order& order) {
@@ -100,13 +97,13 @@ void Site::take(const order::StartParts& order, Answer& /*answer*/) {
                                     .clock_offset = clock_offset_},
                         options_.folder);
   }
-  if (!metered()) return;
   machine_meter_.emplace(
       fleet, MachineMeter::Options{.interface = interface(),
                                    .nodes = options_.local() ? std::vector<std::string>() : nodes_,
                                    .clock_offset = clock_offset_,
                                    .totals = [this] { return parts_totals(); },
-                                   .file = options_.folder / "seconds.jsonl"});
+                                   .file = options_.folder / kSecondsFile,
+                                   .watch_packets = options_.watch_packets});
 }
 
 Reading Site::parts_totals() {

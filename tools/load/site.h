@@ -31,9 +31,6 @@ class Site {
   // Once the parts have started.
   const BattleIds& ids() const { return *ids_; }
 
-  // Whether it notes the figures of each second.
-  bool metered() const { return !options_.local() || scenario_.has_hiccups(); }
-
   Answer obey(const Order& order);
   // Call it at least ten times a second. It throws Interrupted.
   void idle(Duration span = {});

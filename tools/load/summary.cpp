@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <cmath>
+#include <ranges>
 
 #include "load/report.h"
 
@@ -18,10 +20,52 @@ std::string show(const json::value& value) {
 }
 
 // "edge 4, relay 2"
-std::string show_all(const json::value& object) {
+std::string show_all(const json::value& object, const char* between = " ") {
   std::vector<std::string> items;
-  for (const auto& [key, value] : object.as_object()) items.push_back(std::string(key) + " " + show(value));
+  for (const auto& [key, value] : object.as_object())
+    items.push_back(std::string(key) + between + show(value));
   return fmt::to_string(fmt::join(items, ", "));
+}
+
+constexpr size_t kMachinesShown = 8;
+
+// "m7 7.2, m3 1.1"
+std::string worst_machines(const json::object& each, std::string_view key) {
+  std::multimap<double, std::string, std::greater<>> by_figure;
+  for (const auto& [name, figures] : each) {
+    const json::value* figure = figures.as_object().if_contains(key);
+    if (figure != nullptr)
+      by_figure.emplace(figure->is_null() ? INFINITY : figure->to_number<double>(),
+                        std::string(name) + " " + show(*figure));
+  }
+  return fmt::to_string(
+      fmt::join(by_figure | std::views::values | std::views::take(kMachinesShown / 2), ", "));
+}
+
+std::string summarize_machines(const json::object& report) {
+  std::string text;
+  const auto out = std::back_inserter(text);
+  const json::value& machines = report.at("machines");
+  if (machines.at("count").to_number<size_t>() > 1) {
+    fmt::format_to(out, "Links of a node: {}.\n", show_all(report.at("links_per_node")));
+    fmt::format_to(out, "Mean of {} machines: {}.\n", show(machines.at("count")),
+                   show_all(machines.at("mean")));
+    fmt::format_to(out, "Most on a machine: {}.\n", show_all(machines.at("most")));
+    for (const std::string_view key : {"join_p99_s", "vote_ack_p99_s", "stall_share", "generator_late_p99_s"})
+      fmt::format_to(out, "Worst {}: {}.\n", key, worst_machines(machines.at("each").as_object(), key));
+  }
+  const json::object& needy = machines.at("short_of_cpu").as_object();
+  for (const auto& [name, shortage] : needy | std::views::take(kMachinesShown)) {
+    const auto at = [&shortage = shortage](std::string_view key) { return show(shortage.at(key)); };
+    fmt::format_to(out,
+                   "Short of CPU: {}, for {} s between {} and {} s. Of its {} cores, {} were stolen and the "
+                   "generator used {}.\n",
+                   std::string(name), at("seconds"), at("first_s"), at("last_s"), at("cores"),
+                   at("stolen_cores"), at("generator_cores"));
+  }
+  if (needy.size() > kMachinesShown)
+    fmt::format_to(out, "Short of CPU: {} more machines.\n", needy.size() - kMachinesShown);
+  return text;
 }
 
 }  // namespace
@@ -72,16 +116,18 @@ std::string summarize(const json::object& report) {
   }
   fmt::format_to(out, "\nCPU seconds: {}. Viewers per core: {}.\n", show_all(report.at("cpu_s")),
                  at("/viewers_per_core"));
-  if (report.contains("machines")) {
-    fmt::format_to(out, "Links of a node: {}.\n", show_all(report.at("links_per_node")));
-    fmt::format_to(out, "Mean of {} machines: {}.\n", at("/machines/count"),
-                   show_all(root.at_pointer("/machines/mean")));
-    fmt::format_to(out, "Most on a machine: {}.\n", show_all(root.at_pointer("/machines/most")));
-  }
+  if (report.contains("machines")) text += summarize_machines(report);
   fmt::format_to(out, "Generator: {} parts, {} CPU seconds, {} s waiting for a core, p99 lateness {} s.\n",
                  at("/generator/parts"), at("/generator/cpu_s"), at("/generator/waited_for_cpu_s"),
                  at("/generator/lateness/p99_s"));
-  for (const json::value& line : report.at("violations").as_array()) fmt::format_to(out, "{}\n", show(line));
+  for (const json::value& kind : report.at("where").as_array()) {
+    fmt::format_to(out, "{}: {} ({} of that kind)\n", show(kind.at("promise")), show(kind.at("example")),
+                   show(kind.at("count")));
+    for (const std::string_view key : {"machines", "edges", "battles", "seconds"}) {
+      if (!kind.at(key).as_object().empty())
+        fmt::format_to(out, "  {}: {}\n", key, show_all(kind.at(key), ": "));
+    }
+  }
   for (const json::value& line : report.at("failures").as_array())
     fmt::format_to(out, "Failed: {}\n", show(line));
   return text + (report.at("passed").as_bool() ? "PASSED\n" : "FAILED\n");

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/json/value_to.hpp>
 #include <ranges>
 
 #include "contracts/protocol/battle_json.h"
@@ -12,8 +11,6 @@ namespace duelcast::load {
 namespace {
 
 constexpr size_t kFewestMachines = 3;
-// They fit the body that an admin port takes.
-constexpr size_t kBattlesInACall = 1000;
 
 struct Candidate {
   uint64_t load = 0;
@@ -115,23 +112,39 @@ std::vector<std::string> pick_machines(const Event& fault, Ranks ranks, const Fl
 
 Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
              std::span<const BattleId> battles) {
+  std::map<std::string, Rank, std::less<>> ranks;
+  std::map<LogId, std::vector<Rank>> by_shard;
+  for (Rank rank = 1; rank <= battles.size(); ++rank) {
+    ranks[to_string(battles[rank - 1])] = rank;
+    by_shard[battles[rank - 1].shard].push_back(rank);
+  }
+  // A cell's member does the same for all battles of a shard. The other nodes list their own battles.
+  std::string one_of_each;
+  for (const auto& [shard, held] : by_shard) one_of_each += to_string(battles[held.front() - 1]) + '\n';
   std::vector<HttpCall> calls;
-  for (size_t first = 0; first < battles.size(); first += kBattlesInACall) {
-    std::string body;
-    for (const BattleId& id : battles.subspan(first, std::min(kBattlesInACall, battles.size() - first))) {
-      body += to_string(id) + '\n';
-    }
-    for (const std::string& name : names)
-      calls.push_back({fleet.node(name).admin_url() + "/loads", body, {}, 1s});
+  for (const std::string& name : names) {
+    const NodeEntry& node = fleet.node(name);
+    HttpCall& call = calls.emplace_back(HttpCall{node.admin_url() + "/loads", {}, {}, 1s});
+    if (replicated(node.member.role)) call.body = one_of_each;
   }
   const std::vector<Result<HttpAnswer>> answers = call_http(calls);
   Loads loads;
-  for (size_t call = 0; call < calls.size(); ++call) {
-    if (!answers[call] || answers[call]->status != 200) continue;
-    Rank rank = call / names.size() * kBattlesInACall;
-    for (const auto load : value_to<std::vector<uint64_t>>(parse_json(answers[call]->body))) {
-      ++rank;
-      if (load > 0) loads[names[call % names.size()]][rank] = load;
+  for (size_t node = 0; node < names.size(); ++node) {
+    if (!answers[node] || answers[node]->status != 200) continue;
+    const auto note = [&](Rank rank, const boost::json::value& load) {
+      if (load.to_number<uint64_t>() > 0) loads[names[node]][rank] = load.to_number<uint64_t>();
+    };
+    const boost::json::value answer = parse_json(answers[node]->body);
+    if (answer.is_object()) {
+      for (const auto& [id, load] : answer.get_object()) {
+        if (const auto rank = ranks.find(std::string_view(id)); rank != ranks.end()) note(rank->second, load);
+      }
+      continue;
+    }
+    size_t place = 0;
+    for (const auto& [shard, held] : by_shard) {
+      for (const Rank rank : held) note(rank, answer.at(place));
+      ++place;
     }
   }
   return loads;

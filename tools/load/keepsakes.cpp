@@ -1,0 +1,47 @@
+#include "load/keepsakes.h"
+
+#include <fmt/ranges.h>
+#include <libdeflate.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/files.h"
+#include "load/machine_meter.h"
+
+namespace duelcast::load {
+namespace {
+
+constexpr int kEffort = 9;
+constexpr size_t kLinesOfANode = 600;
+
+}  // namespace
+
+std::string gzip(std::string_view plain) {
+  const std::unique_ptr<libdeflate_compressor, void (*)(libdeflate_compressor*)> compressor(
+      libdeflate_alloc_compressor(kEffort), libdeflate_free_compressor);
+  std::string packed(libdeflate_gzip_compress_bound(compressor.get(), plain.size()), 0);
+  packed.resize(
+      libdeflate_gzip_compress(compressor.get(), plain.data(), plain.size(), packed.data(), packed.size()));
+  return packed;
+}
+
+// A log's line begins with its time.
+void keep_logs(const std::filesystem::path& run, const std::filesystem::path& out) {
+  if (exists(run / kSecondsFile))
+    replace_file((out / kSecondsFile) += ".gz", gzip(read_whole_file(run / kSecondsFile)));
+  std::vector<std::string> lines;
+  for (const auto& file : std::filesystem::directory_iterator(run)) {
+    if (file.path().extension() != ".log") continue;
+    std::ifstream log(file.path());
+    size_t count = 0;
+    for (std::string line; std::getline(log, line) && ++count <= kLinesOfANode;) {
+      lines.push_back(fmt::format("{} ({}{})\n", line, file.path().stem().string(),
+                                  count == kLinesOfANode ? ", whose further lines are left out" : ""));
+    }
+  }
+  std::ranges::sort(lines);
+  replace_file(out / "nodes.log.gz", gzip(fmt::to_string(fmt::join(lines, ""))));
+}
+
+}  // namespace duelcast::load
