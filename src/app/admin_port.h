@@ -26,6 +26,7 @@ class AdminPort : public Part {
   void handle(const HttpRequest& request, const Respond& respond);
   void found(const HttpRequest& request, const Respond& respond);
   uint64_t load_of(std::string_view battle) const;
+  boost::json::object all_loads() const;
   boost::json::array loads(const std::string& battles) const;
   std::vector<std::string> waits() const;
   boost::json::object status(const HttpRequest& request) const;

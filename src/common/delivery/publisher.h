@@ -13,6 +13,7 @@ class Publisher : public Part {
 
   void on_peer_reset(NodeId peer) override;
   uint64_t load_of(const BattleId& battle) const override { return streams_.readers_of(battle); }
+  void add_loads(Loads& loads) const override { streams_.add_readers(loads); }
 
  private:
   class Subscription;

@@ -23,6 +23,12 @@ void FeedForwarder::on_fleet_change() {
   if (node_.self().draining) dismiss(Code::draining, "this edge is draining: use another");
 }
 
+void FeedForwarder::add_loads(Loads& loads) const {
+  for (const auto& [number, session] : hub_->sessions) {
+    if (session->feeding()) ++loads[session->battle()];
+  }
+}
+
 uint64_t FeedForwarder::load_of(const BattleId& battle) const {
   return std::ranges::count_if(hub_->sessions, [&](const auto& entry) {
     return entry.second->feeding() && entry.second->battle() == battle;

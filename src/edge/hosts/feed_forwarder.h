@@ -28,6 +28,7 @@ class FeedForwarder : public Part {
   void on_fleet_change() override;
   // The battle's feeds.
   uint64_t load_of(const BattleId& battle) const override;
+  void add_loads(Loads& loads) const override;
 
  private:
   void dismiss(Code code, const std::string& message);

@@ -93,6 +93,7 @@ class Audience : public Part {
   WallMs token_clock() const { return directions_.loads().token_clock(); }
   bool drained() const override { return viewers_.empty(); }
   uint64_t load_of(const BattleId& battle) const override { return streams.readers_of(battle); }
+  void add_loads(Loads& loads) const override { streams.add_readers(loads); }
   bool welcomed(uint32_t number) const { return !unwelcomed_.contains(number); }
   std::string waiting_for() const override { return draining_ ? "it is draining" : ""; }
 

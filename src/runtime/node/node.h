@@ -68,6 +68,9 @@ class Part {
   virtual std::string fault() const { return {}; }
   // How much of a battle's work is done here, in units of the role's own. 0 if none.
   virtual uint64_t load_of(const BattleId& /*battle*/) const { return 0; }
+  // Adds that for all its battles, in one pass. A cell's member does not, as its work goes by shard.
+  using Loads = absl::flat_hash_map<BattleId, uint64_t>;
+  virtual void add_loads(Loads& /*loads*/) const {}
 
  protected:
   Node& node_;
