@@ -321,6 +321,7 @@ TEST_F(FleetRun, APackedProgramPlaysALostMachineOverTlsAndEachMachineKeepsItsRec
   EXPECT_THAT(in_folder("zcat m2-out/nodes.log.gz").output, testing::HasSubstr("(relay1)"));
 }
 
+// The generator seats them all on the home of so small a battle, which has room for 2,800.
 TEST_F(FleetRun, ViewersWhomTheirMachineTurnsAwayLeaveIt) {
   if (geteuid() != 0) GTEST_SKIP() << "namespaces with links need root";
   std::ofstream(folder_ / "test.toml") << R"(
@@ -328,8 +329,8 @@ TEST_F(FleetRun, ViewersWhomTheirMachineTurnsAwayLeaveIt) {
     battles = {count = 1, top_hosts = 2, timed_share = 0}
     viewers = {count = 20, switches_per_s = 10}
     votes = {per_s = 50}
-    event = [{kind = "join", at_s = 0, count = 200, over_s = 2}])";
-  const json::value report = rehearse("--machines 5 --edges 2 --set edge_viewers=40");
+    event = [{kind = "join", at_s = 0, count = 3500, over_s = 3}])";
+  const json::value report = rehearse("--machines 5 --edges 2 --set edge_viewers=1400");
   EXPECT_GT(report.at("across_network_share").to_number<double>(), 0);
 }
 
