@@ -1,6 +1,8 @@
 // `duelcast fleet` only writes a file, so these machines' addresses are never dialled.
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "base/files.h"
 #include "contracts/placement/homes.h"
 #include "fleet/fleet_file.h"
@@ -49,6 +51,20 @@ class FleetCommand : public testing::Test {
 
   TempFolder folder;
 };
+
+TEST_F(FleetCommand, EditsAtOnceAllTakeEffect) {
+  constexpr int kEdits = 24;
+  write(machines(1, 5) + fmt::format("--edges {}", kEdits + 1));
+  std::vector<std::future<Ran>> edits(kEdits);
+  for (int edge = 0; edge < kEdits; ++edge)
+    edits[edge] =
+        std::async(std::launch::async, [=, this] { return run(fmt::format("--drain edge{}", edge)); });
+  for (std::future<Ran>& edit : edits) EXPECT_EQ(edit.get().status, 0);
+  const FleetFile file = FleetFile::load(folder / "fleet.toml");
+  EXPECT_EQ(std::ranges::count_if(file.nodes, [](const NodeEntry& node) { return node.member.draining; }),
+            kEdits);
+  EXPECT_FALSE(exists(folder / "fleet.toml.lock"));
+}
 
 TEST_F(FleetCommand, NoCellHasTwoMembersOnOneMachine) {
   for (const int count : {5, 6, 7, 23}) {

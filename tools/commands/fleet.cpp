@@ -1,5 +1,8 @@
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
 
 #include <cmath>
 
@@ -203,7 +206,27 @@ void save_if_readable(const FleetFile& file, const std::filesystem::path& path) 
   file.save(path);
 }
 
+// Makes edits of one fleet file take turns. An edit replaces that file, so the lock is on another beside it.
+class EditLock {
+ public:
+  explicit EditLock(const std::filesystem::path& fleet)
+      : path_(weakly_canonical(absolute(fleet)).concat(".lock")) {
+    // The edit before this one deletes the file that this one has waited for.
+    for (struct stat locked{}; locked.st_nlink == 0;) {
+      const int descriptor = file_.emplace(path_, O_RDWR | O_CREAT).descriptor();
+      if (flock(descriptor, LOCK_EX) != 0 || fstat(descriptor, &locked) != 0)
+        throw std::system_error(errno, std::generic_category(), "cannot lock " + path_.string());
+    }
+  }
+  ~EditLock() { unlink(path_.c_str()); }
+
+ private:
+  std::filesystem::path path_;
+  std::optional<OpenFile> file_;
+};
+
 void write_fleet(const CLI::App& command, const FleetOptions& options) {
+  const EditLock lock(options.path);
   FleetFile file =
       exists(options.path) ? FleetFile::load(options.path) : FleetFile{.secrets = Secrets::generate()};
   const FleetFile before = file;
