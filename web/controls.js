@@ -99,6 +99,7 @@ function drawVotes(show) {
     const rows = 1 + Math.floor(Math.max(...hosts.map(({ seat }) => seat)) / 2);
     return hosts.map(({ host, seat, name, disabled }) => {
       const made = Object.assign(button(`Vote for ${name}`, seat), { textContent: name, value: host, disabled });
+      made.dataset.drum = "true";
       made.style.gridArea = `${rows - Math.floor(seat / 2)} / ${1 + (seat % 2)}`;
       return made;
     });
@@ -112,7 +113,7 @@ function drawVotes(show) {
  */
 function resultOf(show, result) {
   if (result.lost) return "No result";
-  const winners = show.winnersOf(result);
+  const winners = show.winners;
   const doubt = result.inexact ? "Not all votes counted. " : "";
   if (winners.length === 0) return `${doubt}Voting has closed`;
   const points = result.counts[winners[0]].toLocaleString("en");
@@ -126,8 +127,8 @@ export function statusOf(show) {
   if (!show.newest) return "";
   const { phase, stale } = show.newest;
   if (phase === "voting") {
-    if (!show.viewer.wantedLayout) return "";
-    const { leftMs, stopped } = show.viewer.countdown;
+    const { known, leftMs, stopped } = show.viewer.countdown;
+    if (!known) return "";
     const left = Math.ceil(leftMs / 1000);
     const time = `${Math.floor(left / 60)}:${String(left % 60).padStart(2, "0")}`;
     if (stopped) return `Clock stopped at ${time}`;

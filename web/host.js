@@ -18,6 +18,7 @@ const WANTED = {
 const NOT_THROUGH_MS = 5000;
 const ENDINGS = new Map([
   ["ended", "The battle has ended."],
+  ["taken_down", "The battle was taken down."],
   ["displaced", "You went live on another device."],
   ["forbidden", "You have no seat in this battle."],
   ["unknown_battle", "There is no such battle."],

@@ -70,6 +70,14 @@ test("an early link opens, a host of any name is told that she is hidden, and sh
   await sees("Zoë wins with 7");
 });
 
+test("she is told that the battle was taken down", async () => {
+  const id = await create();
+  await goLive(id);
+  await cluster.call("POST", `battles/${id}/take-down`);
+  await page.locator("#notice", { hasText: "The battle" }).waitFor();
+  assert.equal(await page.textContent("#notice"), "The battle was taken down.");
+});
+
 for (const file of ["client/camera.js", "player.css"]) {
   test(`the page loads again if ${file} was lost`, async () => {
     await page.route(`**/player/${file}`, (route) => route.abort(), { times: 1 });

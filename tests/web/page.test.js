@@ -7,7 +7,8 @@ import { Cluster, until } from "../support/cluster.js";
 import { newPage, openPhone } from "./browser.js";
 
 const LIGHT = { media: { codec: "h264", fps: 4 }, sizes: ["portrait0", "landscape0"], result_s: 0.5 };
-const [VOTE, VOTES] = [18, 25];
+const [JOIN, VOTE, RUN_ENDED, VOTES] = [16, 18, 24, 25];
+const OUT_OF_WINDOW = 14;
 const SIX = ["Alexandra", "Alexander", "Alexandria Wolfeschlegelstein-Hausen the Third", "Alexa", "Alexei", "Alexis"];
 
 const cluster = new Cluster();
@@ -208,6 +209,102 @@ test("a removed host is not named the winner from an old copy of the battle", as
   await sees("Voting has closed");
   await page.unrouteAll();
   await sees("Bo wins with 10");
+  await cluster.call("POST", `battles/${id}/take-down`);
+});
+
+test("a winner who is removed after the close stays the winner, also for those who come later", async () => {
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, result_s: 30 });
+  await Promise.all([gift(id, "host0", 100), gift(id, "host1", 10)]);
+  await cluster.call("POST", `battles/${id}/close`);
+  await cluster.call("POST", `battles/${id}/hosts/host0/remove`);
+  await open(id);
+  await sees("wins with");
+  assert.equal(await page.textContent("#status"), "Ana wins with 100");
+  await cluster.call("POST", `battles/${id}/take-down`);
+});
+
+test("each tap is one vote, by any number of fingers, a mouse or a key", async () => {
+  const id = await cluster.create(["Ana", "Bo"], LIGHT);
+  await open(id);
+  await page.waitForSelector("#votes button:enabled");
+  const middle = ({ x, y, width, height }, finger) => ({ x: x + width / 2, y: y + height / 2, id: finger });
+  const [left, right] = [middle(await placeOf(0), 0), middle(await placeOf(1), 1)];
+  const input = await page.context().newCDPSession(page);
+  // Each event names the fingers that come down, move or lift.
+  const touch = (type, ...touchPoints) => input.send("Input.dispatchTouchEvent", { type, touchPoints });
+  const wanted = [0, 0];
+  async function adds(what, ana, bo, action) {
+    await action();
+    [wanted[0], wanted[1]] = [wanted[0] + ana, wanted[1] + bo];
+    await page
+      .getByText(new RegExp(`Your votes: ${wanted[0] + wanted[1]}$`))
+      .waitFor({ timeout: 5000 })
+      .catch(() => assert.fail(`${what}: ${wanted} votes were due`));
+  }
+
+  await adds("two thumbs in turn", 4, 3, async () => {
+    await touch("touchStart", left);
+    for (let round = 0; round < 3; round++) {
+      await touch("touchStart", left, right);
+      await touch("touchEnd", left);
+      await touch("touchStart", right, left);
+      await touch("touchEnd", right);
+    }
+    await touch("touchEnd");
+  });
+  await adds("two fingers on one button at once", 2, 0, async () => {
+    await touch("touchStart", left, { ...left, x: left.x + 40, id: 1 });
+    await touch("touchEnd");
+  });
+  await adds("a tap beside a finger that strays over the picture", 0, 1, async () => {
+    await touch("touchStart", { x: 100, y: 300, id: 0 });
+    await touch("touchMove", { x: 100, y: 360, id: 0 });
+    await touch("touchStart", { x: 100, y: 360, id: 0 }, right);
+    await touch("touchEnd", right);
+    await touch("touchEnd");
+  });
+  await adds("a finger that slides off, and one that taps", 0, 1, async () => {
+    await touch("touchStart", left);
+    await touch("touchMove", { ...left, y: 300 });
+    await touch("touchEnd");
+    await vote(1);
+  });
+  await adds("a double click", 2, 0, () => page.mouse.dblclick(left.x, left.y));
+  await adds("two keys, one of them held", 0, 2, async () => {
+    await page.focus('#votes button[data-seat="1"]');
+    await page.keyboard.press("Space");
+    for (let repeat = 0; repeat < 3; repeat++) await page.keyboard.down("Enter");
+    await page.keyboard.up("Enter");
+  });
+  await finish(id);
+  assert.deepEqual(
+    (await read(id)).hosts.map(({ points }) => points),
+    wanted,
+  );
+});
+
+test("a viewer who has been away for longer than the cuts are kept is not told that time is up", async () => {
+  let viewerSide;
+  let holds = false;
+  let joinedAgain;
+  const rejoin = new Promise((resolve) => {
+    joinedAgain = resolve;
+  });
+  await page.routeWebSocket(/watch/, (socket) => {
+    const server = socket.connectToServer();
+    viewerSide = socket;
+    server.onMessage((message) => holds || socket.send(message));
+    socket.onMessage((message) => (holds && message[0] === JOIN ? joinedAgain() : server.send(message)));
+  });
+  const id = await cluster.create(["Ana", "Bo"], LIGHT);
+  await open(id);
+  holds = true;
+  viewerSide.send(Buffer.from([RUN_ENDED, OUT_OF_WINDOW, 0]));
+  await rejoin;
+  await page.evaluate(() => new Promise(requestAnimationFrame));
+  assert.notEqual(await page.textContent("#status"), "Time is up");
+  holds = false;
+  await sees(/\d:\d\d left/);
   await cluster.call("POST", `battles/${id}/take-down`);
 });
 

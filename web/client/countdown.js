@@ -25,6 +25,11 @@ export class Countdown {
   #firstPicture;
   #wallAheadMs = Date.now() - performance.now();
 
+  /** False until the run's first segment. `leftMs` is 0 until then, though the battle may have time left. */
+  get known() {
+    return this.#dueAt < Infinity;
+  }
+
   get leftMs() {
     return Math.max(this.#shownMs - Math.max(this.#now() - this.#dueAt - this.#heldMs, 0), 0);
   }

@@ -11,8 +11,8 @@ import { encodeTracks } from "./messages.js";
  * @typedef {object} HostListener
  * @property {(battle: string, media: Media) => void} [started] On every connection.
  * @property {(code: string, message: string) => void} [answered] For each chunk: "ok", or why it is not shown.
- * @property {(code: string) => void} [ended] No battle follows, the host was displaced, unseated or refused, or one of
- * the stream's tracks has ended, which is `no_camera`.
+ * @property {(code: string) => void} [ended] No battle follows one that has `ended` or was `taken_down`, the host was
+ * displaced, unseated or refused, or one of the stream's tracks has ended, which is `no_camera`.
  * @property {() => Promise<string>} [token] Gives a token in place of a refused one.
  */
 
@@ -102,10 +102,10 @@ export class Host {
   async #follow(id, isNext, hasEnded = false) {
     this.battle = id;
     try {
-      const { phase, next, media, hosts } = await (await this.#edges.get(`battles/${id}`)).json();
+      const { phase, taken_down, next, media, hosts } = await (await this.#edges.get(`battles/${id}`)).json();
       if (this.#closed) return;
       if (phase === "ended") {
-        if (!next || this.#passed.add(id).has(next)) return this.#end("ended");
+        if (!next || this.#passed.add(id).has(next)) return this.#end(taken_down ? "taken_down" : "ended");
         // Only the answer to a feed tells whether the host has turned to another device in that battle.
         const wasHers = hosts.some((/** @type {{id: string}} */ host) => host.id === this.#sub);
         return wasHers && !hasEnded ? this.#feed.start(id) : this.#follow(next, true);
