@@ -9,8 +9,8 @@ namespace duelcast::stage {
 
 struct StoreNews {
   WallMs wall_ms = 0;
-  // See ResultStore::oldest.
-  WallMs oldest = 0;
+  // See Ages::due.
+  std::vector<uint64_t> due;
   // The store is open, and not known to be damaged.
   bool sound = false;
   // It has the ledger of every battle in memory that the log calls stored.
@@ -87,34 +87,24 @@ struct ResultSought {
   ResultsMark mark;
   // The store was read, and is not known to be damaged.
   bool sound = false;
-  // The result has passed the store's Recheck.
-  bool rechecked = false;
+  // The result has passed the store's Comparison.
+  bool compared = false;
 };
 // See Comparison.
-struct AskIdentity {
-  static constexpr uint16_t kType = 238;
-  LogId shard;
-  uint64_t sequence = 0;
-};
-struct IdentityTold {
-  static constexpr uint16_t kType = 239;
-  LogId shard;
-  ResultsMark mark;
-  // The one that was asked for, or the sender's last if that is earlier.
-  uint64_t sequence = 0;
-  // See ResultStore::identity.
-  uint64_t identity = 0;
-};
-// See Recheck.
 struct AskStretch {
   static constexpr uint16_t kType = 270;
   LogId shard;
   uint64_t up_to = 0;
+  // The sender's mark is unchecked, so stores answer whose own marks are too.
+  bool for_mark = false;
+
+  bool operator==(const AskStretch&) const = default;
 };
 struct StretchTold {
   static constexpr uint16_t kType = 271;
   AskStretch stretch;
-  ResultStore::Identities identities;
+  ResultsMark mark;
+  ResultStore::Stretch results{};
 };
 
 struct CopyChunk {

@@ -104,7 +104,8 @@ TEST_F(GiftLedgers, AreListedAndSearchedUntilTheResultIsDropped) {
   EXPECT_EQ(read(battles[0], {.limit = 1}).error().code, Code::unknown_battle);
   for (const auto& [member, store] : stores) {
     EXPECT_FALSE(store.page_at(battles.back(), {}));
-    EXPECT_EQ(store.oldest(), UINT64_MAX);
+    for (const BattleId& id : battles) EXPECT_FALSE(store.find(id));
+    EXPECT_FALSE(store.copy().prune({}, INT64_MAX, 10)) << "a ledger is left";
   }
 }
 

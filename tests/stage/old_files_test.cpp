@@ -435,7 +435,7 @@ TEST_F(OldFiles, AFinalWhoseResultIsGoneIsCountedAsGivenUp) {
   sim.run_for(40s);
   const Metrics& metrics = sim.node(leader(id)).metrics();
   EXPECT_EQ(metrics.value("stage_webhooks_given_up_total"), 0);
-  for (auto& [member, store] : stores) store.prune(INT64_MAX, 10);
+  for (auto& [member, store] : stores) store.prune(store.names(id.shard, 0, 10), 0, 10);
   sim.run_for(60s);
   EXPECT_EQ(metrics.value("stage_webhooks_given_up_total"), 1);
   EXPECT_EQ(metrics.value("stage_webhooks_waiting"), 0);

@@ -208,6 +208,42 @@ TEST_F(Results, OneThatAMemberStoredLateDoesNotComeBackAfterItsDrop) {
   }
 }
 
+TEST_F(Results, OneThatIsTakenLateByASlowClockIsKeptForItsNewTime) {
+  std::function<void(bool)> answer;
+  webhook = [&](const Battle& /*battle*/, auto done) { answer = done; };
+  const BattleId id = play();
+  sim.run_for(70s);
+  const NodeId slow = leader(id);
+  sim.step_wall_clock(slow, -std::chrono::days(400));
+  answer(true);
+  sim.run_for(50s);
+  EXPECT_TRUE(run(id, command::Read{}));
+  sim.run_for(25s);
+  EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
+  for (const auto& [member, store] : stores) EXPECT_FALSE(store.find(id));
+}
+
+TEST_F(Results, OneThatWaitsForTheWebhookKeepsNoLaterOne) {
+  std::optional<BattleId> refused;
+  webhook = [&](const Battle& battle, auto done) {
+    refused = refused.value_or(battle.id);
+    done(battle.id != refused);
+  };
+  const BattleId waiting = play();
+  const BattleId later = must({waiting.shard, 1}, command::Create{small_spec()}).id;
+  must(later, command::End{});
+  sim.run_for(85s);
+  EXPECT_EQ(refusal(later, command::Read{}).code, Code::unknown_battle);
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) {
+    EXPECT_FALSE(stores[member].find(later));
+    sim.crash(member);
+    stores[member] = ResultStore();
+    start_stage(member);
+    wait_for([&] { return settled(sim, kStageCell) && stores[member].find(waiting); });
+  }
+  EXPECT_THAT(must(waiting, command::Read{}).points, ElementsAre(Points{4, 0}, Points{}));
+}
+
 TEST(Webhooks, TheOldestIsGivenUpByNameWhenTooManyWait) {
   using namespace stage;
   struct : Observer {
@@ -250,7 +286,7 @@ TEST(Store, AFileKeepsItsResultsAndACopyIsIndependent) {
   ResultStore(folder / "results").add(id.shard, {&result, 1}, 1);
   ResultStore reopened(folder / "results");
   const ResultStore copy = reopened.copy();
-  reopened.prune(1, 10);
+  reopened.prune(reopened.names(id.shard, 0, 1), 0, 10);
   EXPECT_FALSE(reopened.find(id));
   EXPECT_EQ(reopened.marks()[id.shard].sequence, 1U);
   EXPECT_EQ(copy.find(id).value().battle.spec, small_spec());

@@ -496,7 +496,7 @@ TEST_F(LongStoresOfEarlierReleases, AreNotCopiedWhileTwoDifferAndSayWhy) {
     sim.run_for(15s);
     ASSERT_FALSE(run(odd_battle(odd_), command::Read{})) << "it is served";
     ASSERT_TRUE(stores[sound_].find({shard_, kOdd}));
-    ASSERT_EQ(stores[empty_].identity(shard_, kOdd), 0U) << "it has guessed";
+    ASSERT_FALSE(stores[empty_].stretch(shard_, kOdd, 1).identities.contains(kOdd)) << "it has guessed";
   }
   EXPECT_THAT(sim.node(odd_).parts(),
               testing::Contains(testing::Property(&Part::fault, testing::HasSubstr("rename its folder"))));

@@ -6,7 +6,6 @@
 #include "common/battles/rules.h"
 #include "stage/results/marks.h"
 #include "stage/rig.h"
-#include "support/known_bug.h"
 #include "support/system.h"
 
 namespace duelcast::test {
@@ -60,9 +59,9 @@ TEST(Store, DroppingResultsFreesTheirSpaceAlsoInAFileOfFormat2) {
               "VACUUM");
     }
     ResultStore store(folder / "results");
-    EXPECT_EQ(store.oldest(), 1U);
+    EXPECT_EQ(store.names(shard, 0, 3000).size(), 3000U);
     const size_t before = bytes();
-    while (store.oldest() < 2900) store.prune(2900, 1000);
+    for (bool more = true; more;) more = store.prune(store.names(shard, 0, 2899, 1000), 0, 1000);
     EXPECT_LT(bytes(), before / 2) << old;
     EXPECT_EQ(store.page(shard, 0, 3000).size(), 101U);
   }
@@ -88,6 +87,17 @@ class FiveResults : public testing::Test {
   ResultStore after(const std::string& change) {
     sqlite::Database(path).execute(change);
     return ResultStore(path);
+  }
+
+  void remove(ResultStore& store, uint64_t first, uint64_t last) {
+    store.prune(store.names(shard, first - 1, last), 0, 10);
+  }
+  // Up to which sequence they are due at that time, if they are kept for 10.
+  uint64_t due_at(WallMs now, const std::vector<WallMs>& kept_from) {
+    for (size_t number = 0; number < results.size(); ++number) results[number].kept_from = kept_from[number];
+    ResultStore store;
+    store.add(shard, results, 5);
+    return store.age(shard, {}, now - 10, now, 10).due;
   }
 
   const TempFolder folder;
@@ -117,14 +127,22 @@ TEST_F(FiveResults, AChangedAgeIsNotCopied) {
 TEST_F(FiveResults, ADamagedOneIsStillNamed) {
   const auto names = after("UPDATE results SET kept_from = 0 WHERE sequence = 3").names(shard, 1, 4);
   ASSERT_EQ(names.size(), 3U);
-  EXPECT_EQ(names[1].battle, results[2].battle.id);
+  EXPECT_EQ(names[1].second.battle, results[2].battle.id);
+}
+
+TEST_F(FiveResults, OneFromAClockFarAheadKeepsNoLaterOne) {
+  EXPECT_EQ(due_at(113, {100, 9000, 102, 103, 104}), 3U);
+  EXPECT_EQ(due_at(113, {100, 9000, 103, 104, 105}), 1U);
+}
+
+TEST_F(FiveResults, OneFromAClockFarBehindDropsNoEarlierOne) {
+  EXPECT_EQ(due_at(111, {100, 101, 1, 103, 104}), 1U);
 }
 
 TEST_F(FiveResults, DroppingOutOfOrderLeavesNoGapInACopy) {
   ResultStore store;
-  results[0].kept_from = 9;
   store.add(shard, results, 5);
-  store.prune(4, 10);
+  remove(store, 2, 3);
   ResultStore copy;
   copy.add(shard, store.page(shard, 0, 10), 5);
   EXPECT_EQ(copy.page(shard, 0, 10).size(), 3U);
@@ -133,9 +151,8 @@ TEST_F(FiveResults, DroppingOutOfOrderLeavesNoGapInACopy) {
 
 // The first has outlived the second, so it is below the floor.
 TEST_F(FiveResults, OneWithAChangedSequenceIsMendedOnEitherSideOfTheFloor) {
-  results[0].kept_from = 9;
-  ResultStore(path).add(shard, {results.data(), 1}, 0);
-  ResultStore(path).prune(3, 10);
+  ResultStore pruned(path);
+  remove(pruned, 2, 2);
   for (const auto& [from, to] : {std::pair(4, 0), {1, 0}, {1, 65}}) {
     const StoredResult& sound = results[from - 1];
     ResultStore store = after(fmt::format("UPDATE results SET sequence = {} WHERE sequence = {}", to, from));
@@ -146,10 +163,8 @@ TEST_F(FiveResults, OneWithAChangedSequenceIsMendedOnEitherSideOfTheFloor) {
 }
 
 TEST_F(FiveResults, OneBelowTheFloorIsNotMendedWithADroppedBattleOfItsId) {
-  results[1].kept_from = 9;
-  ResultStore(path).add(shard, {&results[1], 1}, 0);
   ResultStore store = after("UPDATE results SET checksum = 0 WHERE sequence = 2");
-  store.prune(4, 10);
+  for (const uint64_t sequence : {1, 3}) remove(store, sequence, sequence);
   results[1].sequence = 1;
   store.mend(results[1]);
   EXPECT_THROW(store.find(results[1].battle.id), DamagedRow);
@@ -426,7 +441,7 @@ class BrieflyKept : public DamagedStores {
   }
 };
 
-// The followers' first try at the drop fails, so the webhook takes it after the leader's and before theirs.
+// The webhook takes it just after the drop of its sequence, while the followers cannot write.
 TEST_F(BrieflyKept, AResultThatTheWebhookTakesAsItIsDroppedIsKeptByAll) {
   std::function<void(bool)> answer;
   webhook = [&](const Battle& /*battle*/, auto done) { answer = done; };
@@ -435,7 +450,7 @@ TEST_F(BrieflyKept, AResultThatTheWebhookTakesAsItIsDroppedIsKeptByAll) {
   play(3);
   const WallMs kept_from = stores[leader(id)].find(id).value().kept_from;
   on_followers("CREATE TRIGGER full BEFORE INSERT ON results BEGIN SELECT RAISE(ABORT, 'full'); END");
-  wait_for([&] { return stores[leader(id)].find(id).value().kept_from > kept_from; }, 80s);
+  wait_for([&] { return sim.wall_ms() > kept_from + 61'000; }, 80s);
   sim.run_for(1s);
   on_followers("DROP TRIGGER full");
   answer(true);
@@ -484,10 +499,15 @@ TEST_F(BrieflyKept, AResultThatIsTakenLateIsKeptByAMemberThatWasDownThen) {
   });
   sim.run_for(35s);
   EXPECT_EQ(listed(), 1200U);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(stores[away].find(id)) << "it has dropped it", "it has dropped it");
+  EXPECT_TRUE(stores[away].find(id));
+  const NodeId other = members[2] == leader(id) ? members[members[0] == away ? 1 : 0] : members[2];
+  restart(other, [&] { remove_all(path(other).parent_path()); });
+  sim.run_for(3s);
+  EXPECT_EQ(listed(), 1200U);
+  for (const NodeId member : members) EXPECT_TRUE(stores[member].find(id));
 }
 
-// As if the others had missed that the webhook took the result late, or this one had stored it late.
+// As if this one had stored the result late, and could delete nothing.
 class KeptLongerByOne : public BrieflyKept {
  protected:
   KeptLongerByOne() {
@@ -495,9 +515,11 @@ class KeptLongerByOne : public BrieflyKept {
     keep_longer(members[0]);
   }
   void keep_longer(NodeId member) {
-    const std::pair late(FinalName{id, stores[member].find(id).value().battle.ballot.poll.serial},
-                         sim.wall_ms());
-    stores[member].keep_from({&late, 1});
+    StoredResult result = stores[member].find(id).value();
+    result.kept_from = sim.wall_ms();
+    stores[member].add(id.shard, {&result, 1}, 0);
+    sqlite::Database(path(member))
+        .execute("CREATE TRIGGER full BEFORE DELETE ON results BEGIN SELECT RAISE(ABORT, 'full'); END");
   }
 };
 
@@ -513,15 +535,22 @@ TEST_F(KeptLongerByOne, AResultThatMostHaveDroppedDoesNotComeBackWithARestart) {
 TEST_F(KeptLongerByOne, AResultThatMostStillKeepIsCopiedBack) {
   keep_longer(members[2]);
   sim.run_for(30s);
-  ASSERT_FALSE(stores[members[1]].find(id));
+  ASSERT_TRUE(stores[members[1]].find(id));
+  stores[members[1]].prune(stores[members[1]].names(id.shard, 0, 1), 0, 100);
   restart(members[1], [] {});
   wait_for([&] { return stores[members[1]].find(id).has_value(); });
 }
 
-// To the new disk, this looks just like the next test.
-TEST_F(KeptLongerByOne, AResultThatMostKeptSurvivesTheLossOfOneOfTheirDisks) {
-  keep_longer(members[1]);
+// One member has deleted it, so only the log tells the new disk this case from the next test's.
+TEST_F(BrieflyKept, AResultThatMostKeptSurvivesTheLossOfOneOfTheirDisks) {
+  std::function<void(bool)> answer;
+  webhook = [&](const Battle& /*battle*/, auto done) { answer = done; };
+  id = must({id.shard, id.nonce + 1}, command::Create{small_spec()}).id;
+  play(3);
+  sim.run_for(45s);
+  answer(true);
   sim.run_for(30s);
+  stores[members[2]].prune(stores[members[2]].names(id.shard, 0, 2), 0, 100);
   restart(members[1], [&] { remove_all(path(members[1]).parent_path()); });
   sim.run_for(5s);
   EXPECT_EQ(listed(), 1200U);
@@ -532,14 +561,15 @@ TEST_F(KeptLongerByOne, AResultThatMostHaveDroppedDoesNotComeBackWithANewDisk) {
   ASSERT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
   restart(members[1], [&] { remove_all(path(members[1]).parent_path()); });
   sim.run_for(5s);
-  const Result<BattlePtr> read = run(id, command::Read{});
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(read) << "it is back", "it is back");
+  ASSERT_TRUE(stores[members[0]].find(id));
+  EXPECT_FALSE(stores[members[1]].find(id));
+  EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
 }
 
-// As if it had been away when the webhook took the result late, so that only the others keep it longer.
+// As under an earlier release, if it was away when the webhook took the result late.
 TEST_F(DamagedStores, ALeaderThatHasDroppedAResultAloneStillListsItsGifts) {
   sim.run_for(60s);
-  stores[leader(id)].prune(sim.wall_ms(), 100);
+  stores[leader(id)].prune(stores[leader(id)].names(id.shard, 0, 1), 0, 100);
   ASSERT_FALSE(stores[leader(id)].page_at(id, {}));
   EXPECT_EQ(listed(), 1200U);
 }

@@ -128,7 +128,7 @@ TEST_F(FullDisks, AnOldStoreIsNotWrittenAnewWithoutRoom) {
   sqlite::Database(folder / "old").execute("PRAGMA auto_vacuum = NONE; VACUUM");
   copy_file(folder / "old", folder / "stage0" / "results");
   ResultStore store(folder / "stage0" / "results");
-  while (store.oldest() < 1000) ASSERT_NO_THROW(store.prune(1000, 20));
+  for (bool more = true; more;) ASSERT_NO_THROW(more = store.prune(store.names(shard, 0, 999, 20), 0, 20));
 }
 
 TEST_F(FullDisks, AStageNodeStoresWhatItMissedOnceThereIsRoomEvenIfItRestartedMeanwhile) {

@@ -73,7 +73,8 @@ void Announcer::finish(uint64_t serial, const Window::Ticket& ticket, bool deliv
   backoff = std::min(2 * backoff, kMaxBackoff);
   if (delivered) {
     window_.answered(term_.node.now(), ticket);
-    term_.propose_later(step::Notified{serial});
+    term_.propose_later(
+        step::Notified{.serial = serial, .taken_ms = term_.services.archive.board().latest_time()});
   } else {
     window_.failed(term_.node.now(), ticket);
     ++failures_;

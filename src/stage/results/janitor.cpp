@@ -65,11 +65,11 @@ bool Janitor::decide_ledger(const Staged& staged) {
 }
 
 void Janitor::drop_results() {
-  if (term_.shard.log != 0 || term_.node.now() < drop_from_) return;
-  const std::optional<WallMs> before = term_.services.archive.due_to_drop();
-  if (!before) return;
+  if (term_.node.now() < drop_from_) return;
+  const std::optional<step::DropThrough> drop = term_.services.archive.ages().drop_for(term_.shard);
+  if (!drop) return;
   drop_from_ = term_.node.now() + kDropEvery;
-  term_.propose_later(step::DropResults{*before});
+  term_.propose_later(*drop);
 }
 
 void Janitor::retire() {

@@ -8,6 +8,7 @@ namespace duelcast::stage {
 
 // Sees finished battles out. Once its ledger is decided, and a window after its end, a battle is settled.
 // When its vote IDs have expired too, and a majority has stored its result, it is retired from memory.
+// Once the result has had its time, it is dropped.
 class Janitor : public Observer {
  public:
   explicit Janitor(Term& term);

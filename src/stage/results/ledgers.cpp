@@ -22,14 +22,8 @@ void put_first(std::vector<NodeId>& nodes, NodeId first) {
 }  // namespace
 
 Ledgers::Ledgers(Node& node, StoreWorker& store, const Replica& replica, Leaders& leaders,
-                 std::vector<const ShardState*> shards, std::function<WallMs()> clock)
-    : Part(node),
-      store_(store),
-      replica_(replica),
-      leaders_(leaders),
-      shards_(std::move(shards)),
-      clock_(std::move(clock)),
-      owed_(shards_.size()) {
+                 const StoreBoard& board)
+    : Part(node), store_(store), replica_(replica), leaders_(leaders), board_(board), owed_(board.logs()) {
   node.on<GiftsSent>([this](NodeId from, const GiftsSent& sent) { take(from, sent); });
   node.on<AskGifts>([this](NodeId from, const AskGifts& ask) { serve(from, ask); });
   node.on<LedgersHeld>([this](NodeId from, const LedgersHeld& held) { hear(from, held); });
@@ -64,14 +58,14 @@ void Ledgers::forget_all() {
 }
 
 bool Ledgers::caught_up() const {
-  for (size_t log = 0; log < shards_.size(); ++log) {
+  for (LogNumber log = 0; log < board_.logs(); ++log) {
     if (owed_[log] ? !owed_[log]->empty() : !holds_stored(log)) return false;
   }
   return true;
 }
 
 bool Ledgers::has_all() const {
-  for (size_t log = 0; log < shards_.size(); ++log) {
+  for (LogNumber log = 0; log < board_.logs(); ++log) {
     if (!replica_.current(log) || !holds_stored(log)) return false;
   }
   return true;
@@ -99,10 +93,10 @@ bool Ledgers::lost(const BattleId& id) const { return denied(id) && entries_.at(
 
 void Ledgers::tick() {
   tick_.set_in(kLedgerTick);
-  for (size_t log = 0; log < shards_.size(); ++log) {
+  for (LogNumber log = 0; log < board_.logs(); ++log) {
     const bool survey = !owed_[log] && replica_.caught_up(log);
     if (survey) owed_[log].emplace();
-    for (const auto& [serial, staged] : shards_[log]->battles()) {
+    for (const auto& [serial, staged] : board_.state(log).battles()) {
       const Battle& battle = staged.battle;
       const bool held = secure(battle);
       if (held && awaits_ledger(battle)) untold_.battles.push_back(battle.id);
@@ -137,8 +131,8 @@ void Ledgers::serve(NodeId to, const AskGifts& ask) {
   const GiftsSent refusal{ask.request, ask.battle};
   if (store_.busy() || !store_.speaks_for(ask.battle.shard)) return node_.send(to, refusal);
   store_.run(
-      [ask, dropped = dropped_before()](ResultStore& own) {
-        if (!own.has_ledger(ask.battle, ask.poll.serial, dropped, ask.closed_ms))
+      [ask, due_before = board_.due_before()](ResultStore& own) {
+        if (!own.has_ledger(ask.battle, ask.poll.serial, due_before, ask.closed_ms))
           return GiftsSent{ask.request, ask.battle, std::nullopt, true};
         return GiftsSent{ask.request, ask.battle, own.list_gifts(ask.battle, ask.from, ask.limit)};
       },
@@ -161,7 +155,7 @@ void Ledgers::doubt(const StoredRow& row) {
   if (row.gift && pending(row.battle) && holds(row.battle)) entries_.at(row.battle).held = false;
 }
 
-const Staged* Ledgers::in_memory(const BattleId& id) const { return shards_.at(id.shard.log)->find(id); }
+const Staged* Ledgers::in_memory(const BattleId& id) const { return board_.state(id.shard.log).find(id); }
 
 bool Ledgers::pending(const BattleId& id) const {
   const Staged* staged = in_memory(id);
@@ -173,8 +167,8 @@ bool Ledgers::holds(const BattleId& id) const {
   return found != entries_.end() && found->second.held;
 }
 
-bool Ledgers::holds_stored(size_t log) const {
-  return std::ranges::all_of(shards_[log]->battles(), [this](const auto& each) {
+bool Ledgers::holds_stored(LogNumber log) const {
+  return std::ranges::all_of(board_.state(log).battles(), [this](const auto& each) {
     return each.second.battle.ledger != Ledger::stored || holds(each.second.battle.id);
   });
 }
@@ -209,8 +203,8 @@ void Ledgers::start_copies() {
 
 void Ledgers::check(const BattleId& id, Entry& entry) {
   entry.copy = std::make_shared<Copy>(Copy{{}, {0, 0}});
-  store_.run([id, serial = entry.serial, closed_ms = entry.closed_ms, dropped = dropped_before()](
-                 ResultStore& own) { return own.has_ledger(id, serial, dropped, closed_ms); },
+  store_.run([id, serial = entry.serial, closed_ms = entry.closed_ms, due_before = board_.due_before()](
+                 ResultStore& own) { return own.has_ledger(id, serial, due_before, closed_ms); },
              [this, id, copy = std::weak_ptr(entry.copy)](std::optional<bool> held) {
                if (copy.expired()) return;
                Entry& same = entries_.at(id);
@@ -336,26 +330,39 @@ void Ledgers::write() {
   if (writing_) return;
   std::vector<LedgerPart> parts;
   std::vector<std::tuple<BattleId, std::weak_ptr<Copy>, size_t>> owners;
-  for (auto& [copy, part] : std::exchange(unwritten_, {})) {
-    if (copy.expired()) continue;
-    owners.emplace_back(part.battle, copy, part.pages.size());
-    parts.push_back(std::move(part));
+  size_t cost = 0;
+  while (!unwritten_.empty() && cost < store_.room()) {
+    auto& [copy, rest] = unwritten_.front();
+    if (!copy.expired()) {
+      auto end = rest.pages.begin();
+      for (; end != rest.pages.end() && cost < store_.room(); ++end)
+        cost += StoreWorker::kRowCost + sizeof(Gift) * end->gifts.size();
+      parts.push_back({rest.battle,
+                       rest.serial,
+                       {std::move_iterator(rest.pages.begin()), std::move_iterator(end)},
+                       rest.closed_ms});
+      rest.pages.erase(rest.pages.begin(), end);
+      owners.emplace_back(rest.battle, copy, parts.back().pages.size());
+    }
+    if (copy.expired() || rest.pages.empty()) unwritten_.pop_front();
   }
   if (parts.empty()) return;
   writing_ = true;
-  store_.write([parts = std::move(parts), now = clock_(),
-                dropped = dropped_before()](ResultStore& own) { own.add_gifts(parts, now, dropped); },
-               [this, owners = std::move(owners)](bool written) {
-                 writing_ = false;
-                 write_.set_soon();
-                 for (const auto& [id, copy, pages] : owners) {
-                   if (copy.expired()) continue;
-                   Entry& entry = entries_.at(id);
-                   entry.copy->unwritten_pages -= pages;
-                   const bool whole = entry.copy->merged && entry.copy->unwritten_pages == 0;
-                   written && !whole ? go_on(id, entry) : finish(id, entry, written);
-                 }
-               });
+  store_.write(
+      cost,
+      [parts = std::move(parts), now = board_.latest_time(),
+       due_before = board_.due_before()](ResultStore& own) { own.add_gifts(parts, now, due_before); },
+      [this, owners = std::move(owners)](bool written) {
+        writing_ = false;
+        write_.set_soon();
+        for (const auto& [id, copy, pages] : owners) {
+          if (copy.expired()) continue;
+          Entry& entry = entries_.at(id);
+          entry.copy->unwritten_pages -= pages;
+          const bool whole = entry.copy->merged && entry.copy->unwritten_pages == 0;
+          written && !whole ? go_on(id, entry) : finish(id, entry, written);
+        }
+      });
 }
 
 void Ledgers::finish(const BattleId& id, Entry& entry, bool held) {

@@ -8,19 +8,14 @@
 
 #include "contracts/messages/gifts.h"
 #include "runtime/log/leaders.h"
-#include "runtime/log/replica.h"
-#include "stage/member_messages.h"
 #include "stage/results/gift_merger.h"
-#include "stage/results/store_worker.h"
-#include "stage/state/shard_state.h"
+#include "stage/results/store_board.h"
 
 namespace duelcast::stage {
 
 class Ledgers : public Part {
  public:
-  // `shards` is by log number. `clock` gives the time from which a new ledger is kept.
-  Ledgers(Node& node, StoreWorker& store, const Replica& replica, Leaders& leaders,
-          std::vector<const ShardState*> shards, std::function<WallMs()> clock);
+  Ledgers(Node& node, StoreWorker& store, const Replica& replica, Leaders& leaders, const StoreBoard& board);
 
   // Whether this member's store has the battle's ledger. If not it is copied, for as long as this is asked.
   bool secure(const Battle& battle);
@@ -86,11 +81,10 @@ class Ledgers : public Part {
   void serve(NodeId to, const AskGifts& ask);
   void hear(NodeId from, const LedgersHeld& held);
   void doubt(const StoredRow& row);
-  WallMs dropped_before() const { return shards_[0]->books().dropped_before; }
   const Staged* in_memory(const BattleId& id) const;
   bool pending(const BattleId& id) const;
   bool holds(const BattleId& id) const;
-  bool holds_stored(size_t log) const;
+  bool holds_stored(LogNumber log) const;
   size_t copies(bool large) const;
 
   void start_copies();
@@ -107,13 +101,12 @@ class Ledgers : public Part {
   StoreWorker& store_;
   const Replica& replica_;
   Leaders& leaders_;
-  std::vector<const ShardState*> shards_;
-  std::function<WallMs()> clock_;
+  const StoreBoard& board_;
   std::map<BattleId, Entry> entries_;
   // By log number. See caught_up.
   std::vector<std::optional<std::vector<BattleId>>> owed_;
-  // The pages of all copies are written together.
-  std::vector<std::pair<std::weak_ptr<Copy>, LedgerPart>> unwritten_;
+  // The pages of all copies are written together, as far as one write has room.
+  std::deque<std::pair<std::weak_ptr<Copy>, LedgerPart>> unwritten_;
   bool writing_ = false;
   LedgersHeld untold_;
   uint64_t last_request_ = 0;

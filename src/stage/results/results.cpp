@@ -21,6 +21,9 @@ using stage::StoreMark;
 using RowHead = std::pair<Epoch, Format>;
 constexpr RowHead kRowHead{0, kFormat};
 
+// The ledger of a deleted result is kept from 0, and so from before this.
+constexpr WallMs kDue = 1;
+
 constexpr VoteId kLastId{UINT64_MAX, UINT64_MAX};
 
 // As in format 1. See add_floors.
@@ -53,6 +56,11 @@ bool has_todays_layout(std::string_view row) {
 // Before format 5 it covered only the battle.
 uint64_t checksum_of_result(std::string_view row, uint64_t sequence, WallMs kept_from) {
   return has_todays_layout(row) ? hash64(row, mix64(sequence, kept_from)) : hash64(row);
+}
+
+// For the columns id, battle, checksum, sequence and kept_from.
+bool is_whole(Query& row) {
+  return checksum_of_result(row.bytes(1), row.number(3), row.number(4)) == row.number(2);
 }
 
 Battle read_battle(std::string_view row) {
@@ -144,18 +152,18 @@ std::map<LogId, ResultsMark> ResultStore::marks() const {
 }
 
 void ResultStore::add(const LogId& shard, std::span<const StoredResult> results, uint64_t mark,
-                      WallMs dropped_before, Era era) {
+                      uint64_t dropped, Era era) {
   change([&] {
     StoreMark own = stage::read_marks(database())[shard];
     std::set<uint64_t> added;
     for (const StoredResult& result : results) {
       if (const auto earlier = other_with_id(result)) {
         const bool of_later_battle = result.battle.ballot.poll.serial > earlier->battle.ballot.poll.serial;
-        if (!of_later_battle && earlier->kept_from >= dropped_before) continue;
+        if (!of_later_battle && earlier->sequence > dropped) continue;
+        delete_results({{earlier->sequence, {earlier->battle.id, earlier->battle.ballot.poll.serial}}});
         own.floor = std::max(own.floor, earlier->sequence);
       }
-      drop_earlier_ledger(result.battle.id, result.battle.ballot.poll.serial, dropped_before,
-                          result.battle.closed_ms);
+      drop_earlier_ledger(result.battle.id, result.battle.ballot.poll.serial, kDue, result.battle.closed_ms);
       insert(result);
       added.insert(result.sequence);
     }
@@ -167,9 +175,9 @@ void ResultStore::add(const LogId& shard, std::span<const StoredResult> results,
   });
 }
 
-void ResultStore::fill_in(const LogId& shard, std::vector<StoredResult> results, WallMs dropped_before) {
+void ResultStore::fill_in(const LogId& shard, std::vector<StoredResult> results, uint64_t dropped) {
   std::erase_if(results, [this](const StoredResult& result) { return find(result.battle.id).has_value(); });
-  add(shard, results, 0, dropped_before);
+  add(shard, results, 0, dropped);
   change([&] { stage::write_lowered(database(), shard, stage::read_marks(database())[shard]); });
 }
 
@@ -207,7 +215,7 @@ BattleId ResultStore::key_of(std::string_view column) const {
 
 StoredResult ResultStore::checked_result(Query& row) const {
   const BattleId id = key_of(row.bytes(0));
-  if (checksum_of_result(row.bytes(1), row.number(3), row.number(4)) == row.number(2)) {
+  if (is_whole(row)) {
     StoredResult result{row.number(3), read_battle(row.bytes(1)), row.number(4)};
     if (result.battle.id == id) return result;
     throw database().damage("a result is under another's key");
@@ -221,36 +229,29 @@ std::optional<StoredResult> ResultStore::find(const BattleId& id) const {
   return checked_result(query);
 }
 
-uint64_t ResultStore::identity(const LogId& shard, uint64_t sequence) const {
-  return identities(shard, sequence, 1)[sequence];
-}
-
-ResultStore::Identities ResultStore::identities(const LogId& shard, uint64_t up_to, size_t limit) const {
-  Identities identities;
+ResultStore::Stretch ResultStore::stretch(const LogId& shard, uint64_t up_to, size_t limit) const {
+  Stretch stretch;
   for (Query row(database(),
                  "SELECT id, battle, checksum, sequence, kept_from FROM results "
                  "WHERE shard = ? AND sequence <= ? ORDER BY sequence DESC LIMIT ?",
                  shard, up_to, limit);
        row.step();) {
-    const StoredResult result = checked_result(row);
-    identities[result.sequence] = result.identity();
+    if (--limit == 0) stretch.lowest = row.number(3);
+    if (is_whole(row)) stretch.identities[row.number(3)] = checked_result(row).identity();
   }
-  return identities;
+  return stretch;
 }
 
-std::vector<FinalName> ResultStore::names(const LogId& shard, uint64_t after, uint64_t up_to) const {
-  std::vector<FinalName> names;
+ResultStore::Names ResultStore::names(const LogId& shard, uint64_t after, uint64_t up_to,
+                                      size_t limit) const {
+  Names names;
   for (Query row(database(),
                  "SELECT id, battle, checksum, sequence, kept_from FROM results "
-                 "WHERE shard = ? AND sequence > ? AND sequence <= ? ORDER BY sequence",
-                 shard, after, up_to);
+                 "WHERE shard = ? AND sequence > ? AND sequence <= ? ORDER BY sequence LIMIT ?",
+                 shard, after, up_to, limit);
        row.step();) {
-    try {
-      const Battle battle = checked_result(row).battle;
-      names.push_back({battle.id, battle.ballot.poll.serial});
-    } catch (const DamagedRow& damage) {
-      names.push_back({damage.row.battle});
-    }
+    const uint64_t serial = is_whole(row) ? checked_result(row).battle.ballot.poll.serial : 0;
+    names.emplace_back(row.number(3), FinalName{key_of(row.bytes(0)), serial});
   }
   return names;
 }
@@ -285,13 +286,13 @@ std::vector<StoredResult> ResultStore::page(const LogId& shard, uint64_t after, 
   return results;
 }
 
-void ResultStore::add_gifts(std::span<const LedgerPart> parts, WallMs kept_from, WallMs dropped_before) {
+void ResultStore::add_gifts(std::span<const LedgerPart> parts, WallMs kept_from, WallMs due_before) {
   change([&] {
     Query keep_ledger(
         database(),
         "INSERT OR IGNORE INTO ledgers (battle, kept_from, serial, closed_ms) VALUES (?, ?, ?, ?)");
     for (const auto& [battle, serial, pages, closed_ms] : parts) {
-      drop_earlier_ledger(battle, serial, dropped_before, closed_ms);
+      drop_earlier_ledger(battle, serial, due_before, closed_ms);
       keep_ledger.run_with(battle, kept_from, serial, closed_ms);
       insert_gifts(battle, pages);
     }
@@ -335,27 +336,27 @@ std::optional<GiftPage> ResultStore::page_for(const StoredRow& row) const {
 }
 
 // The last page is written last.
-bool ResultStore::has_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before,
+bool ResultStore::has_ledger(const BattleId& battle, uint64_t serial, WallMs due_before,
                              WallMs closed_ms) const {
-  return page_at(battle, kLastId) && !has_earlier_ledger(battle, serial, dropped_before, closed_ms);
+  return page_at(battle, kLastId) && !has_earlier_ledger(battle, serial, due_before, closed_ms);
 }
 
 // A lower serial tells by itself, since this member may not have heard of the drop. Otherwise its result is
 // due to be dropped, or it never had one, as a log that went back has forgotten its battle or its close.
 // Format 4 stored no serial. Those of later battles are wall times, and its own were far smaller.
-bool ResultStore::has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before,
+bool ResultStore::has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs due_before,
                                      WallMs closed_ms) const {
   return Query(database(),
                "SELECT 1 FROM ledgers WHERE battle = ?1 AND (coalesce(serial, kept_from) < ?2 OR "
                "serial != ?2 AND kept_from < ?3 OR "
                "?4 != 0 AND closed_ms != ?4 AND NOT EXISTS (SELECT 1 FROM results WHERE id = ?1))",
-               battle, serial, dropped_before, closed_ms)
+               battle, serial, due_before, closed_ms)
       .step();
 }
 
-void ResultStore::drop_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before,
+void ResultStore::drop_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs due_before,
                                       WallMs closed_ms) {
-  if (!has_earlier_ledger(battle, serial, dropped_before, closed_ms)) return;
+  if (!has_earlier_ledger(battle, serial, due_before, closed_ms)) return;
   Query(database(), "DELETE FROM gifts WHERE battle = ?", battle).step();
   Query(database(), "DELETE FROM ledgers WHERE battle = ?", battle).step();
 }
@@ -410,85 +411,86 @@ std::vector<Gift> ResultStore::find_gifts(const BattleId& battle, std::vector<Vo
   return found;
 }
 
-void ResultStore::prune(WallMs before, size_t limit, const Serials& spared, WallMs now) {
-  if (oldest() >= before) return;
-  now = std::max(now, before);
+// Results come in the order of time, so one that is due vouches for those before it. But a clock may also
+// have been behind, so it never vouches for one that looks too young.
+ResultStore::Aging ResultStore::age(const LogId& shard, Aging aging, WallMs due_before, WallMs now,
+                                    size_t limit) const {
+  aging.held_from = 0;
+  for (Query row(database(),
+                 "SELECT sequence, kept_from FROM results WHERE shard = ? AND sequence > ? "
+                 "ORDER BY sequence LIMIT ?",
+                 shard, aging.read, limit);
+       aging.held_from == 0 && row.step();) {
+    const auto [sequence, kept_from] = std::pair(row.number(0), row.number(1));
+    if (kept_from < due_before) {
+      aging = {.due = sequence, .read = sequence};
+    } else if (kept_from > now) {
+      aging.read = sequence;
+      aging.passed_over = std::min(aging.passed_over, kept_from);
+    } else {
+      aging.held_from = kept_from;
+    }
+  }
+  return aging;
+}
+
+bool ResultStore::prune(const Names& results, WallMs due_before, size_t limit, const Serials& awaited) {
+  due_before = std::max(due_before, kDue);
+  if (results.empty() && stray_ledgers(due_before, 1, awaited).empty()) {
+    give_space_back();
+    return false;
+  }
+  limit -= std::min(limit, results.size());
   change([&] {
-    prune_ledgers(before, limit - prune_results(before, limit, spared, now), spared, now);
+    delete_results(results);
+    for (const BattleId& battle : stray_ledgers(due_before, limit, awaited)) {
+      if (limit > 0) limit = delete_ledger(battle, limit);
+    }
     database().execute("PRAGMA incremental_vacuum");
   });
-  if (oldest() >= before) give_space_back();
+  return true;
 }
 
-void ResultStore::keep_from(std::span<const std::pair<FinalName, WallMs>> finals) {
-  change([&] {
-    for (const auto& [name, time] : finals) {
-      std::optional<StoredResult> result = unless_damaged(name.battle);
-      if (!result || result->battle.ballot.poll.serial != name.serial || result->kept_from >= time) continue;
-      result->kept_from = time;
-      insert(*result);
-    }
-  });
-}
-
-// Gives how many were due. The index has no checksum, so each row must agree with it.
-size_t ResultStore::prune_results(WallMs before, size_t limit, const Serials& spared, WallMs now) {
-  std::vector<std::tuple<uint64_t, BattleId, uint64_t>> due;
-  for (Query row(database(),
-                 "SELECT rowid, id, sequence, "
-                 "(SELECT kept_from FROM results AS own WHERE own.rowid = results.rowid) "
-                 "FROM results WHERE kept_from < ? ORDER BY kept_from LIMIT ?",
-                 before, limit);
-       row.step();) {
-    if (row.number(3) >= before) throw database().damage("a result differs from its index");
-    due.emplace_back(row.number(0), key_of(row.bytes(1)), row.number(2));
-  }
+// The index of sequences has no checksum, so each row must agree with it.
+void ResultStore::delete_results(const Names& results) {
   std::map<LogId, StoreMark> marks = stage::read_marks(database());
-  Query drop(database(), "DELETE FROM results WHERE rowid = ?");
-  for (const auto& [row, id, sequence] : due) {
-    std::optional<StoredResult> result = spared.contains(id) ? find(id) : std::nullopt;
-    if (result && result->battle.ballot.poll.serial == spared.at(id)) {
-      result->kept_from = now;
-      insert(*result);
-    } else {
-      drop.run_with(row);
-      StoreMark& mark = marks[id.shard];
-      mark.floor = std::clamp(sequence, mark.floor, mark.sequence);
-    }
+  Query drop(database(), "DELETE FROM results WHERE id = ? AND +sequence = ?");
+  Query release(database(), "UPDATE ledgers SET kept_from = 0 WHERE battle = ?1 AND serial = ?2");
+  for (const auto& [sequence, name] : results) {
+    drop.run_with(name.battle, sequence);
+    if (database().number("SELECT changes()") == 0) continue;
+    release.run_with(name.battle, name.serial);
+    StoreMark& mark = marks[name.battle.shard];
+    mark.floor = std::clamp(sequence, mark.floor, mark.sequence);
   }
   for (const auto& [shard, mark] : marks) stage::write_mark(database(), shard, mark);
-  return due.size();
 }
 
-// A ledger goes after its result, so no result that can be read lacks one. Its last page goes first, so what
-// is left does not pass for whole.
-void ResultStore::prune_ledgers(WallMs before, size_t limit, const Serials& spared, WallMs now) {
-  std::vector<std::pair<BattleId, bool>> due;
+// A ledger goes after its result, so no result that can be read lacks one.
+std::vector<BattleId> ResultStore::stray_ledgers(WallMs due_before, size_t limit,
+                                                 const Serials& awaited) const {
+  std::vector<BattleId> battles;
   for (Query row(database(),
-                 "SELECT battle, battle IN (SELECT id FROM results) FROM ledgers "
-                 "WHERE kept_from < ? ORDER BY kept_from LIMIT ?",
-                 before, limit);
-       row.step();) {
-    due.emplace_back(key_of(row.bytes(0)), row.number(1) != 0);
+                 "SELECT battle FROM ledgers WHERE kept_from < ? AND battle NOT IN (SELECT id FROM results) "
+                 "ORDER BY kept_from",
+                 due_before);
+       battles.size() < limit && row.step();) {
+    const BattleId id = key_of(row.bytes(0));
+    if (!awaited.contains(id) || has_earlier_ledger(id, awaited.at(id), due_before, 0)) battles.push_back(id);
   }
-  for (const auto& [id, has_result] : due) {
-    if (has_result || (spared.contains(id) && !has_earlier_ledger(id, spared.at(id), before, 0))) {
-      Query(database(),
-            "UPDATE ledgers SET kept_from = coalesce((SELECT kept_from FROM results WHERE id = ?1), ?2) "
-            "WHERE battle = ?1",
-            id, now)
-          .step();
-      continue;
-    }
-    Query(database(),
-          "DELETE FROM gifts WHERE rowid IN (SELECT rowid FROM gifts WHERE battle = ? ORDER BY first DESC "
-          "LIMIT ?)",
-          id, limit)
-        .step();
-    limit -= database().number("SELECT changes()");
-    if (limit == 0) return;
-    Query(database(), "DELETE FROM ledgers WHERE battle = ?", id).step();
-  }
+  return battles;
+}
+
+// Its last page goes first, so what is left does not pass for whole.
+size_t ResultStore::delete_ledger(const BattleId& battle, size_t limit) {
+  Query(database(),
+        "DELETE FROM gifts WHERE rowid IN (SELECT rowid FROM gifts WHERE battle = ? ORDER BY first DESC "
+        "LIMIT ?)",
+        battle, limit)
+      .step();
+  limit -= database().number("SELECT changes()");
+  if (limit > 0) Query(database(), "DELETE FROM ledgers WHERE battle = ?", battle).step();
+  return limit;
 }
 
 // A file from before format 4 can shrink only by being written anew, which is worth it once half is free.
@@ -500,16 +502,6 @@ void ResultStore::give_space_back() {
   if (free_pages > used_pages &&
       std::filesystem::space(path_).available > 3 * used_pages * file.number("PRAGMA page_size"))
     file.execute("PRAGMA auto_vacuum = INCREMENTAL; VACUUM");
-}
-
-WallMs ResultStore::oldest() const {
-  WallMs oldest = UINT64_MAX;
-  const auto look = [&](const char* sql) {
-    if (Query query(database(), sql); query.step()) oldest = std::min(oldest, query.number(0));
-  };
-  look("SELECT kept_from FROM results ORDER BY kept_from LIMIT 1");
-  look("SELECT kept_from FROM ledgers ORDER BY kept_from LIMIT 1");
-  return oldest;
 }
 
 // An index has no checksums. Each row vouches for the one before it, and the mark for the last.

@@ -18,13 +18,11 @@ namespace duelcast {
 struct StoredResult {
   uint64_t sequence = 0;
   Battle battle;
-  // Its time in the store counts from here.
+  // When it left a member's memory for the store, by the cell's latest clock. See Ages.
   WallMs kept_from = 0;
   // On its way to another member: its ledger, if that is a single page.
   std::optional<GiftPage> gifts;
 
-  // Some member may keep it from this early: one that stored it sooner, or did not spare it.
-  WallMs earliest() const { return std::min(kept_from, std::max(battle.changed_ms, battle.closed_ms)); }
   // Tells it from a result of another history. These fields are the same in every format.
   uint64_t identity() const;
 };
@@ -64,8 +62,24 @@ class ResultStore {
   static constexpr size_t kGiftsInPage = 512;
 
   using Serials = absl::flat_hash_map<BattleId, uint64_t>;
-  // By sequence.
-  using Identities = std::map<uint64_t, uint64_t>;
+  // With their sequences, in that order.
+  using Names = std::vector<std::pair<uint64_t, FinalName>>;
+  struct Stretch {
+    // By sequence, of the results that are not damaged. See StoredResult::identity.
+    std::map<uint64_t, uint64_t> identities;
+    // It says nothing of results below this one.
+    uint64_t lowest = 0;
+  };
+  // How far a shard's results have been found to be old.
+  struct Aging {
+    // Up to this sequence all are due, and up to that one they have been read.
+    uint64_t due = 0;
+    uint64_t read = 0;
+    // When the next is kept from, if it has been found too young.
+    WallMs held_from = 0;
+    // The earliest time of those in between, which were kept from the future.
+    WallMs passed_over = UINT64_MAX;
+  };
 
   // The first call that can opens the file, and creates it and its folder if need be. The default keeps
   // everything in memory.
@@ -76,17 +90,15 @@ class ResultStore {
   // Throws Refusal for the file of a later release.
   std::map<LogId, ResultsMark> marks() const;
   // Adds the results and raises the shard's mark to at least that, in one durable step. A result takes the
-  // place of another with its ID only if that has a lower serial, or is kept from before `dropped_before`.
-  void add(const LogId& shard, std::span<const StoredResult> results, uint64_t mark,
-           WallMs dropped_before = 0, Era era = 0);
+  // place of another with its ID only if that has a lower serial, or a sequence up to `dropped`.
+  void add(const LogId& shard, std::span<const StoredResult> results, uint64_t mark, uint64_t dropped = 0,
+           Era era = 0);
   // Adds those that it lacks, which are at or below the shard's floor.
-  void fill_in(const LogId& shard, std::vector<StoredResult> results, WallMs dropped_before);
+  void fill_in(const LogId& shard, std::vector<StoredResult> results, uint64_t dropped);
   std::optional<StoredResult> find(const BattleId& id) const;
-  // Of the result with that sequence, or 0 if the store has none.
-  uint64_t identity(const LogId& shard, uint64_t sequence) const;
-  // Of the newest so many results up to that sequence.
-  Identities identities(const LogId& shard, uint64_t up_to, size_t limit) const;
-  std::vector<FinalName> names(const LogId& shard, uint64_t after, uint64_t up_to) const;
+  // The newest so many results up to that sequence.
+  Stretch stretch(const LogId& shard, uint64_t up_to, size_t limit) const;
+  Names names(const LogId& shard, uint64_t after, uint64_t up_to, size_t limit = INT64_MAX) const;
   // Throws if the shard's mark covers that result, and the store cannot find it.
   void prove(const LogId& shard, uint64_t sequence) const;
   // It leaves out no result that is still kept. It stops early once they and their gifts take `most_bytes`.
@@ -94,27 +106,26 @@ class ResultStore {
                                  size_t most_bytes = SIZE_MAX, uint64_t up_to = UINT64_MAX) const;
 
   // The ledgers are kept from that time, until their results bring their own. One with a lower serial belongs
-  // to an earlier battle with that ID, as does one with another that is kept from before `dropped_before`.
-  void add_gifts(std::span<const LedgerPart> parts, WallMs kept_from, WallMs dropped_before);
+  // to an earlier battle with that ID, as does one with another that is kept from before `due_before`.
+  void add_gifts(std::span<const LedgerPart> parts, WallMs kept_from, WallMs due_before);
   // These put another member's copy in the place of a damaged row, unless it is a dropped battle's.
   void mend(const StoredResult& result);
   void mend_gifts(const StoredRow& row, const GiftPage& page);
   // This store's copy of another member's page.
   std::optional<GiftPage> page_for(const StoredRow& row) const;
-  bool has_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before, WallMs closed_ms = 0) const;
+  bool has_ledger(const BattleId& battle, uint64_t serial, WallMs due_before, WallMs closed_ms = 0) const;
   // The stored page that covers the ID.
   std::optional<GiftPage> page_at(const BattleId& battle, const VoteId& id) const;
   // These need a whole ledger.
   GiftPage list_gifts(const BattleId& battle, const VoteId& from, size_t limit) const;
   std::vector<Gift> find_gifts(const BattleId& battle, std::vector<VoteId> ids) const;
 
-  // Drops up to `limit` results or pages that are kept from before that time, and gives their space back.
-  // What belongs to a battle in `spared` is kept from `now` instead.
-  void prune(WallMs before, size_t limit, const Serials& spared = {}, WallMs now = 0);
-  // Those results are kept from these times, if that is later.
-  void keep_from(std::span<const std::pair<FinalName, WallMs>> finals);
-  // When the oldest result or ledger is kept from, or UINT64_MAX.
-  WallMs oldest() const;
+  // Reads up to `limit` further results. Those that are kept from before `due_before` are due. One that is
+  // kept from after `now` had a wrong clock, and is due with the next.
+  Aging age(const LogId& shard, Aging aging, WallMs due_before, WallMs now, size_t limit) const;
+  // Deletes those results, and gives their space back. Up to `limit` rows in all, it also deletes their
+  // ledgers, and others without a result that are due and not `awaited`. It says whether it has deleted any.
+  bool prune(const Names& results, WallMs due_before, size_t limit, const Serials& awaited = {});
   // Checks the next so many results and pages of gifts, and that none is missing or lost to an index. It says
   // whether it has come to the end, and then starts again.
   bool scrub(size_t limit);
@@ -128,12 +139,13 @@ class ResultStore {
   std::optional<StoredResult> other_with_id(const StoredResult& result) const;
   std::optional<StoredResult> unless_damaged(const BattleId& id) const;
   bool has_row_of(const StoredResult& result) const;
-  bool has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before,
-                          WallMs closed_ms) const;
-  void drop_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs dropped_before, WallMs closed_ms);
+  bool has_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs due_before, WallMs closed_ms) const;
+  void drop_earlier_ledger(const BattleId& battle, uint64_t serial, WallMs due_before, WallMs closed_ms);
   void insert(const StoredResult& result);
-  size_t prune_results(WallMs before, size_t limit, const Serials& spared, WallMs now);
-  void prune_ledgers(WallMs before, size_t limit, const Serials& spared, WallMs now);
+  void delete_results(const Names& results);
+  std::vector<BattleId> stray_ledgers(WallMs due_before, size_t limit, const Serials& awaited) const;
+  // Gives how many rows are left of `limit`.
+  size_t delete_ledger(const BattleId& battle, size_t limit);
   void insert_gifts(const BattleId& battle, std::span<const GiftPage> pages);
   BattleId key_of(std::string_view column) const;
   StoredResult checked_result(sqlite::Query& row) const;

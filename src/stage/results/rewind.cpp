@@ -17,7 +17,7 @@ Rewind::Rewind(Term& term) : term_(term), timer_(term.node, [this] { look(); }) 
 void Rewind::look() {
   if (!term_.state.books().eras.in_doubt) return;
   Archive& archive = term_.services.archive;
-  if (!archive.has_heard_the_stores(term_.shard)) return timer_.set_in(kLookEvery);
+  if (!archive.board().has_heard_the_stores(term_.shard)) return timer_.set_in(kLookEvery);
   const std::optional<ResultsMark> mark = archive.mark_to_go_on_from(term_.shard);
   if (!mark || !term_.went_back()) {
     // The log may have lost no result, but the era in which its last was stored.
@@ -35,10 +35,9 @@ void Rewind::name_finals(const ResultsMark& mark, uint64_t after) {
   if (after >= mark.sequence || !term_.notifies()) return skip_to(mark);
   const uint64_t up_to = std::min(mark.sequence, after + kNamesAtOnce);
   term_.services.archive.stored_between(
-      term_.shard, after, up_to,
-      term_.guard([this, mark, up_to](std::optional<std::vector<FinalName>> names) {
+      term_.shard, after, up_to, term_.guard([this, mark, up_to](std::optional<ResultStore::Names> names) {
         if (!names) return timer_.set_in(kLookEvery);
-        std::ranges::copy(*names, std::back_inserter(again_.finals));
+        std::ranges::copy(std::views::values(*names), std::back_inserter(again_.finals));
         name_finals(mark, up_to);
       }));
 }

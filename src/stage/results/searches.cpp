@@ -10,19 +10,22 @@ Error unproved() { return {Code::unavailable, "too few of the stage's members ca
 
 }  // namespace
 
-Searches::Searches(Node& node, StoreWorker& store, const Marks& marks)
-    : node_(node), store_(store), marks_(marks) {
+Searches::Searches(Node& node, StoreWorker& store, const StoreBoard& board, const Comparison& comparison)
+    : node_(node), store_(store), board_(board), comparison_(comparison) {
   node.on<AskResult>([this](NodeId from, const AskResult& ask) {
     look_up(ask, [this, from](const ResultSought& sought) { node_.send(from, sought); });
   });
   node.on<ResultSought>([this](NodeId from, ResultSought sought) { take(from, std::move(sought)); });
 }
 
-void Searches::find(const BattleId& id, uint64_t up_to, WallMs due_before, Reply<BattlePtr> reply) {
+void Searches::find(const BattleId& id, Reply<BattlePtr> reply) {
   if (searches_.size() >= kMostSearches) return reply(store_busy());
   const AskResult ask{++last_request_, id};
-  Search& search = searches_[ask.request] = {
-      id.shard, up_to, due_before, std::move(reply), node_.now() + kSearchFor, {node_.id()}};
+  Search& search = searches_[ask.request] = {id.shard,
+                                             board_.state(id.shard.log).books().retired,
+                                             std::move(reply),
+                                             node_.now() + kSearchFor,
+                                             {node_.id()}};
   timer_.set_by(search.deadline);
   for (const NodeId peer : store_.peers()) {
     search.awaited.insert(peer);
@@ -34,11 +37,11 @@ void Searches::find(const BattleId& id, uint64_t up_to, WallMs due_before, Reply
 void Searches::look_up(const AskResult& ask, const std::function<void(ResultSought)>& answer) {
   if (store_.busy()) return answer({ask.request});
   store_.run([id = ask.battle](ResultStore& store) { return store.find(id); },
-             [this, ask, answer, mark = marks_.own_mark(ask.battle.shard),
-              sound = marks_.sound()](std::optional<std::optional<StoredResult>> found) {
+             [this, ask, answer, mark = board_.own_mark(ask.battle.shard),
+              sound = board_.sound()](std::optional<std::optional<StoredResult>> found) {
                if (!found) return answer({ask.request});
-               const bool rechecked = *found && marks_.rechecked(**found);
-               answer({ask.request, std::move(*found), mark, sound && marks_.sound(), rechecked});
+               const bool compared = *found && comparison_.passed(**found);
+               answer({ask.request, std::move(*found), mark, sound && board_.sound(), compared});
              });
 }
 
@@ -46,13 +49,12 @@ void Searches::take(NodeId from, ResultSought sought) {
   const auto found = searches_.find(sought.request);
   if (found == searches_.end() || found->second.awaited.erase(from) == 0) return;
   Search& search = found->second;
-  if (sought.mark.unchecked || marks_.judge(search.shard, sought.mark) == Eras::Verdict::abandoned)
+  if (sought.mark.unchecked || board_.judge(search.shard, sought.mark) == Eras::Verdict::abandoned)
     sought = {sought.request};
   const size_t half = store_.members().size() / 2;
   const bool complete = sought.sound && sought.mark.sequence >= search.up_to;
-  if (sought.result) {
-    const bool due = sought.result->earliest() < search.due_before;
-    if (search.missed_here && !due) {
+  if (sought.result && !board_.dropped(*sought.result)) {
+    if (search.missed_here) {
       store_.run(
           [shard = sought.result->battle.id.shard, sequence = sought.result->sequence](ResultStore& store) {
             store.prove(shard, sequence);
@@ -60,9 +62,9 @@ void Searches::take(NodeId from, ResultSought sought) {
           },
           [](std::optional<bool> /*sound*/) {});
     }
-    const bool most = (complete || !due) && ++search.keepers[sought.result->identity()] > half;
+    const bool most = ++search.keepers[sought.result->identity()] > half;
     // A store that is behind may lack a later battle with that ID.
-    if (most || (sought.rechecked && !due && sought.mark.sequence >= search.up_to))
+    if (most || (sought.compared && sought.mark.sequence >= search.up_to))
       return finish(sought.request, std::make_shared<const Battle>(std::move(sought.result->battle)));
   } else if (complete) {
     search.missed_here |= from == node_.id();

@@ -58,7 +58,7 @@ std::vector<NodeId> StoreWorker::peers() const {
   return peers;
 }
 
-void StoreWorker::write(std::function<void(ResultStore&)> job, std::function<void(bool)> done) {
+void StoreWorker::write(size_t cost, std::function<void(ResultStore&)> job, std::function<void(bool)> done) {
   run(
       [job = std::move(job)](ResultStore& store) {
         job(store);
@@ -68,7 +68,8 @@ void StoreWorker::write(std::function<void(ResultStore&)> job, std::function<voi
         if (node_.now() < began + kWatchEvery) slow_until_ = {};
         writes_fail_ = !written;
         done(written.has_value());
-      });
+      },
+      cost);
 }
 
 void StoreWorker::watch() {
@@ -94,7 +95,7 @@ void StoreWorker::start_long() {
   }
 }
 
-void StoreWorker::start(Task task) {
+void StoreWorker::start(Task task, size_t cost) {
   ++jobs_;
   auto failure = std::make_shared<std::exception_ptr>();
   const auto guarded = [job = std::move(task.job), failure] {
@@ -104,12 +105,15 @@ void StoreWorker::start(Task task) {
       *failure = std::current_exception();
     }
   };
-  node_.world().work(Workers::bulk, guarded, [this, done = std::move(task.done), failure] {
-    --jobs_;
-    stuck_ticks_ = 0;
-    if (*failure) note(*failure);
-    done();
-  });
+  node_.world().work(Workers::bulk, guarded,
+                     [this, done = std::move(task.done), failure, cost, queued = node_.now()] {
+                       --jobs_;
+                       const Time began = std::max(queued, std::exchange(last_ended_, node_.now()));
+                       if (cost > 0 && !*failure) pace_.answered(node_.now(), pace_.send(began, cost));
+                       stuck_ticks_ = 0;
+                       if (*failure) note(*failure);
+                       done();
+                     });
 }
 
 void StoreWorker::note(const std::exception_ptr& failure) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/window.h"
 #include "runtime/node/node.h"
 #include "stage/results/results.h"
 
@@ -13,12 +14,15 @@ inline Error store_busy() { return {Code::overloaded, "the stage's result store 
 // that proves damaged.
 class StoreWorker : public Part {
  public:
+  // What a change costs the disk is counted as its bytes, and this for each row.
+  static constexpr size_t kRowCost = 4096;
+
   StoreWorker(Node& node, ResultStore& store);
 
-  // `done` gets what `job` gave for the store, or nothing if it failed.
+  // `done` gets what `job` gave for the store, or nothing if it failed. `cost` is that of its change.
   template <class Job, class Done>
-  void run(Job job, Done done) {
-    start(bind(std::move(job), std::move(done)));
+  void run(Job job, Done done, size_t cost = 0) {
+    start(bind(std::move(job), std::move(done)), cost);
   }
   // For a long read. These take turns with the other jobs, and fail unread once their callers must be gone.
   template <class Job, class Done>
@@ -27,7 +31,10 @@ class StoreWorker : public Part {
     start_long();
   }
   // For a change that is tried until it succeeds. `done` learns whether it has.
-  void write(std::function<void(ResultStore&)> job, std::function<void(bool)> done);
+  void write(size_t cost, std::function<void(ResultStore&)> job, std::function<void(bool)> done);
+  // What one change may cost. The logs share the disk, and every cut and vote waits for as long as a change
+  // holds it. So changes start small, and grow only while the disk takes them quickly.
+  size_t room() const { return pace_.limit(); }
   // Readers are refused meanwhile.
   bool busy() const { return jobs_ + long_jobs_.size() >= kMaxJobs || hangs(); }
   // No job has ended for 2 s.
@@ -69,13 +76,15 @@ class StoreWorker : public Part {
     return {[&store = store_, job = std::move(job), value]() mutable { value->emplace(job(store)); },
             [value, done = std::move(done)] { done(std::move(*value)); }};
   }
-  void start(Task task);
+  void start(Task task, size_t cost = 0);
   void start_long();
   void watch();
   void note(const std::exception_ptr& failure);
 
   ResultStore& store_;
   size_t jobs_ = 0;
+  Window pace_{{.least_bytes = 3 * kRowCost, .most_bytes = 4 << 20, .most_messages = 1, .queue = 100ms}};
+  Time last_ended_;
   // With the times at which they came.
   std::deque<std::pair<Time, Task>> long_jobs_;
   bool long_job_runs_ = false;

@@ -1,5 +1,7 @@
 #include "stage/state/shard_state.h"
 
+#include <ranges>
+
 #include "base/wire.h"
 #include "common/battles/rules.h"
 #include "stage/state/thaw.h"
@@ -26,6 +28,16 @@ Format read_format(wire::Reader& reader) {
 }
 
 }  // namespace
+
+// A damaged row has only its ID.
+bool ShardBooks::spares(const FinalName& name) const {
+  const auto among = [&](const auto& finals, auto id_of) {
+    if (name.serial == 0) return std::ranges::count(std::views::values(finals), name.battle, id_of) > 0;
+    const auto found = finals.find(name.serial);
+    return found != finals.end() && std::invoke(id_of, found->second) == name.battle;
+  };
+  return among(unnotified, std::identity()) || among(retention.taken_late, &Retention::LateTake::battle);
+}
 
 // Applies the steps of one entry. A step that comes too late, or twice, does nothing.
 class ShardState::Applier {
@@ -162,8 +174,8 @@ class ShardState::Applier {
 
   void operator()(const step::Notified& step) {
     const auto taken = books_.unnotified.extract(step.serial);
-    if (taken && find(step.serial) == nullptr)
-      tell(&Observer::on_taken_late, FinalName{taken.mapped(), step.serial}, wall_ms_);
+    if (format_ >= 9 && taken && find(step.serial) == nullptr)
+      books_.retention.take_late(step.serial, {taken.mapped(), step.taken_ms});
   }
 
   void operator()(const step::DecideLedger& step) {
@@ -177,6 +189,10 @@ class ShardState::Applier {
   }
 
   void operator()(const step::DropResults& step) { books_.dropped_before = step.before; }
+
+  void operator()(const step::DropThrough& step) {
+    books_.retention.drop(std::min(step.sequence, books_.retired), step.taken_before);
+  }
 
   void operator()(const step::Settle& step) {
     Staged* staged = find(step.serial);
@@ -263,8 +279,9 @@ class ShardState::Applier {
   }
 
   void limit_unnotified() {
-    if (books_.unnotified.size() > kMaxUnnotified)
-      tell(&Observer::on_given_up, books_.unnotified.extract(books_.unnotified.begin()).mapped());
+    if (books_.unnotified.size() <= kMaxUnnotified) return;
+    tell(&Observer::on_given_up, books_.unnotified.extract(books_.unnotified.begin()).mapped());
+    if (format_ >= 9) ++books_.retention.releases;
   }
 
   void tell(auto event, const auto&... arguments) {

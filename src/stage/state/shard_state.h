@@ -8,6 +8,7 @@
 #include "contracts/model/deadlines.h"
 #include "runtime/log/replica.h"
 #include "stage/state/battle_state.h"
+#include "stage/state/retention.h"
 
 namespace duelcast::stage {
 
@@ -47,8 +48,6 @@ class Observer {
   virtual void on_cut(const Staged& /*staged*/) {}
   // A final that is only in the stores is to be announced.
   virtual void on_unnotified(uint64_t /*serial*/) {}
-  // The platform has taken such a final, at that time.
-  virtual void on_taken_late(const FinalName& /*name*/, WallMs /*time*/) {}
   // Too many finals wait for the platform, so this one will never be announced.
   virtual void on_given_up(const BattleId& /*battle*/) {}
   virtual void on_chunk(const Staged& /*staged*/, Seat /*seat*/) {}
@@ -71,6 +70,11 @@ struct ShardBooks {
   Eras eras{};
   // The battles that have had step::DoubtCounts, in rising order.
   std::vector<uint64_t> doubted{};
+  wire::Since<9> since9{};
+  Retention retention{};
+
+  // Whether that result is kept, even if its sequence is dropped.
+  bool spares(const FinalName& name) const;
 };
 
 // The state that one shard's log drives.

@@ -113,13 +113,17 @@ struct FinalizeSealed {
 };
 struct Notified {
   uint64_t serial = 0;
+  wire::Since<9> since9{};
+  // By the cell's latest clock.
+  WallMs taken_ms = 0;
 };
 // A majority has stored the battle's ledger, or none ever can. The lanes keep its IDs until then.
 struct DecideLedger {
   uint64_t serial = 0;
   Ledger ledger = Ledger::stored;
 };
-// In a cell's first shard, for all its results: those that are kept from before this time may go.
+// Up to format 8, in a cell's first shard and for all its results: those that are kept from before this time
+// may go.
 struct DropResults {
   WallMs before = 0;
 };
@@ -173,6 +177,13 @@ struct NoteSocketVoters {
   uint32_t voters = 0;
   uint64_t counted_ms = 0;
 };
+// Drops the results up to this sequence, and ends the new time of those that were taken before that one. See
+// Retention.
+struct DropThrough {
+  static constexpr Format kSince = 9;
+  uint64_t sequence = 0;
+  WallMs taken_before = 0;
+};
 
 }  // namespace step
 
@@ -181,6 +192,6 @@ using Step =
                  step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
                  step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes, step::SkipResults,
                  step::BeginEra, step::SkipSerials, step::DoubtCounts, step::HearLane, step::PostAgain,
-                 step::NoteVoters, step::MakeDatedCut, step::NoteSocketVoters>;
+                 step::NoteVoters, step::MakeDatedCut, step::NoteSocketVoters, step::DropThrough>;
 
 }  // namespace duelcast::stage

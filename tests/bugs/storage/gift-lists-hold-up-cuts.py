@@ -3,7 +3,6 @@
 
 CONTROL=1 has free votes in place of the gifts.
 """
-# KNOWN BUG: bridges were sent, though nothing had failed
 import json
 import os
 import subprocess
