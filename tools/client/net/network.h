@@ -31,7 +31,11 @@ inline WallMs wall_now() { return std::chrono::system_clock::now().time_since_ep
 class Alarm
     : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  Alarm(Network& network, std::function<void(Time now)> ring) : network_(network), ring_(std::move(ring)) {}
+  // A `prompt` one does not wait for that, so its owner must itself read what concerns it.
+  enum Kind : uint8_t { patient, prompt };
+
+  Alarm(Network& network, std::function<void(Time now)> ring, Kind kind = patient)
+      : network_(network), ring_(std::move(ring)), kind_(kind) {}
   Alarm(const Alarm&) = delete;
   Alarm& operator=(const Alarm&) = delete;
 
@@ -47,6 +51,7 @@ class Alarm
   Network& network_;
   Time when_;
   std::function<void(Time)> ring_;
+  Kind kind_;
 };
 
 // It must outlive its sockets and alarms. It keeps the io_context busy, so end a run with io.stop().
@@ -93,7 +98,8 @@ class Network {
   // `before` and `after` are epoll event masks. With none, the descriptor is out of the set.
   void watch(int descriptor, WebSocket& socket, uint32_t before, uint32_t after);
   uint64_t random();
-  Time next_alarm();
+  Time next_alarm(Alarm::Kind kind);
+  void ring(Alarm::Kind kind, Time until);
   void poll();
   void serve(std::span<const epoll_event> ready);
   void wait_for_sockets();
@@ -111,12 +117,12 @@ class Network {
   boost::asio::steady_timer timer_;
   Time timer_at_ = kNever;
   std::vector<WebSocket*> by_descriptor_;
-  // All input from before this time has been read. Alarms ring no further, so a busy client blames no edge.
+  // All input from before this time has been read. Patient alarms ring no further.
   Time read_until_;
   Time pass_began_;
   size_t events_since_ = 0;
-  // A list that has become empty stays until it is the first.
-  absl::btree_map<Time, std::unique_ptr<Alarms>> alarms_;
+  // By their kind. A list that has become empty stays until it is the first.
+  std::array<absl::btree_map<Time, std::unique_ptr<Alarms>>, 2> alarms_;
   std::vector<char> buffer_;
   uint64_t random_;
   bool confined_ = false;
