@@ -52,6 +52,10 @@ groups:
         annotations: {summary: "Viewers get smaller pictures than they ask for, or none. Add mixers."}
       - alert: JoinsRefused
         expr: sum(rate(duelcast_joins_total{outcome="refused"}[5m])) > 0.05 * sum(rate(duelcast_joins_total[5m]))
+      - alert: MachineShortOfCpu
+        expr: max by (machine) (duelcast_cpu_short) == 1
+        for: 2m
+        annotations: {summary: "{{ $labels.machine }} keeps running short of CPU. Replace it, or add machines if many do."}
       - alert: VotesShed
         expr: rate(duelcast_tally_votes_shed_total[1m]) > 0 or rate(duelcast_edge_votes_shed_total[1m]) > 0
         for: 1m

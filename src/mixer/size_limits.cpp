@@ -60,6 +60,10 @@ void SizeLimits::note_shortage() {
   tick_.set_by(node_.now() + kMove / 10);
 }
 
+bool SizeLimits::alone_in_shortage() const {
+  return node_.now() >= short_until_ && budget_.total().share_of(limits_()) > kFullShare;
+}
+
 void SizeLimits::note_too_large(const Rendition& rendition) {
   const auto found = budget_.accounts().find(rendition.battle);
   const size_t rung = rendition.layout.rung();

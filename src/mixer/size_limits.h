@@ -16,6 +16,8 @@ class SizeLimits {
 
   // A rendition has insisted here.
   void note_shortage();
+  // This mixer has more than it should, as when it has slowed down, and has no sign that the others are full.
+  bool alone_in_shortage() const;
   // A larger automatic size has insisted in vain, so its battle waits for a raise.
   void note_too_large(const Rendition& rendition);
   // The rendition must be admitted.

@@ -8,25 +8,54 @@
 namespace duelcast::test {
 namespace {
 
-TEST(Jams, CountForTheCloseOnceTheirPacketsProveLost) {
-  Sim sim(make_fleet({.edges = 4, .machines = 4}));
-  const std::span<const NodeId> edges = sim.fleet().with_role(Role::edge);
-  for (const NodeId id : edges) {
-    sim.start(id, [](Node& node) {
-      node.on<calls::Calls>([](NodeId /*from*/, const calls::Calls& /*calls*/) {});
-      return nullptr;
-    });
+class JamsOfAnEdge : public testing::Test {
+ protected:
+  Node& start() {
+    for (const NodeId id : edges) {
+      sim.start(id, [](Node& started) {
+        started.on<calls::Calls>([](NodeId /*from*/, const calls::Calls& /*calls*/) {});
+        return nullptr;
+      });
+    }
+    return sim.node(edges.front());
   }
-  Node& node = sim.node(edges.front());
-  Jams jams(node);
-  const auto talk_for = [&](Duration span) {
+
+  void talk_for(Duration span) {
     for (const Time end = sim.now() + span; sim.now() < end; sim.run_for(20ms)) {
       sim.after(0s, node.id(), [&] {
         for (const NodeId peer : edges.subspan(1)) node.send(peer, calls::Calls{});
         jams.look_at_links(node.now());
       });
     }
-  };
+  }
+  // Other traffic keeps that machine's link 100 ms behind, and no packet is lost.
+  void talk_behind_queue(NodeId at, Duration span) {
+    SimNetwork::Machine& machine = *sim.network().machine_of(at);
+    machine.budget = LinkBudget{.packets_per_s = 100'000};
+    for (const Time end = sim.now() + span; sim.now() < end; talk_for(20ms))
+      machine.free_at = sim.now() + 100ms;
+  }
+
+  Sim sim{make_fleet({.edges = 4, .machines = 4})};
+  std::span<const NodeId> edges = sim.fleet().with_role(Role::edge);
+  Node& node = start();
+  Jams jams{node};
+};
+
+TEST_F(JamsOfAnEdge, LastAsLongAsAQueueStandsOnItsOwnLink) {
+  talk_for(2s);
+  talk_behind_queue(edges.back(), 2s);
+  EXPECT_FALSE(jams.jammed());
+  talk_behind_queue(node.id(), 500ms);
+  EXPECT_TRUE(jams.jammed());
+  talk_behind_queue(node.id(), 10s);
+  EXPECT_TRUE(jams.jammed());
+  EXPECT_EQ(node.world().lost_packets(), 0);
+  talk_for(2s);
+  EXPECT_FALSE(jams.jammed());
+}
+
+TEST_F(JamsOfAnEdge, CountForTheCloseOnceTheirPacketsProveLost) {
   talk_for(10s);
   EXPECT_EQ(jams.links_jammed_at(), kLongAgo);
 

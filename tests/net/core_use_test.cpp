@@ -36,5 +36,11 @@ TEST(CoreUse, CountsTheWaitForACoreThatOthersUse) {
   }).join();
 }
 
+TEST(CoreUse, CountsAWakeUpThatAHypervisorHasHeldBackButNotAWholePause) {
+  net::CoreUse use;
+  EXPECT_GE(use.add_turn(Time(1h), {}, 42ms).all, 40ms);
+  EXPECT_LT(use.add_turn(Time(2h), {}, 10s).all, 1s);
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -65,6 +65,7 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   // The bytes at the front of `down_` that lie unread in the receive buffer.
   size_t acknowledged_ = 0;
   Time sent_until_;
+  Time reached_edge_;
   Time waiting_since_ = kNever;
   Duration waited_{};
   Duration least_latency_ = 1h;

@@ -61,7 +61,9 @@ void SimTcp::send(End from, Traffic traffic, size_t bytes, Passed passed) {
     if (!open() || way.timeouts > 0) return;
     if (const auto delay = transmit(from, traffic, bytes)) resend_in(from, 2 * *delay + 1ms);
   } else if (const auto delay = transmit(from, traffic, bytes)) {
-    *delay == 0us && way.delayed == 0 ? passed() : pass_in(from, *delay, std::move(passed));
+    if (*delay > 0us || way.delayed > 0) return pass_in(from, *delay, std::move(passed));
+    time_way(way, 0us);
+    passed();
   } else {
     way.waiting.push_back({traffic, bytes, std::move(passed)});
     resend_in(from, kTimeout);
@@ -90,10 +92,21 @@ void SimTcp::pass_in(End from, Duration delay, Passed passed) {
   const Time now = network_.sim().now();
   way.last_arrival = std::max(way.last_arrival, now + delay);
   ++way.delayed;
-  after(way.last_arrival - now, [&way, passed = std::move(passed)] {
+  after(way.last_arrival - now, [this, &way, delay, passed = std::move(passed)] {
     --way.delayed;
+    time_way(way, delay);
     passed();
   });
+}
+
+// An acknowledgement meets the same queues. Messages of one moment share theirs.
+void SimTcp::time_way(Way& way, Duration delay) {
+  const Time now = network_.sim().now();
+  if (std::exchange(way.timed_at, now) != now) way.queue_delay += (2 * delay - way.queue_delay) / 8;
+}
+
+Duration SimTcp::queue_delay(End from) const {
+  return network_.sim().now() < ways_[from].timed_at + 1s ? ways_[from].queue_delay : 0us;
 }
 
 // An earlier time stays.

@@ -34,6 +34,8 @@ class SimTcp {
   // It is not set up yet, or waits to resend.
   bool stuck(End from) const { return !open() || !ways_[from].waiting.empty(); }
   uint32_t resends(End from) const { return ways_[from].resends; }
+  // What queues and lags add to its smoothed round trip, or 0 if nothing has got through for a second.
+  Duration queue_delay(End from) const;
 
  private:
   struct Message {
@@ -53,6 +55,8 @@ class SimTcp {
     Time resend_at = kNever;
     int timeouts = 0;
     uint32_t resends = 0;
+    Duration queue_delay{};
+    Time timed_at;
     bool abandoned = false;
   };
 
@@ -61,6 +65,7 @@ class SimTcp {
   void finish_leg(int leg, int timeouts);
   std::optional<Duration> transmit(End from, Traffic traffic, size_t bytes);
   void pass_in(End from, Duration delay, Passed passed);
+  void time_way(Way& way, Duration delay);
   void resend_in(End from, Duration delay);
   void send_waiting(End from);
   void after(Duration delay, std::function<void()> action);

@@ -43,6 +43,11 @@ bool faulty(const json::value& report) {
   return faults != nullptr && !faults->as_array().empty();
 }
 
+bool short_of_cpu(const json::object& report) {
+  const json::value* is_short = report.if_contains("cpu_short");
+  return is_short != nullptr && is_short->as_bool();
+}
+
 // A release that knows other settings has another digest of the same file.
 bool has_another_file(const json::value& report, const std::string& digest) {
   const json::value* theirs = report.as_object().if_contains("fleet_file_digest");
@@ -57,6 +62,7 @@ std::string notes_on(const json::object& report, const std::string& digest) {
   add("", joined(report.at("waiting_for")));
   if (const json::value* lacks = report.if_contains("mixers_short"); lacks != nullptr && lacks->as_bool())
     notes.emplace_back("the mixers are short: automatic sizes shrink, and layouts may be refused");
+  if (short_of_cpu(report)) notes.emplace_back("short of CPU in the last minute");
   for (const char* key : {"faults", "warnings"}) {
     if (report.contains(key)) add("", joined(report.at(key)));
   }
@@ -112,6 +118,18 @@ void print_cells(const FleetFile& file, const json::array& reports) {
   for (const auto& [number, cell] : fleet->cells()) fmt::print("{}", CellView(cell, members[number]).text());
 }
 
+void print_short_machines(const FleetFile& file, const json::array& reports) {
+  std::map<std::string, std::vector<std::string>> machines;
+  for (size_t i = 0; i < reports.size(); ++i) {
+    const NodeEntry& node = file.nodes[i];
+    if (short_of_cpu(reports[i].as_object()))
+      machines[node.machine.empty() ? node.member.name : node.machine].push_back(node.member.name);
+  }
+  for (const auto& [machine, nodes] : machines)
+    fmt::print("{} is short of CPU ({}), and hands on work if others have room\n", machine,
+               fmt::join(nodes, ", "));
+}
+
 json::array ask_all(const FleetFile& file, const std::string& query) {
   std::vector<std::string> names;
   names.reserve(file.nodes.size());
@@ -159,6 +177,7 @@ void status(const StatusOptions& options) {
   } else {
     print_nodes(file, reports, !query.empty());
     print_cells(file, reports);
+    print_short_machines(file, reports);
     for (const std::string& role : idle_roles) fmt::print("NO {} takes new work\n", role);
   }
   const std::string digest = file.digest();

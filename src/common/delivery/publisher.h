@@ -4,11 +4,15 @@
 
 namespace duelcast::delivery {
 
-// Serves a mixer's or a relay's streams to the nodes below it.
+// Serves a mixer's or a relay's streams to the nodes below it. While it is short of CPU it asks them to take
+// a few of those elsewhere in each period.
 class Publisher : public Part {
  public:
-  // `requested` is called for each subscription and fetch.
-  Publisher(Node& node, Streams& streams, std::function<void()> requested);
+  // `requested` is called for each subscription and fetch. `overfull` tells of a shortage that the event loop
+  // does not feel.
+  Publisher(
+      Node& node, Streams& streams, std::function<void()> requested,
+      std::function<bool()> overfull = [] { return false; });
   ~Publisher() override;
 
   void on_peer_reset(NodeId peer) override;
@@ -22,6 +26,8 @@ class Publisher : public Part {
   using Key = std::pair<NodeId, Rendition>;
 
   void push();
+  bool declines(const Subscribe& message) const;
+  void ask_for_relief(NodeId peer, const Rendition& rendition, Index index);
   void on_subscribe(NodeId from, const Subscribe& message);
   void on_fetch(NodeId from, const Fetch& message);
   void on_ping(NodeId from, const Ping& ping);
@@ -29,6 +35,8 @@ class Publisher : public Part {
 
   Streams& streams_;
   std::function<void()> requested_;
+  std::function<bool()> overfull_;
+  uint64_t& reliefs_;
   // The subscriptions that have news for the next push.
   boost::intrusive::list<Due, boost::intrusive::base_hook<Due>, boost::intrusive::constant_time_size<false>>
       due_;

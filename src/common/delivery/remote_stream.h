@@ -1,9 +1,10 @@
 // A stream that an edge or a relay fills from the tier above. It has one upstream, and at most one *second*
-// that stands by. Only three things change its upstream:
+// that stands by. Only four things change its upstream:
 //
 //   A refusal, reset or ring  It walks on through its choices (walk.h).
 //   Lateness                  The second wins a race (race.h).
 //   A better choice           While it is on time, that stands by, and takes over once it is current.
+//   A crowded upstream        Likewise a near choice with CPU to spare, if there is one.
 #pragma once
 
 #include "common/delivery/race.h"
@@ -27,6 +28,7 @@ class RemoteStream : public Stream {
   void handle(NodeId from, const Lapsed& message);
   void handle(NodeId from, const Via& message);
   void handle(NodeId from, const Refuse& message);
+  void handle(NodeId from, const Crowded& message);
   // The peer has forgotten this node's subscriptions.
   void on_reset(NodeId peer);
 
@@ -45,7 +47,7 @@ class RemoteStream : public Stream {
   std::vector<NodeId> candidates();
   NodeId next_in_walk(size_t longest);
 
-  void subscribe(NodeId& slot, NodeId peer);
+  void subscribe(NodeId& slot, NodeId peer, bool relief = false);
   void unsubscribe(NodeId& slot);
   void replace_upstream();
   void replace_second();
@@ -71,6 +73,8 @@ class RemoteStream : public Stream {
   Walk walk_;
   NodeId upstream_ = NodeId::none;
   NodeId second_ = NodeId::none;
+  // The second was asked only to relieve the upstream.
+  bool relieving_ = false;
   // The best healthy choice when the stream last tried for one. When that changes, it tries again.
   NodeId tried_ = NodeId::none;
   Time settled_at_;

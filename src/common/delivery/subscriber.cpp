@@ -22,6 +22,7 @@ Subscriber::Subscriber(Node& node)
   route<Via>();
   route<Lapsed>();
   route<Refuse>();
+  route<Crowded>();
 }
 
 std::vector<NodeId> Subscriber::choices_for(const Rendition& rendition) const {

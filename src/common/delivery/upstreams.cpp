@@ -40,6 +40,11 @@ bool Upstreams::slow(NodeId peer) const {
   return contact != contacts_.end() && node_.now() < contact->second.slow_until;
 }
 
+bool Upstreams::crowded(NodeId peer) const {
+  const auto contact = contacts_.find(peer);
+  return contact != contacts_.end() && node_.now() < contact->second.crowded_until;
+}
+
 bool Upstreams::owes_pong(NodeId peer) const {
   const auto contact = contacts_.find(peer);
   return contact != contacts_.end() && contact->second.pinged <= node_.now() - kLook;

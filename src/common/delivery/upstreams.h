@@ -38,6 +38,9 @@ class Upstreams : public Part {
   // It has had a whole look to answer the last ping.
   bool owes_pong(NodeId peer) const;
   Time last_ping(NodeId peer) { return contacts_[peer].last_ping; }
+  // Whether it has of late asked for relief, or refused to give any.
+  bool crowded(NodeId peer) const;
+  void note_crowded(NodeId peer) { contacts_[peer].crowded_until = node_.now() + 2 * deadline::kSettle; }
   // The next ping asks whether that segment is being made.
   void ask_after(NodeId peer, const Rendition& rendition, Index index);
   Lateness& lateness(NodeId peer, const Rendition& rendition) {
@@ -81,6 +84,7 @@ class Upstreams : public Part {
     Time answered;
     Time answering_since;
     Time slow_until;
+    Time crowded_until;
     absl::flat_hash_map<LogId, Lateness> lateness;
   };
 

@@ -55,6 +55,8 @@ struct Subscribe {
   Demand demand;
   // Only to hear where the rendition stands, so that nothing is mixed.
   bool standby = false;
+  // The subscriber is served already, and only looks for a node with CPU to spare. Any other says kBusy.
+  bool relief = false;
 };
 struct Unsubscribe {
   static constexpr uint16_t kType = 401;
@@ -120,6 +122,11 @@ struct Via {
   static constexpr uint16_t kType = 416;
   Rendition rendition;
   std::vector<NodeId> relays;
+};
+// The sender is short of CPU. It goes on serving the rendition, until the subscriber has found another node.
+struct Crowded {
+  static constexpr uint16_t kType = 417;
+  Rendition rendition;
 };
 struct Pong {
   static constexpr uint16_t kType = 413 | kReply;

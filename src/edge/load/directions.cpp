@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
+
+#include "base/hash.h"
 
 namespace duelcast {
 namespace {
@@ -88,6 +91,19 @@ std::vector<std::string> Directions::spares(std::span<const std::string> named) 
 
 std::vector<std::string> Directions::away_from_here(const BattleId& battle, Viewers viewers) const {
   return urls_of(fallbacks(node_.id(), key_for(battle, viewers)));
+}
+
+// A battle that fits on one edge gets the same draw each time, and so stays together.
+std::vector<std::string> Directions::with_room(const BattleId& battle, Viewers viewers) const {
+  const uint64_t key = width_for(viewers) > 1 ? node_.world().random() : battle.nonce;
+  std::vector<std::pair<double, NodeId>> drawn;
+  for (const auto& [edge, room] : loads_.with_room()) {
+    const double chance = std::ldexp(static_cast<double>(mix64(key, static_cast<uint64_t>(edge)) | 1U), -64);
+    drawn.emplace_back(-std::log(chance) / room, edge);
+  }
+  std::ranges::sort(drawn);
+  const auto edges = std::views::values(drawn);
+  return urls_of(std::vector(edges.begin(), edges.end()));
 }
 
 MachineNumber Directions::home_after(const BattleId& battle) const {

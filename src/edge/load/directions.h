@@ -31,6 +31,8 @@ class Directions {
   std::vector<std::string> spares(std::span<const std::string> named) const;
   // Where a viewer can go on without this edge.
   std::vector<std::string> away_from_here(const BattleId& battle, Viewers viewers) const;
+  // The edges nearby that have room for this one's viewers, in an order that is drawn by their room.
+  std::vector<std::string> with_room(const BattleId& battle, Viewers viewers) const;
   // For a new battle: the home of the one before it, or its first fallback that has room.
   MachineNumber home_after(const BattleId& battle) const;
 

@@ -15,6 +15,12 @@ constexpr Duration kPostEvery = 1s;
 constexpr Duration kClockKept = 5 * kPostEvery;
 // Few posts get through to an edge whose links keep failing.
 constexpr Duration kFootingKept = 10 * kPostEvery;
+// An edge is given others' viewers up to this load, and only if it has this much less than they.
+constexpr double kRoomBelow = 0.9;
+constexpr double kLighterBy = 0.2;
+// A rise by so much is posted early, once it may leave the edge with no room.
+constexpr double kRise = 0.15;
+constexpr Duration kLeastPostGap = 100ms;
 
 struct PostLoad {
   static constexpr uint16_t kType = 500 | kNotice;
@@ -77,6 +83,28 @@ double EdgeLoads::mean() const {
     ++open;
   }
   return sum / std::max(open, 1);
+}
+
+// This edge's own post is as old as the others', which may have risen alike since.
+std::vector<std::pair<NodeId, double>> EdgeLoads::with_room() const {
+  const double most = std::min(kRoomBelow, of(node_.id()) - kLighterBy);
+  std::vector<std::pair<NodeId, double>> edges;
+  for (const auto& [edge, load] : posts_) {
+    if (load < most && node_.healthy(edge)) edges.emplace_back(edge, most - load);
+  }
+  return edges;
+}
+
+double EdgeLoads::room() const {
+  double sum = 0;
+  for (const auto& [edge, share] : with_room()) sum += share;
+  return sum;
+}
+
+void EdgeLoads::post_if_changed() {
+  if (node_.now() < posted_at_ + kLeastPostGap) return;
+  const double load = own_();
+  if (std::isfinite(load) && load > kRoomBelow - kRise && load > of(node_.id()) + kRise) post();
 }
 
 bool EdgeLoads::another_is_open() const {
@@ -153,6 +181,7 @@ void EdgeLoads::knock() {
 
 void EdgeLoads::post() {
   post_.set_in(kPostEvery);
+  posted_at_ = node_.now();
   const Hearing::Footing footing = node_.hearing().footing(node_.now());
   absl::erase_if(firm_, [this](const auto& entry) { return entry.second <= node_.now() - kFootingKept; });
   // A silent edge can be sound only while this one's links go on failing.

@@ -6,8 +6,8 @@
 
 namespace duelcast {
 
-// How full the edges on this machine and its neighbours are. Each tells the others once a second. It is only
-// a hint: nothing fails without it.
+// How full the edges on this machine and its neighbours are. Each tells the others once a second, and at once
+// when it fills up. It is only a hint: nothing fails without it.
 class EdgeLoads : public Part {
  public:
   static constexpr double kClosed = std::numeric_limits<double>::infinity();
@@ -19,6 +19,13 @@ class EdgeLoads : public Part {
   double of(NodeId edge) const;
   // Of those that take clients.
   double mean() const;
+  // The others that could take viewers from this one, each with the share of its limits that is free for
+  // them.
+  std::vector<std::pair<NodeId, double>> with_room() const;
+  // The sum of those shares.
+  double room() const;
+  // Call it every few tens of milliseconds while the edge has many viewers.
+  void post_if_changed();
   // Another edge is heard, and takes clients.
   bool another_is_open() const;
   // One of these machines has no edge that is heard.
@@ -55,6 +62,7 @@ class EdgeLoads : public Part {
   // When each last posted, if it then was open, its links held and it did not stall.
   absl::btree_map<NodeId, Time> firm_;
   bool worse_off_ = false;
+  Time posted_at_;
   Timer post_;
 };
 

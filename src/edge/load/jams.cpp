@@ -1,7 +1,9 @@
 #include "edge/load/jams.h"
 
 #include <algorithm>
+#include <set>
 
+#include "contracts/model/deadlines.h"
 #include "edge/sending/steering.h"
 
 namespace duelcast {
@@ -19,6 +21,7 @@ constexpr double kJamShare = 0.3;
 }  // namespace
 
 void Jams::look_at_links(Time now) {
+  if (has_standing_queue()) jammed_at_ = now;
   for (const NodeId peer : node_.world().take_lossy_peers()) {
     if (!node_.fleet().members().contains(peer)) continue;
     const MachineNumber machine = node_.fleet().homes().machine_of(peer);
@@ -30,6 +33,17 @@ void Jams::look_at_links(Time now) {
     if (!doubt_) doubt_ = {now, lost_before_};
   }
   weigh_doubt(now);
+}
+
+// A full link with a deep queue loses nothing until it is too late. Unlike an onset, this sign cannot be
+// missed, as it lasts as long as the jam.
+bool Jams::has_standing_queue() const {
+  const Fleet& fleet = node_.fleet();
+  std::set<MachineNumber> machines;
+  for (const NodeId peer : node_.world().peers_behind(deadline::kLateUpstream)) {
+    if (fleet.members().contains(peer)) machines.insert(fleet.homes().machine_of(peer));
+  }
+  return machines.size() >= onsets_.size();
 }
 
 void Jams::weigh_doubt(Time now) {

@@ -7,15 +7,15 @@
 
 namespace duelcast {
 
-// Whether an edge's own network is full. That leaves its timers on time, and shows as lost packets. A jam
-// feeds itself within a second, so it has to be seen at once. But neither viewers' bad links nor a few sick
-// machines may pass for one. journal/jams.md has the figures.
+// Whether an edge's own network is full. That leaves its timers on time, and shows as lost packets or as a
+// standing queue. A jam feeds itself within a second, so it has to be seen at once. But neither viewers' bad
+// links nor a few sick machines may pass for one. journal/jams.md has the figures.
 class Jams {
  public:
   explicit Jams(Node& node) : node_(node) {}
 
   // The first sign, and one that no viewer can give: links to several machines begin to lose packets
-  // together. Call it every few tens of milliseconds.
+  // together, or all meet a long queue. Call it every few tens of milliseconds.
   void look_at_links(Time now);
   // Links that send nothing lose nothing, and an edge may need no other machine than its relay's. So it
   // should send its neighbours a packet whenever this finds a rush in the last `span`.
@@ -47,6 +47,7 @@ class Jams {
     size_t lost_before = 0;
   };
 
+  bool has_standing_queue() const;
   void weigh_doubt(Time now);
 
   Node& node_;

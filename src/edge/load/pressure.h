@@ -1,5 +1,6 @@
 #pragma once
 
+#include "contracts/model/deadlines.h"
 #include "edge/load/jams.h"
 #include "runtime/node/node.h"
 
@@ -9,7 +10,7 @@ namespace duelcast {
 // have fired. It also looks for jams of its network.
 class Pressure {
  public:
-  // What the edge does about it. At the last step it also sends viewers away, if other edges have room.
+  // What the edge does about it. At the last step it also has votes pooled.
   enum Step : uint8_t { none, refuse_new, refuse_resuming };
 
   // `measured` is called after each probe.
@@ -21,16 +22,28 @@ class Pressure {
 
   Duration lateness() const { return lateness_; }
   Step step() const { return step_; }
+  // Its timers are that late now, though perhaps not yet for long.
+  bool behind() const { return std::max(last_late_, lateness_) >= int{refuse_resuming} * kStep; }
   // The share of the last second or so in which the event loop was busy.
   double busy_share() const { return busy_share_; }
   // The part of that which went to sending, and the runs that it had meanwhile.
   double sending_share() const { return sending_share_; }
   double mean_runs() const { return mean_runs_; }
   void count_runs(int64_t runs) { runs_ = runs; }
-  // How long a message that is read now may have lain unread, and how late its answer may be, together.
-  Duration own_delay() const {
-    return std::max(last_late_, node_.now() - std::min(node_.now(), due_)) + 2 * lateness_;
+  // How long a message that is read now may have lain unread, and how late its answer may be, together. Its
+  // socket shows that it has for at least `unread`.
+  Duration own_delay(Duration unread) const {
+    return std::max({unread, last_late_, node_.now() - std::min(node_.now(), due_)}) + 2 * lateness_;
   }
+  // Timers go first, so they stay on time in a loop that lone votes have filled. Those votes give way once
+  // viewers who resume need their time, or once input lies unread for longer than an answer should take.
+  void need_time() { needed_time_at_ = node_.now(); }
+  void note_unread(Duration unread) {
+    if (!probe_.pending()) return;
+    unread_ += (std::min<Duration>(unread, 2 * deadline::kVoteAnswer) - unread_) / kProbesRemembered;
+    if (unread_ > deadline::kVoteAnswer) need_time();
+  }
+  Time needed_time_at() const { return needed_time_at_; }
   Jams& jams() { return jams_; }
   // When it last needed fewer packets from a viewer whose own last loss was then.
   Time overloaded_at(Time lost_at) const { return std::max(behind_at_, jams_.short_of_packets_at(lost_at)); }
@@ -39,7 +52,7 @@ class Pressure {
   // It reads 0 while it is off.
   void set_on(bool on) {
     if (on == probe_.pending()) return;
-    lateness_ = last_late_ = 0us;
+    lateness_ = last_late_ = unread_ = 0us;
     step_ = none;
     busy_share_ = sending_share_ = mean_runs_ = 0;
     was_sending_ = node_.busy_on_timers();
@@ -88,6 +101,8 @@ class Pressure {
   int64_t runs_ = 0;
   double mean_runs_ = 0;
   Time behind_at_;
+  Time needed_time_at_;
+  Duration unread_{};
   Jams jams_{node_};
   Duration was_busy_{};
   Duration was_sending_{};

@@ -12,10 +12,17 @@ namespace duelcast {
 // journal/overload.md.
 class Turnstile {
  public:
-  void note_refusal(Time now) { refused_at_ = now; }
+  // A ration hits newcomers and those who resume alike, so it pays only while more are refused than resume.
+  void note_refusal(Time now) {
+    if (++surplus_ > 0) refused_at_ = now;
+  }
+  void note_resume() {
+    if (--surplus_ < 0) refused_at_ = {};
+  }
 
   // Call it every few tens of milliseconds. An edge that takes everybody is never rationed, however busy.
   void adjust(Time now, bool loop_is_full, double least_per_s) {
+    surplus_ *= kFall;
     if (loop_is_full && now < refused_at_ + kRefusing) {
       per_s_ = std::max(least_per_s, std::min(per_s_, kFirstPerS) * kFall);
     } else {
@@ -39,6 +46,8 @@ class Turnstile {
   static constexpr double kRise = 1.02;
 
   Time refused_at_;
+  // Recent refusals, less resumes.
+  double surplus_ = 0;
   double per_s_ = kFreePerS;
 };
 

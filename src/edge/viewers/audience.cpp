@@ -1,6 +1,7 @@
 #include "edge/viewers/audience.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "edge/viewers/viewer.h"
 
@@ -20,10 +21,8 @@ constexpr double kAdmittedWhenFull = 0.02;
 constexpr double kCarefulAbove = 0.5;
 // An edge with fewer runs and connections is not late because of them.
 constexpr int64_t kFewRuns = 250;
-// An edge that is far fuller than the others sends a share of its viewers away at each probe.
-constexpr double kShedAboveMean = 1.3;
-constexpr double kShedBelowMean = 0.9;
-constexpr double kShedShare = 0.015;
+// The order in which viewers are handed on is worked out again after this long.
+constexpr Duration kOrderKept = 2s;
 // In a Goodbye, whose bytes count against the bitrate cap.
 constexpr size_t kEdgesNamed = 2;
 // Viewers leave over this long, so that the other edges meet no herd.
@@ -119,7 +118,10 @@ Viewer* Audience::find(uint32_t number) const {
 }
 
 std::vector<std::string> Audience::other_edges(const BattleId& battle) const {
-  std::vector<std::string> urls = directions_.away_from_here(battle, Directions::viewers_of(battles, battle));
+  const Directions::Viewers viewers = Directions::viewers_of(battles, battle);
+  std::vector<std::string> urls;
+  if (!leaving_.empty() && !draining_) urls = directions_.with_room(battle, viewers);
+  if (urls.empty()) urls = directions_.away_from_here(battle, viewers);
   urls.resize(std::min(urls.size(), kEdgesNamed));
   return urls;
 }
@@ -130,6 +132,8 @@ bool Audience::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {
       pressure_.step() >= (watching ? Pressure::refuse_resuming : Pressure::refuse_new))
     return false;
   if (runs > 0 && !watching && !has_time_for(runs)) return false;
+  if (runs > 0 && !watching && shedding_.share(node_.now(), runs_) >= 1 && directions_.loads().room() > 0)
+    return false;
   const double slack = watching ? kTakeoverSlack : 1;
   const Settings& settings = node_.settings();
   return (runs == 0 || static_cast<double>(runs_ + runs) <= settings.edge_viewers * slack) &&
@@ -151,13 +155,17 @@ bool Audience::has_time_for(size_t runs) const {
 bool Audience::admit(uint32_t bits_per_s, Newcomer who) {
   const bool room = has_room(1, bits_per_s, who);
   if (!room) turnstile_.note_refusal(node_.now());
+  if (who != Newcomer::resuming) return room;
+  if (room) turnstile_.note_resume();
+  if (pressure_.busy_share() > kFullBusyShare) pressure_.need_time();
   return room;
 }
 
 double Audience::load() const {
   return std::max({static_cast<double>(runs_) / node_.settings().edge_viewers,
                    static_cast<double>(bits_per_s_) / (node_.settings().edge_mbit_per_s * 1e6),
-                   connection_share_, sending_load(), pressure_.busy_share() / kFullBusyShare});
+                   connection_share_, sending_load(), node_.cpu().share() / kFullBusyShare,
+                   shedding_.share(node_.now(), runs_)});
 }
 
 bool Audience::crowded() const { return runs_ >= kFewRuns; }
@@ -170,7 +178,9 @@ void Audience::carry(int runs, int64_t bits_per_s) {
   pressure_.count_runs(runs_);
   const bool many = std::max(runs_, connections_) >= kFewRuns;
   pressure_.set_on(many);
-  if (!many) turnstile_.open();
+  if (many) return;
+  turnstile_.open();
+  leaving_.clear();
 }
 
 void Audience::on_probe() {
@@ -178,7 +188,8 @@ void Audience::on_probe() {
   const bool full = pressure_.busy_share() > kMostBusyShare || pressure_.step() != Pressure::none;
   turnstile_.adjust(node_.now(), full,
                     std::max(kLeastAdmitted, kAdmittedWhenFull * static_cast<double>(runs_)));
-  shed_if_behind();
+  directions_.loads().post_if_changed();
+  shed();
 }
 
 void Audience::count_connections(size_t in_use, size_t most, double handshake_share) {
@@ -210,20 +221,39 @@ void Audience::send_away() {
     viewers[i].second->send_away(node_.now() + kLeavingSpread * i / viewers.size(), Code::draining);
 }
 
-// Those who came first go first, as a newcomer may be behind already from its last move.
-void Audience::shed_if_behind() {
-  // The posted load is as old as the others', which may have risen alike since.
-  const EdgeLoads& loads = directions_.loads();
-  const double posted = loads.of(node_.id());
-  if (pressure_.step() < Pressure::refuse_resuming || load() < 1 || !std::isfinite(posted) ||
-      loads.mean() > kShedBelowMean || posted < std::max(1.0, kShedAboveMean * loads.mean()))
-    return;
-  auto left = static_cast<int64_t>(kShedShare * static_cast<double>(runs_));
-  for (const auto& [number, viewer] : in_order()) {
-    if (viewer->leaving()) continue;
-    if (left-- == 0) return;
-    viewer->send_away(node_.now(), Code::overloaded);
+// The viewers of the largest battles go first, since other edges have their renditions anyway. Among those
+// the earliest go first, as a newcomer may be behind already from its last move.
+void Audience::order_for_shedding() {
+  std::vector<std::pair<int64_t, uint32_t>> order;
+  for (const auto& [number, viewer] : viewers_) {
+    if (const Run* run = viewer->run(); run != nullptr && run->started() && !viewer->leaving())
+      order.emplace_back(-int64_t{battles.viewers(run->battle_id())}, number);
+  }
+  std::ranges::sort(order, std::greater());
+  const auto numbers = std::views::values(order);
+  next_to_shed_.assign(numbers.begin(), numbers.end());
+  ordered_at_ = node_.now();
+}
+
+void Audience::shed() {
+  const auto watches = [this](uint32_t number) {
+    const Viewer* viewer = find(number);
+    return viewer != nullptr && viewer->run() != nullptr;
+  };
+  std::erase_if(leaving_, std::not_fn(watches));
+  const Time now = node_.now();
+  size_t due = shedding_.due(now, {.busy_share = pressure_.busy_share() - handshake_share_,
+                                   .late = pressure_.behind(),
+                                   .staying = static_cast<double>(runs_ - std::ssize(leaving_)),
+                                   .room = node_.in_doubt() ? 0 : directions_.loads().room()});
+  if (due > 0 && now >= ordered_at_ + kOrderKept) order_for_shedding();
+  for (; due > 0 && !next_to_shed_.empty(); next_to_shed_.pop_back()) {
+    const uint32_t number = next_to_shed_.back();
+    if (!watches(number) || find(number)->leaving()) continue;
+    find(number)->send_away(now, Code::overloaded);
+    leaving_.push_back(number);
     ++counters.shed;
+    --due;
   }
 }
 

@@ -6,6 +6,7 @@
 #include "edge/load/allowance.h"
 #include "edge/load/directions.h"
 #include "edge/load/pressure.h"
+#include "edge/load/shedding.h"
 #include "edge/load/turnstile.h"
 #include "edge/votes/vote_allowance.h"
 #include "edge/votes/voting.h"
@@ -103,7 +104,8 @@ class Audience : public Part {
   double sending_load() const;
   bool has_time_for(size_t runs) const;
   void on_probe();
-  void shed_if_behind();
+  void order_for_shedding();
+  void shed();
   std::vector<std::pair<uint32_t, Viewer*>> in_order() const;
 
   absl::flat_hash_map<uint32_t, Viewer*> viewers_;
@@ -118,6 +120,12 @@ class Audience : public Part {
   absl::btree_map<uint32_t, Socket*> unwelcomed_;
   Timer welcome_{node_, [this] { welcome_waiting(); }};
   Turnstile turnstile_;
+  Shedding shedding_;
+  // The next one last.
+  std::vector<uint32_t> next_to_shed_;
+  Time ordered_at_ = kLongAgo;
+  // Those that were shed, and go after their next segment.
+  std::vector<uint32_t> leaving_;
   Directions& directions_;
   Pressure pressure_{node_, [this] { on_probe(); }};
   bool stopping_ = false;

@@ -132,7 +132,9 @@ Layout Run::choose(Occasion occasion, Layout asked) const {
 void Run::tap(const protocol::Switch& request) {
   answer_tap(Code::superseded);
   const Time made = audience_.node().now() - request.age_ms * 1ms;
-  const Duration ways = outlet_.transit().round_trip() + audience_.pressure().own_delay();
+  const Duration unread = outlet_.socket().flight().since_input;
+  audience_.pressure().note_unread(unread);
+  const Duration ways = outlet_.transit().round_trip() + audience_.pressure().own_delay(unread);
   tap_ = {request.tap, request.layout, made, made + deadline::kTapAtEdge - ways};
 }
 
@@ -456,7 +458,8 @@ Time Run::allowed_at(const Feed& from, size_t bytes) const {
 
 // Viewers pool their votes for a while, and then stop one after another, lest the overload return.
 bool Run::pooled(Time now) const {
-  return now - audience_.pressure().overloaded_at(outlet_.steering().lost_at()) <
+  const Pressure& pressure = audience_.pressure();
+  return now - std::max(pressure.overloaded_at(outlet_.steering().lost_at()), pressure.needed_time_at()) <
          kTroubleRemembered * (UINT8_MAX + turn_) / UINT8_MAX;
 }
 

@@ -17,6 +17,7 @@ class Viewer : public Session, private Prefetching {
 
   // Asks it to go on at another edge, just after its first segment from that time on.
   void send_away(Time when, Code why);
+  const Run* run() const { return run_ ? &*run_ : nullptr; }
   bool leaving() const { return leave_at_ != kNever; }
   void close(Code code, const std::string& message);
   // Gives the time that the ping stands for. Unless it is `urgent`, it waits for the next segment.

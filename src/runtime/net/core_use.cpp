@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <utility>
@@ -11,6 +12,10 @@ namespace duelcast::net {
 namespace {
 
 constexpr Duration kLookEvery = 25ms;
+// Waits and naps are rounded up to a millisecond each.
+constexpr Duration kTimerSlack = 2ms;
+// Anything longer is a pause of the process.
+constexpr Duration kLongestOversleep = 100ms;
 
 size_t usable_cores() {
   cpu_set_t allowed{};
@@ -25,7 +30,8 @@ CoreUse::CoreUse()
       cores_(usable_cores()),
       was_runnable_(runnable()) {}
 
-CoreUse::Busy CoreUse::add_turn(Time now, Busy turn) {
+CoreUse::Busy CoreUse::add_turn(Time now, Busy turn, Duration overslept) {
+  overslept_ += std::clamp<Duration>(overslept - kTimerSlack, 0us, kLongestOversleep);
   turns_.all += turn.all;
   turns_.on_timers += turn.on_timers;
   if (now < looked_at_ + kLookEvery) return turn;
@@ -33,7 +39,8 @@ CoreUse::Busy CoreUse::add_turn(Time now, Busy turn) {
   cores_ = usable_cores();
   const Duration total = runnable();
   const Busy seen = std::exchange(turns_, {});
-  const Duration unseen = std::max(total - std::exchange(was_runnable_, total) - seen.all, 0us);
+  const Duration unseen =
+      std::max(total - std::exchange(was_runnable_, total) - seen.all, std::exchange(overslept_, 0us));
   return {turn.all + unseen,
           turn.on_timers + unseen * seen.on_timers.count() / std::max<int64_t>(seen.all.count(), 1)};
 }

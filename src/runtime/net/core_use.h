@@ -16,8 +16,9 @@ class CoreUse {
   };
 
   // Takes a turn of the loop, and gives the time that has newly turned out to be busy. A turn has the
-  // interrupts that fell into it, but only the kernel knows how long a woken loop waited for its core.
-  Busy add_turn(Time now, Busy turn);
+  // interrupts that fell into it, but only the kernel knows how long a woken loop waited for its core. Not
+  // even that sees a hypervisor keep an idle core waiting, which shows only in how long the loop `overslept`.
+  Busy add_turn(Time now, Busy turn, Duration overslept = 0us);
   size_t cores() const { return cores_; }
 
  private:
@@ -29,6 +30,7 @@ class CoreUse {
   Duration was_runnable_;
   // Since that look.
   Busy turns_;
+  Duration overslept_{};
 };
 
 }  // namespace duelcast::net

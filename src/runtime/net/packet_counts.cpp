@@ -14,7 +14,8 @@ std::optional<PacketCounts> packet_counts(int socket) {
   if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return std::nullopt;
   return PacketCounts{info.tcpi_data_segs_out,
                       info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups),
-                      info.tcpi_last_ack_recv < 1000};
+                      info.tcpi_last_ack_recv < 1000,
+                      info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt)};
 }
 
 }  // namespace duelcast::net

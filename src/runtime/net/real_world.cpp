@@ -86,8 +86,9 @@ void RealWorld::turn() {
   links_.flush();
   const Duration in_timers = now() - start;
 
+  const Time due = std::clamp(node_.next_timer(), start + in_timers, start + in_timers + 1h);
   if (caught_up_) nap();
-  io_.run_one_for(std::min(node_.next_timer(), start + 1h) - now());
+  io_.run_one_for(due - now());
   const Time woken = now();
   // Input gets at least as long as the timers took, so neither can starve the other.
   const Time limit = woken + std::max(kBatchLimit, in_timers);
@@ -95,7 +96,7 @@ void RealWorld::turn() {
     caught_up_ = io_.poll_one() == 0;
   } while (!caught_up_ && now() < limit);
   const Duration taken = in_timers + (now() - woken);
-  const auto [busy, on_timers] = core_use_.add_turn(woken, {taken, in_timers});
+  const auto [busy, on_timers] = core_use_.add_turn(woken, {taken, in_timers}, woken - due);
   node_.add_busy(busy, on_timers);
   longest_turn_ = std::max(longest_turn_, taken);
 }

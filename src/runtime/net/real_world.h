@@ -28,6 +28,7 @@ class RealWorld : public World {
   uint64_t random() override;
   void send(NodeId to, Bytes message) override { links_.send(to, std::move(message)); }
   std::vector<NodeId> take_lossy_peers() override { return links_.take_lossy_peers(); }
+  std::vector<NodeId> peers_behind(Duration queue) override { return links_.peers_behind(queue); }
   size_t lost_packets() override { return links_.lost_packets(); }
   size_t queued(NodeId to) override { return links_.queued(to); }
   bool healthy(NodeId peer) override { return links_.healthy(peer); }

@@ -32,6 +32,7 @@ class Link : public LinkEnd::Listener {
   bool admit(LinkEndPtr connection, uint64_t sessions_at_hello);
   void end_session(const std::string& cause);
   bool take_loss();
+  Duration queue_delay() const { return connection_ ? connection_->queue_delay() : 0us; }
   size_t lost_packets() const { return lost_earlier_ + (connection_ ? connection_->lost_packets() : 0); }
 
   // The steps of a dial. Its answer brings no connection if the peer's own dial has won.

@@ -34,6 +34,14 @@ std::vector<NodeId> LinkSet::take_lossy_peers() {
   return peers;
 }
 
+std::vector<NodeId> LinkSet::peers_behind(Duration queue) const {
+  std::vector<NodeId> peers;
+  for (const Link& link : links_) {
+    if (link.queue_delay() > queue) peers.push_back(link.peer());
+  }
+  return peers;
+}
+
 size_t LinkSet::lost_packets() const {
   return sum([](const Link& link) { return link.lost_packets(); });
 }

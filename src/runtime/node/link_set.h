@@ -18,6 +18,7 @@ class LinkSet {
   size_t queued(NodeId to) const;
   bool healthy(NodeId peer) const;
   std::vector<NodeId> take_lossy_peers();
+  std::vector<NodeId> peers_behind(Duration queue) const;
   size_t lost_packets() const;
   // Writes what was sent since the last call.
   void flush();

@@ -59,6 +59,7 @@ void Node::prefetch_due(Time now) const {
 Time Node::run_timers() {
   const Time start = now();
   world_.missed.look(start, world_.wall_ms());
+  cpu_.look(start, busy_);
   while (next_timer() <= start) {
     Timer& timer = timers_.begin()->second->front();
     timer.unlink();

@@ -7,6 +7,7 @@
 
 #include "base/prefetch.h"
 #include "base/wire.h"
+#include "runtime/node/cpu_load.h"
 #include "runtime/node/metrics.h"
 #include "runtime/node/world.h"
 
@@ -103,6 +104,7 @@ class Node {
   // The part of that which went to timers. They send, so it follows the work that the node has taken on, and
   // not what others ask of it.
   Duration busy_on_timers() const { return busy_on_timers_; }
+  const CpuLoad& cpu() const { return cpu_; }
   Metrics& metrics() { return metrics_; }
 
   template <class Message>
@@ -150,6 +152,7 @@ class Node {
   Hearing hearing_;
   Duration busy_{};
   Duration busy_on_timers_{};
+  CpuLoad cpu_;
   std::vector<Part*> parts_;
   absl::flat_hash_map<uint16_t, std::function<void(NodeId, wire::Reader&)>> handlers_;
   // Viewers' timers share a few hundred times, so setting one touches little memory. A list that has become

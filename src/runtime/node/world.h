@@ -39,6 +39,8 @@ class World {
   virtual bool healthy(NodeId peer) = 0;
   // Those whose links have lost a packet since the last call, and stayed healthy.
   virtual std::vector<NodeId> take_lossy_peers() = 0;
+  // Those whose packets now wait longer than this in the network's queues, there and back.
+  virtual std::vector<NodeId> peers_behind(Duration queue) = 0;
   // Of all links, ever. A late packet counts only until it has arrived twice.
   virtual size_t lost_packets() = 0;
 

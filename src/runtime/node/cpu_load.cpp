@@ -1,0 +1,32 @@
+#include "runtime/node/cpu_load.h"
+
+#include <algorithm>
+
+namespace duelcast {
+namespace {
+
+constexpr Duration kCpuLookEvery = 25ms;
+constexpr Duration kCpuMemory = 500ms;
+// One pause of the process says little about its load, so it counts as no more than this.
+constexpr Duration kLongestTurn = 150ms;
+constexpr Duration kRestAfterShortage = 5s;
+
+}  // namespace
+
+void CpuLoad::look(Time now, Duration busy) {
+  const Duration span = now - looked_at_;
+  if (span < kCpuLookEvery) return;
+  looked_at_ = now;
+  // Waits for a core become known in lumps, so what this span cannot hold goes to the next.
+  const Duration taken = std::min(busy - counted_, span);
+  counted_ = std::max(counted_ + taken, busy - kLongestTurn);
+  const double seen = to_seconds(taken) / to_seconds(span);
+  const Duration weight = std::min(span, seen > share_ ? kLongestTurn : kCpuMemory);
+  share_ += (seen - share_) * to_seconds(weight) / to_seconds(kCpuMemory);
+  short_ = share_ > (short_ ? kRelieved : kShort);
+  if (short_) short_at_ = now;
+}
+
+bool CpuLoad::was_just_short() const { return looked_at_ < short_at_ + kRestAfterShortage; }
+
+}  // namespace duelcast

@@ -1,0 +1,267 @@
+// Nodes that are short of CPU while others have room, and fleets that are short as a whole.
+#include "contracts/model/deadlines.h"
+#include "sim/delivery.h"
+
+namespace duelcast::test {
+namespace {
+
+constexpr const char* kShed = "viewers_shed_total";
+constexpr const char* kRefused = R"(joins_total{outcome="refused"})";
+
+class Capacity : public Delivery {
+ protected:
+  // From now on, the work that these nodes did in the next 2 s takes that share of their time.
+  void make_busy(const std::vector<NodeId>& nodes, double share) {
+    std::vector<double> before;
+    for (const NodeId id : nodes) before.push_back(hardware(id).work_s);
+    cluster->run_for(2s);
+    for (size_t i = 0; i < nodes.size(); ++i)
+      hardware(nodes[i]).slowness = share * 2 / (hardware(nodes[i]).work_s - before[i]);
+  }
+  // As a scenario's `slow`: they get `ratio` times the CPU that they need.
+  void slow(const std::vector<NodeId>& nodes, double ratio) { make_busy(nodes, 1 / ratio); }
+
+  // Its loop counts as busy for that long, though its work takes no time.
+  void waits_for_core(NodeId id, Duration span) {
+    Node& node = cluster->sim().node(id);
+    waits_[id].until = cluster->now() + span;
+    if (!waits_[id].turn) {
+      waits_[id].turn.emplace(node, [this, id, &node] {
+        node.add_busy(10ms);
+        if (cluster->now() < waits_[id].until) waits_[id].turn->set_in(10ms);
+      });
+    }
+    waits_[id].turn->set_by(node.now() + 10ms);
+  }
+
+  Hardware& hardware(NodeId id) { return cluster->sim().hardware(id); }
+  double metric(NodeId id, const std::string& name) { return cluster->sim().node(id).metrics().value(name); }
+
+  // The longest that any of them waits for a picture in that span.
+  Duration longest_wait(const std::vector<SimViewer*>& people, Duration span) {
+    Duration longest{};
+    for (const Time end = cluster->now() + span; cluster->now() < end; cluster->run_for(50ms)) {
+      for (const SimViewer* viewer : people)
+        longest = std::max(longest, cluster->now() - viewer->last_picture);
+    }
+    return longest;
+  }
+
+  void TearDown() override {
+    for (const auto& [id, member] : cluster->sim().fleet().members()) hardware(id).slowness = 0;
+    waits_.clear();
+    Delivery::TearDown();
+  }
+
+ private:
+  struct Wait {
+    Time until;
+    std::optional<Timer> turn;
+  };
+  std::map<NodeId, Wait> waits_;
+};
+
+class ASlowEdge : public Capacity {
+ protected:
+  static constexpr size_t kEach = 600;
+
+  void SetUp() override {
+    start({.edges = 4, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+    edges = cluster->with_role(Role::edge);
+    // Reports come every 8 s from a viewer's join, and would otherwise come all at once.
+    for (size_t i = 0; i < edges.size() * kEach; ++i, cluster->run_for(Duration(8s) / (edges.size() * kEach)))
+      people.emplace_back(&cluster->add_viewer(i % edges.size()))->join(battle, {});
+    cluster->run_for(4s);
+    make_busy(edges, 0.35);
+  }
+
+  // They ask the victim first. Returns how many of them it takes.
+  double newcomers_taken(int count) {
+    const double before = metric(victim, "viewers");
+    for (int i = 0; i < count; ++i, cluster->run_for(20ms)) cluster->add_viewer(0).join(battle, {});
+    cluster->run_for(1s);
+    return metric(victim, "viewers") - before;
+  }
+
+  NodeId victim = node_id("edge0");
+  std::vector<NodeId> edges;
+  std::vector<SimViewer*> people;
+};
+
+TEST_F(ASlowEdge, HandsOnViewersBeforeItsTimersAreLate) {
+  slow({victim}, 1.1);
+  EXPECT_LT(longest_wait(people, 8s), 700ms);
+  EXPECT_EQ(stalls(), 0);
+  EXPECT_GT(metric(victim, kShed), kEach / 10);
+  EXPECT_LT(metric(victim, kShed), kEach / 3);
+  EXPECT_LT(cluster->sim().node(victim).cpu().share(), 0.8);
+}
+
+TEST_F(ASlowEdge, SpreadsWhatItCannotCarryAndNobodyMovesTwice) {
+  slow({victim}, 0.7);
+  EXPECT_LT(longest_wait(people, 5s), 1100ms);
+  // It can carry 420 with no time to spare.
+  EXPECT_THAT(metric(victim, "viewers"), testing::AllOf(testing::Gt(200), testing::Lt(360)));
+  const double shed = metric(victim, kShed);
+  EXPECT_LT(longest_wait(people, 10s), 700ms);
+  EXPECT_EQ(cluster->total(Role::edge, kShed), shed);
+  EXPECT_EQ(cluster->total(Role::edge, kRefused), 0);
+  for (const NodeId other : edges) {
+    if (other == victim) continue;
+    EXPECT_NEAR(metric(other, "viewers"), kEach + shed / 3, shed / 10);
+  }
+  for (const SimViewer* viewer : people) ASSERT_LE(viewer->lost_connections, 1);
+}
+
+TEST_F(ASlowEdge, TakesNoNewcomersForAWhileAndThenTakesThemAgain) {
+  const double usual = hardware(victim).slowness;
+  slow({victim}, 0.7);
+  cluster->run_for(5s);
+  hardware(victim).slowness = usual;
+  EXPECT_EQ(newcomers_taken(50), 0);
+  cluster->run_for(25s);
+  EXPECT_EQ(newcomers_taken(50), 50);
+}
+
+TEST_F(ASlowEdge, KeepsItsViewersAndRefusesNewcomersIfAllAreAsSlow) {
+  slow(edges, 1.1);
+  cluster->run_for(2s);
+  std::vector<SimViewer*> newcomers;
+  for (int i = 0; i < 20; ++i) newcomers.emplace_back(&cluster->add_viewer(i % 4))->join(battle, {});
+  EXPECT_LT(longest_wait(people, 5s), 700ms);
+  EXPECT_EQ(cluster->total(Role::edge, kShed), 0);
+  EXPECT_EQ(cluster->total(Role::edge, "viewers"), people.size());
+  for (SimViewer* viewer : newcomers) viewer->close();
+}
+
+TEST_F(ASlowEdge, HandsOnTheViewersOfTheLargestBattleFirst) {
+  const BattleId small = cluster->create();
+  std::vector<SimViewer*> few;
+  for (SimViewer* viewer : people) {
+    if (viewer->client().edge() == 0 && few.size() < 20) few.emplace_back(viewer)->join(small, {});
+  }
+  slow({victim}, 1.1);
+  cluster->run_for(5s);
+  EXPECT_GT(metric(victim, kShed), kEach / 10);
+  for (const SimViewer* viewer : few) EXPECT_EQ(viewer->lost_connections, 0);
+}
+
+// Lone votes fill these loops, and leave the timers on time.
+TEST_F(Capacity, ADeadEdgesViewersComeBeforeTheOthersLoneVotes) {
+  start({.edges = 3, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  const std::vector<SimViewer*> people = crowd(900);
+  bool voting = true;
+  const std::function<void()> vote = [&] {
+    if (!voting) return;
+    people[cluster->draw(people.size())]->vote(0);
+    cluster->sim().after(Duration(1s) / (3 * people.size()), vote);
+  };
+  vote();
+  make_busy(cluster->with_role(Role::edge), 0.85);
+  cluster->run_for(2s);
+  cluster->crash(node_id("edge0"));
+  EXPECT_LT(longest_wait(people, 4s), 1500ms);
+  for (const char* name : {"edge1", "edge2"})
+    EXPECT_LT(cluster->sim().node(node_id(name)).cpu().share(), 0.85);
+  voting = false;
+  cluster->run_for(10ms);
+}
+
+class ASlowMixer : public Capacity {
+ protected:
+  static constexpr Focus kLayouts = 30;
+
+  void SetUp() override {
+    start({.edges = 2, .relays = 0, .mixers = 3, .stage_cells = 1, .tally_cells = 1});
+    for (size_t i = 0; i < size_t{2} * kLayouts; ++i)
+      people.push_back(&cluster->join(battle, {static_cast<Focus>(i / 2), 0}, i % 2));
+    victim = cluster->busiest(Role::mixer, battle);
+    ASSERT_EQ(metric(victim, "subscriptions"), people.size());
+  }
+
+  NodeId victim = NodeId::none;
+  std::vector<SimViewer*> people;
+};
+
+TEST_F(ASlowMixer, HandsOnRenditionsAFewAtATimeAndGetsThemBack) {
+  slow({victim}, 1.05);
+  EXPECT_LT(longest_wait(people, 10s), 800ms);
+  EXPECT_THAT(metric(victim, "subscriptions"), testing::AllOf(testing::Gt(20), testing::Lt(50)));
+  EXPECT_FALSE(cluster->sim().node(victim).cpu().is_short());
+  EXPECT_LE(growth(Role::mixer, kMixed, [&] { cluster->run_for(5s); }), 10 * kLayouts);
+
+  hardware(victim).slowness = 0;
+  EXPECT_LT(longest_wait(people, 50s), 800ms);
+  EXPECT_EQ(metric(victim, "subscriptions"), people.size());
+}
+
+TEST_F(ASlowMixer, KeepsItsRenditionsAndIsSoonLeftAloneIfAllAreBusy) {
+  for (const NodeId mixer : cluster->with_role(Role::mixer)) waits_for_core(mixer, 1min);
+  cluster->run_for(4s);
+  // Each edge asks each other mixer again every 4 s, for a few renditions.
+  EXPECT_LT(
+      growth(Role::mixer, "origin_requests_total", [&] { EXPECT_LT(longest_wait(people, 10s), 600ms); }), 40);
+  EXPECT_EQ(metric(victim, "subscriptions"), people.size());
+  EXPECT_EQ(cluster->switch_to(*people.front(), {0, 1}), Code::ok);
+}
+
+TEST_F(Capacity, ASlowRelayHandsOnRenditions) {
+  start({.edges = 8, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  std::vector<SimViewer*> people;
+  for (size_t i = 0; i < 160; ++i)
+    people.push_back(&cluster->join(battle, {static_cast<Focus>(i / 8), 0}, i % 8));
+  const NodeId victim = cluster->busiest(Role::relay, battle);
+  const double before = metric(victim, "subscriptions");
+  slow({victim}, 1.05);
+  EXPECT_LT(longest_wait(people, 10s), 800ms);
+  EXPECT_LT(metric(victim, "subscriptions"), 0.9 * before);
+  EXPECT_FALSE(cluster->sim().node(victim).cpu().is_short());
+}
+
+class ASlowMember : public Capacity, public testing::WithParamInterface<Role> {
+ protected:
+  void SetUp() override {
+    start({.edges = 1, .relays = 1, .mixers = 1, .stage_cells = 1, .tally_cells = 1, .logs = 6});
+    viewer = &cluster->join(battle);
+    members = cluster->with_role(GetParam());
+    cluster->run_for(5s);
+  }
+
+  size_t led_by(NodeId id) {
+    return std::ranges::count(replica_of(cluster->sim(), id).status(), id, &LogStatus::leader);
+  }
+  void keep_voting(Duration span) {
+    for (const Time end = cluster->now() + span; cluster->now() < end; cluster->run_for(200ms)) {
+      const Time began = cluster->now();
+      EXPECT_TRUE(cluster->vote(*viewer, 0).saved());
+      EXPECT_LT(cluster->now() - began, deadline::kVoteAnswer);
+    }
+  }
+  double handovers_in(Duration span) {
+    return growth(GetParam(), "log_handovers_total", [&] { keep_voting(span); });
+  }
+
+  SimViewer* viewer = nullptr;
+  std::vector<NodeId> members;
+};
+
+TEST_P(ASlowMember, HandsOnItsLogsAndLeadsAgainWithinAMinute) {
+  const NodeId victim = members.front();
+  ASSERT_EQ(led_by(victim), 2);
+  waits_for_core(victim, 5s);
+  keep_voting(5s);
+  EXPECT_EQ(led_by(victim), 0);
+  EXPECT_EQ(handovers_in(20s), 0);
+  keep_voting(20s);
+  EXPECT_EQ(led_by(victim), 2);
+}
+
+TEST_P(ASlowMember, KeepsItsLogsIfAllAreAsSlow) {
+  for (const NodeId member : members) waits_for_core(member, 10s);
+  EXPECT_EQ(handovers_in(15s), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Cells, ASlowMember, testing::Values(Role::stage, Role::tally));
+
+}  // namespace
+}  // namespace duelcast::test
