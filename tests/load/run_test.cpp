@@ -281,6 +281,7 @@ TEST_F(FleetRun, NamespacesRehearseALostMachineACutAndAHalfCut) {
   EXPECT_THAT(incidents, testing::Not(testing::HasSubstr("reset")));
   EXPECT_GT(report.at("across_network_share").to_number<double>(), 0);
   EXPECT_EQ(report.at_pointer("/machines/count"), 5);
+  EXPECT_TRUE(report.at_pointer("/machines/each/m1").as_object().contains("vote_ack_p99_s"));
   for (const std::string key : {"links", "packets_per_s"}) {
     EXPECT_GT(report.at_pointer("/machines/mean/" + key).to_number<double>(), 0) << key;
   }
@@ -318,7 +319,7 @@ TEST_F(FleetRun, APackedProgramPlaysALostMachineOverTlsAndEachMachineKeepsItsRec
   EXPECT_EQ(json::parse(in_folder("zcat m1-out/report.json.gz").output).at("votes_counted"),
             report.at("votes_counted"));
   EXPECT_THAT(in_folder("zcat m2-out/seconds.jsonl.gz").output, testing::HasSubstr("out stage link data"));
-  EXPECT_THAT(in_folder("zcat m2-out/nodes.log.gz").output, testing::HasSubstr("(relay1)"));
+  EXPECT_THAT(in_folder("zcat m2-out/nodes.log.gz").output, testing::HasSubstr("[relay1]"));
 }
 
 // The generator seats them all on the home of so small a battle, which has room for 2,800.
@@ -359,6 +360,26 @@ TEST_F(FleetRun, AMachineThatStopsAnsweringLeavesItsSecondsInTheReport) {
   };
   EXPECT_GT(seconds(others[1]), 0);
   EXPECT_GT(seconds(others[0]), seconds(others[1]) + 5);
+}
+
+TEST_F(FleetRun, ASetupThatMissesItsTimeStartsAgainOnEmptyDisks) {
+  std::ofstream(folder_ / "test.toml") << R"(
+    duration_s = 5
+    battles = {count = 3, top_hosts = 2, timed_share = 1}
+    viewers = {count = 60, switches_per_s = 10}
+    votes = {per_s = 0}
+    event = [{kind = "burst", at_s = 0, count = 200, over_s = 4}])";
+  const test::Ran ran = in_folder(
+      fmt::format("echo a secret for this test >secret; for index in 0 1 2; do $duelcast load test.toml "
+                  "--machines a={0}.1,b={0}.2,c={0}.3 {1} "
+                  "--secret secret --index $index --report report$index.json >log$index 2>&1 & "
+                  "first=${{first:-$!}}; done; "
+                  "until grep -qs 'to seat their viewers\\|FAILED' log0; do sleep 0.05; done; kill -STOP "
+                  "$(pgrep -P $first -f test.toml); "
+                  "wait $first; status=$?; wait; cat log0; mv report0.json report.json; exit $status",
+                  network_, kShape));
+  EXPECT_THAT(ran.output, testing::HasSubstr("starting again"));
+  expect_promises_kept(ran);
 }
 
 TEST_F(FleetRun, AnotherMachinePlaysAllViewersOfNodesThatAlreadyRun) {

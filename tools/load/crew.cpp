@@ -115,7 +115,7 @@ void Crew::take(Answer answer, Round& round) {
   answer.machine.seconds.swap(machines_[name].seconds);
   if (!answer.error.empty())
     round.errors.push_back(site_.options().local() ? answer.error : name + ": " + answer.error);
-  machines_[name] = std::move(answer.machine);
+  machines_[name] = std::exchange(answer.machine, {name});
   round.answers.push_back(std::move(answer));
 }
 

@@ -26,7 +26,7 @@ std::string gzip(std::string_view plain) {
   return packed;
 }
 
-// A log's line begins with its time.
+// A log's line begins with its time and its node.
 void keep_logs(const std::filesystem::path& run, const std::filesystem::path& out) {
   if (exists(run / kSecondsFile))
     replace_file((out / kSecondsFile) += ".gz", gzip(read_whole_file(run / kSecondsFile)));
@@ -34,11 +34,11 @@ void keep_logs(const std::filesystem::path& run, const std::filesystem::path& ou
   for (const auto& file : std::filesystem::directory_iterator(run)) {
     if (file.path().extension() != ".log") continue;
     std::ifstream log(file.path());
-    size_t count = 0;
-    for (std::string line; std::getline(log, line) && ++count <= kLinesOfANode;) {
-      lines.push_back(fmt::format("{} ({}{})\n", line, file.path().stem().string(),
-                                  count == kLinesOfANode ? ", whose further lines are left out" : ""));
-    }
+    std::string line;
+    for (size_t count = 0; count < kLinesOfANode && std::getline(log, line); ++count)
+      lines.push_back(line + '\n');
+    if (log.peek() != EOF)
+      lines.push_back(fmt::format("The rest of {} is left out.\n", file.path().filename().string()));
   }
   std::ranges::sort(lines);
   replace_file(out / "nodes.log.gz", gzip(fmt::to_string(fmt::join(lines, ""))));

@@ -15,7 +15,9 @@ enum class Progress : uint8_t { starting, prepared, seated, finished };
 
 namespace order {
 
-// Also ends whatever an earlier attempt has left.
+// Ends whatever an earlier attempt has left. All machines must have done so before any starts its nodes,
+// which would otherwise copy the old ones' data.
+struct Clear {};
 struct StartNodes {};
 struct AwaitNodes {};
 struct StartParts {
@@ -70,9 +72,9 @@ struct Abandon {};
 }  // namespace order
 
 using Order =
-    std::variant<order::StartNodes, order::AwaitNodes, order::StartParts, order::Look, order::SetZero,
-                 order::CopyDisks, order::Tell, order::Sample, order::Meter, order::Survey, order::Weigh,
-                 order::Slow, order::Change, order::Finish, order::Abandon>;
+    std::variant<order::Clear, order::StartNodes, order::AwaitNodes, order::StartParts, order::Look,
+                 order::SetZero, order::CopyDisks, order::Tell, order::Sample, order::Meter, order::Survey,
+                 order::Weigh, order::Slow, order::Change, order::Finish, order::Abandon>;
 
 struct Answer {
   // Why the order could not be carried out, or empty.

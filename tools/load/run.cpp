@@ -108,6 +108,7 @@ class Conductor {
   void start() {
     const FleetFile& fleet = options_.fleet;
     zero_ms_ = 0;
+    crew_.ask(order::Clear{});
     crew_.ask(order::StartNodes{});
     std::vector<CellNumber> cells;
     cells.reserve(fleet.cells.size());
@@ -138,6 +139,7 @@ class Conductor {
     const Duration setup = slack * std::max(*least, from_seconds(2 * parts.preparing_s));
     if (setup > Platform::kLongestSetup / 2) throw std::runtime_error("the setup takes too long");
     fix_zero(setup + kLeadIn);
+    spdlog::info("the timed battles have {:.1f} s to seat their viewers", to_seconds(setup));
     for (; look().progress < Progress::seated; site_.idle(rest())) {
       if (elapsed() > -kLeadIn / 2) return false;
     }

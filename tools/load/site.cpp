@@ -55,7 +55,6 @@ void Site::clear() {
 }
 
 void Site::take(const order::StartNodes& /*order*/, Answer& /*answer*/) {
-  clear();
   if (scenario_.has_hiccups()) hiccups_.emplace(scenario_, options_.fleet, interface());
   remove(notices());
   if (options_.running || nodes_.empty()) return;

@@ -42,6 +42,7 @@ class Site {
     std::map<pid_t, double> cpu_s;
   };
 
+  void take(const order::Clear& /*order*/, Answer& /*answer*/) { clear(); }
   void take(const order::StartNodes& order, Answer& answer);
   void take(const order::AwaitNodes& order, Answer& answer);
   void take(const order::StartParts& order, Answer& answer);

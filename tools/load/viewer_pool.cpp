@@ -47,8 +47,13 @@ void ViewerPool::dismiss(Time now, Slot slot) {
 }
 
 void ViewerPool::vote(Time now, const Action& action, ScriptedViewer& viewer) {
-  const VoteId id{mix64(key_, action.draw), action.draw};
-  if (action.gift == 0) return viewer.vote(now, action, id);
+  VoteId id{mix64(key_, action.draw), action.draw};
+  if (action.gift == 0) {
+    if (context_.scenario.votes.gift_share > 0) last_free_ids_[action.battle] = id;
+    return viewer.vote(now, action, id);
+  }
+  // A vote is named by its kind too, so both must count.
+  if (const auto free = last_free_ids_.extract(action.battle)) id = free.mapped();
   const Vote gift{id, action.host, action.gift};
   context_.platform.when_created(action.battle, [this, battle = action.battle, gift] {
     const client::Cast cast{context_.platform.id(battle), gift, client::steady_now()};

@@ -58,6 +58,8 @@ class ViewerPool {
   std::deque<Duplicate> duplicates_;
   client::Alarm duplicate_alarm_;
   absl::flat_hash_map<Slot, std::shared_ptr<ScriptedViewer>> viewers_;
+  // The next gift takes that ID.
+  absl::flat_hash_map<BattleNumber, VoteId> last_free_ids_;
   size_t served_ = 0;
 };
 
