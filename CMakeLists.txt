@@ -50,6 +50,10 @@ endfunction()
 include(cmake/libraries.cmake)
 target_compile_definitions(duelcast_base PUBLIC DUELCAST_VERSION="${PROJECT_VERSION}")
 
+# The build of libsrt that Debian's FFmpeg loads too.
+find_library(SRT_LIBRARY srt-gnutls REQUIRED)
+target_link_libraries(duelcast_ingest PRIVATE ${SRT_LIBRARY})
+
 add_executable(duelcast $<TARGET_OBJECTS:duelcast_commands>)
 target_link_libraries(duelcast PRIVATE duelcast_commands)
 

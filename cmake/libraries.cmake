@@ -11,18 +11,18 @@ library(src/relay common)
 library(src/mixer common)
 library(src/stage common)
 library(src/tally common)
+library(src/ingest common)
 
 # What a shard replicates includes nothing else of the stage.
 closed_folder(src/stage/state)
 
 library(src/fleet common)
-library(src/ingest common)
 
-# No node runs these, and they use no role's code.
+# No node runs these. They use no role's code, except that a host's command takes senders as ingest does.
 library(tools/client runtime)
 library(tools/check client common)
 library(tools/load check fleet)
 library(tools/demo client ingest)
 
-library(src/app edge relay mixer stage tally fleet)
+library(src/app edge relay mixer stage tally ingest fleet)
 library(tools/commands app load demo)

@@ -13,7 +13,7 @@
 #include "common/report.h"
 #include "contracts/model/segment.h"
 #include "ffmpeg.h"
-#include "ingest/video_file.h"
+#include "ingest/media/video_file.h"
 
 namespace duelcast::bench {
 namespace {
@@ -37,7 +37,7 @@ std::vector<CutPtr> record_battle() {
                         Cut{.media = kMedia, .header = {.seating = {0, 1, 2, 3, kNoHost, kNoHost}}});
   for (Seat seat = 0; seat < kHosts; ++seat) {
     film("camera.mp4", kSeconds, std::random_device()());
-    tools::VideoFile camera("camera.mp4");
+    ingest::VideoFile camera("camera.mp4");
     std::ofstream stream(fmt::format("host{}.h264", seat));
     for (Index index = 0; index < kSegments; ++index) {
       const Bytes chunk = h264::make_chunk(kMedia, camera.take(kMedia, index).pictures,

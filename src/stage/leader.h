@@ -4,6 +4,7 @@
 #include "stage/commands/feed_announcer.h"
 #include "stage/commands/watchers.h"
 #include "stage/cuts/cutter.h"
+#include "stage/hosts/seat_announcer.h"
 #include "stage/results/janitor.h"
 #include "stage/results/rewind.h"
 
@@ -64,11 +65,12 @@ class Leader {
   Rewind rewind_{term_};
   Announcer announcer_{term_};
   FeedAnnouncer feed_announcer_{term_};
+  SeatAnnouncer seat_announcer_{term_.node};
   Desk desk_{term_, scorer_.bars()};
   Watchers watchers_{term_, desk_, cuts_};
   Cutter cutter_{term_, scorer_, watchers_};
-  std::array<Observer*, 7> observers_{&scorer_,         &cutter_, &janitor_, &announcer_,
-                                      &feed_announcer_, &desk_,   &watchers_};
+  std::array<Observer*, 8> observers_{&scorer_,         &cutter_, &janitor_,  &announcer_,
+                                      &feed_announcer_, &desk_,   &watchers_, &seat_announcer_};
   // By node and kind of client, until its session ends.
   std::map<std::pair<NodeId, uint16_t>, std::function<void()>> callers_;
 };

@@ -1,4 +1,4 @@
-#include "ingest/video_file.h"
+#include "ingest/media/video_file.h"
 
 #include <sys/wait.h>
 
@@ -10,6 +10,8 @@
 
 #include "base/files.h"
 #include "common/media/h264/chunk.h"
+#include "ingest/media/live_source.h"
+#include "ingest/ports/srt_port.h"
 #include "support/system.h"
 #include "video.h"
 
@@ -29,7 +31,7 @@ class VideoFileTest : public testing::Test {
 };
 
 Picture first_picture(const std::string& path) {
-  return tools::VideoFile(path).take(kSlowVideo, 0).pictures[0];
+  return ingest::VideoFile(path).take(kSlowVideo, 0).pictures[0];
 }
 
 // Clockwise from the top left.
@@ -65,7 +67,7 @@ TEST_F(VideoFileTest, AnySizeAndFormatBecomesAChunkThatEdgesTake) {
       {"wide-pixels.ts", "s=720x576,setsar=64/45 -f lavfi -i sine=d=0.1", {0, 0, 1024, 576}}};
   for (const auto& [name, arguments, bounds] : cases) {
     const Clip clip =
-        tools::VideoFile(made(name, "-f lavfi -i testsrc=d=0.1:" + arguments)).take(kSlowVideo, 0).pictures;
+        ingest::VideoFile(made(name, "-f lavfi -i testsrc=d=0.1:" + arguments)).take(kSlowVideo, 0).pictures;
     EXPECT_EQ(clip[0].bounds(), bounds) << name;
     const Bytes chunk = make_chunk(kSlowVideo, clip);
     EXPECT_NO_THROW(find_codec(kSlowVideo)->check_chunk(kSlowVideo, 0, chunk.view())) << name;
@@ -77,7 +79,7 @@ TEST_F(VideoFileTest, AnySizeAndFormatBecomesAChunkThatEdgesTake) {
 
 TEST_F(VideoFileTest, AnyFrameRatePlaysAtItsOwnSpeedAndRepeats) {
   for (const std::string rate : {"2", "24", "120"}) {
-    tools::VideoFile file(made(
+    ingest::VideoFile file(made(
         rate + ".mkv", "-f lavfi -i \"color=black:s=32x32:d=1:r=" + rate + ",negate=enable='gte(t,0.5)'\""));
     std::string shown;
     for (Index index = 0; index < 8; ++index) {
@@ -88,7 +90,7 @@ TEST_F(VideoFileTest, AnyFrameRatePlaysAtItsOwnSpeedAndRepeats) {
 }
 
 TEST_F(VideoFileTest, OneFrameStampedFarAheadFreezesNothing) {
-  tools::VideoFile file(
+  ingest::VideoFile file(
       made("ahead.mkv",
            "-f lavfi -i \"color=black:s=32x32:d=1:r=12,negate=enable='gte(t,0.5)'\" -c:v libx264 -bf 0 "
            "-bsf:v \"setts=pts='PTS+eq(N,2)*30/TB':dts=DTS\""));
@@ -144,7 +146,7 @@ TEST_F(VideoFileTest, InterlacedVideoIsNotCombed) {
 TEST_F(VideoFileTest, AFileThatChangesItsShapeIsNotSqueezed) {
   made("wide.ts", "-f lavfi -i testsrc=d=1:s=128x64 -c:v libx264");
   made("tall.ts", "-f lavfi -i testsrc=d=1:s=64x128 -c:v libx264");
-  tools::VideoFile file(made("both.ts", "-i 'concat:wide.ts|tall.ts' -c copy"));
+  ingest::VideoFile file(made("both.ts", "-i 'concat:wide.ts|tall.ts' -c copy"));
   std::array<int, 7> widths{};
   for (Index index = 0; index < widths.size(); ++index)
     widths[index] = file.take(kSlowVideo, index).pictures[0].width();
@@ -157,12 +159,12 @@ TEST_F(VideoFileTest, SoundOfAnyFormStaysWithItsPictureAlsoWhenTheFileRepeats) {
                                    {"b.ts", "-c:v libx264 -c:a aac"},
                                    {"c.mkv", "-c:a pcm_s24le -ar 96000 -ac 6"},
                                    {"d.webm", ""}}) {
-    tools::VideoFile file(
+    ingest::VideoFile file(
         made(name, std::string("-f lavfi -i \"color=black:s=32x32:d=1:r=12,negate=enable='gte(t,0.5)'\" "
                                "-f lavfi -i \"aevalsrc='gte(t,0.5)*sin(3000*t)/2':d=1\" ") +
                        form));
     for (Index index = 0; index < 8; ++index) {
-      const auto [pictures, span] = file.take(kSlowVideo, index);
+      const auto [pictures, span, beat] = file.take(kSlowVideo, index);
       // From 40 ms after its start to 40 ms before its end.
       for (int64_t at = 40; at < 210; at += 10) {
         const auto part = std::span(span).subspan(sound::kLeadIn + at * sound::kSamplesPerMs, 480);
@@ -180,7 +182,7 @@ TEST_F(VideoFileTest, FewPicturesOrOnlyACoverKeepTheirSound) {
         {"one.mp4", "-i cover.jpg"},
         {"song.mp3", "-i cover.jpg -map 0 -map 1 -c:v copy -disposition:v attached_pic"}}) {
     // Silent at first, so that a file which only repeats its start fails.
-    tools::VideoFile file(made(
+    ingest::VideoFile file(made(
         name, std::string("-f lavfi -i \"aevalsrc='gte(t,0.5)*sin(3000*t)/2':d=60:s=16000\" ") + picture));
     for (Index index = 0; index < 48; ++index) {
       const sound::Samples span = file.take(kSlowVideo, index).sound;
@@ -190,12 +192,12 @@ TEST_F(VideoFileTest, FewPicturesOrOnlyACoverKeepTheirSound) {
 }
 
 TEST_F(VideoFileTest, OnlyTheFirstPictureAndTheFirstSoundTrackAreTaken) {
-  tools::VideoFile file(
+  ingest::VideoFile file(
       made("tracks.ts",
            "-f lavfi -i color=white:s=32x32:d=1 -f lavfi -i testsrc=s=64x64:d=1:r=50 "
            "-f lavfi -i anullsrc=cl=mono:d=1 -f lavfi -i anoisesrc=d=1 -map 0 -map 1 -map 2 "
            "-map 3 -c:v libx264 -c:a aac -ac:a:1 2"));
-  const auto [pictures, span] = file.take(kSlowVideo, 0);
+  const auto [pictures, span, beat] = file.take(kSlowVideo, 0);
   EXPECT_EQ(pictures[0].width(), 32);
   EXPECT_LT(std::ranges::max(span), 100);
 }
@@ -232,20 +234,15 @@ class Sender {
 // Takes from a listening address at a host's pace.
 class Listener {
  public:
-  Listener(const std::string& url, const std::string& key)
+  explicit Listener(const std::function<std::shared_ptr<ingest::Source>()>& open)
       : thread_([=, this](const std::stop_token& stop) {
-          tools::VideoFile stream(url, key);
-          const std::stop_callback interrupt(stop, [&] { stream.set_interrupted(true); });
-          try {
-            for (auto due = std::chrono::steady_clock::now(); !stop.stop_requested();
-                 std::this_thread::sleep_until(due)) {
-              const Picture last = stream.take(kSlowVideo, 0).pictures.back();
-              width = last.width();
-              tenths = (last.planes[0].row(8)[8] - 15) / 2;
-              due = std::max(due + kSlowVideo.segment(), std::chrono::steady_clock::now());
-            }
-          } catch (const tools::WaitInterrupted&) {
-            return;
+          const std::shared_ptr<ingest::Source> stream = open();
+          ingest::Order order{kSlowVideo, kSlowVideo.frames_in(0)};
+          while (const auto take = stream->take(order, stop)) {
+            const Picture& last = take->pictures.back();
+            width = last.width();
+            tenths = (last.planes[0].row(8)[8] - 15) / 2;
+            order.beat = take->beat + kSlowVideo.segment();
           }
         }) {
     std::this_thread::sleep_for(200ms);
@@ -266,8 +263,14 @@ std::string free_address() {
 }
 
 TEST(LiveSource, OverSrtOnlyTheKeyOpensAndTheNewestSenderWins) {
-  const std::string url = "srt://" + free_address<boost::asio::ip::udp>();
-  const Listener listener(url + "?mode=listener", "the right key");
+  const auto senders = std::make_shared<ingest::LiveSource>();
+  const ingest::SrtPort port(
+      {boost::asio::ip::address_v4::loopback(), 0}, [](std::string_view /*id*/) { return "the right key"; },
+      [&](const std::string& /*id*/, std::shared_ptr<ingest::Pipe> pipe) {
+        senders->add(std::make_unique<ingest::Demuxer>(std::move(pipe), nullptr));
+      });
+  const Listener listener([&] { return senders; });
+  const std::string url = "srt://127.0.0.1:" + std::to_string(port.port());
   const std::string keyed = url + "?passphrase=the right key";
   const Sender first(keyed, "64x32");
   ASSERT_TRUE(test::eventually([&] { return listener.width == 64; }));
@@ -283,7 +286,7 @@ TEST(LiveSource, OverSrtOnlyTheKeyOpensAndTheNewestSenderWins) {
 
 TEST(LiveSource, ABacklogIsSkippedAndASilentSenderLocksNobodyOut) {
   const std::string url = "tcp://" + free_address<boost::asio::ip::tcp>();
-  const Listener listener(url + "?listen=1", "");
+  const Listener listener([&] { return ingest::open_source(url + "?listen=1"); });
   test::shell("ffmpeg -nostdin -v fatal -re -f lavfi -i sine=d=0.3 -f mpegts " + url);
   std::this_thread::sleep_for(200ms);
   const Sender first(url, "64x32");
@@ -309,7 +312,7 @@ class FedStream : public VideoFileTest {
  protected:
   FedStream() {
     auto opened = std::async(std::launch::async, [this] {
-      stream.emplace("tcp://127.0.0.1:" + std::to_string(door_.local_endpoint().port()));
+      stream = ingest::open_source("tcp://127.0.0.1:" + std::to_string(door_.local_endpoint().port()));
     });
     door_.accept(socket_);
     for (int count = 0; count < 3; ++count) send(piece("white"));
@@ -329,9 +332,12 @@ class FedStream : public VideoFileTest {
   std::string next_corners() {
     Media media = kSlowVideo;
     media.segment_ms = 1000;
-    auto taken = std::async(std::launch::async, [&] { return stream->take(media, 0).pictures[0]; });
-    if (taken.wait_for(5s) == std::future_status::ready) return corners_of(taken.get());
-    stream->set_interrupted(true);
+    std::stop_source stop;
+    auto taken = std::async(std::launch::async, [&] {
+      return stream->take({media, media.frames_in(0)}, stop.get_token());
+    });
+    if (taken.wait_for(5s) == std::future_status::ready) return corners_of(taken.get().value().pictures[0]);
+    stop.request_stop();
     return "";
   }
 
@@ -339,7 +345,7 @@ class FedStream : public VideoFileTest {
   boost::asio::ip::tcp::acceptor door_{io_, {boost::asio::ip::address_v4::loopback(), 0}};
   boost::asio::ip::tcp::socket socket_{io_};
   int pieces_ = 0;
-  std::optional<tools::VideoFile> stream;
+  std::unique_ptr<ingest::Source> stream;
 };
 
 TEST_F(FedStream, NothingThatCameBeforeItWentOnAirIsGiven) {
@@ -410,8 +416,9 @@ TEST_F(FedStream, ASenderThatRestsKeepsItsPicture) {
 
 TEST_F(VideoFileTest, AFileWithoutVideoIsRefusedByName) {
   const std::string sound = made("sound.wav", "-f lavfi -i sine=d=0.1");
-  EXPECT_THAT([&] { tools::VideoFile{sound}; }, is_refused(Code::malformed, "cannot find video in " + sound));
-  EXPECT_THAT([&] { tools::VideoFile{folder_ / "none"}; }, is_refused(Code::malformed, "No such file"));
+  EXPECT_THAT([&] { ingest::VideoFile{sound}; },
+              is_refused(Code::malformed, "cannot find video in " + sound));
+  EXPECT_THAT([&] { ingest::VideoFile{folder_ / "none"}; }, is_refused(Code::malformed, "No such file"));
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 
 #include "base/files.h"
 #include "commands/options.h"
+#include "common/feeds/sender_cost.h"
 #include "fleet/fleet_edits.h"
 #include "fleet/handshake_cost.h"
 #include "fleet/machine_list.h"
@@ -79,7 +80,7 @@ FleetShape wanted_shape(const CLI::App& command, const FleetOptions& options, co
     if (std::ranges::count(machines, old.name, &FleetMachine::name) == 0)
       machines.push_back({old.name, old.address, smallest, old.zone});
   }
-  const bool estimate = options.load.viewers + options.load.battles + options.load.votes_per_s > 0;
+  const bool estimate = options.load.is_given();
   const auto edges = command.count("--edges") > 0 ? std::optional(options.shape.edges) : std::nullopt;
   WantedLoad load = options.load;
   if (file.client_tls) load.handshake_ms = handshake_ms(file.client_tls->cert);
@@ -89,7 +90,8 @@ FleetShape wanted_shape(const CLI::App& command, const FleetOptions& options, co
                                     {"--relays", &FleetShape::relays},
                                     {"--mixers", &FleetShape::mixers},
                                     {"--stage-cells", &FleetShape::stage_cells},
-                                    {"--tally-cells", &FleetShape::tally_cells}}) {
+                                    {"--tally-cells", &FleetShape::tally_cells},
+                                    {"--ingests", &FleetShape::ingests}}) {
     if (command.count(flag) == 0) shape.*count = estimate || file.nodes.empty() ? estimated.*count : 0;
   }
   return shape;
@@ -100,9 +102,10 @@ void print_summary(const FleetFile& file, const std::filesystem::path& path) {
   std::set<std::string> machines;
   for (const NodeEntry& node : file.nodes) machines.insert(node.address);
   std::vector<std::string> counts;
-  counts.reserve(kRoles.size());
-  for (const Role role : kRoles)
-    counts.push_back(fmt::format("{} {}", fleet->with_role(role).size(), name_of(role)));
+  for (const Role role : kAllRoles) {
+    const size_t count = fleet->with_role(role).size();
+    if (count > 0 || role != Role::ingest) counts.push_back(fmt::format("{} {}", count, name_of(role)));
+  }
   fmt::print("Wrote {}: {} nodes on {} machines ({})\n", path.string(), file.nodes.size(), machines.size(),
              fmt::join(counts, ", "));
 }
@@ -174,10 +177,10 @@ std::string add_tls(FleetFile& file, const std::vector<FleetMachine>& machines,
 }
 
 // Only if the size of every machine is known.
-void check_cores(const FleetFile& file, const std::vector<FleetMachine>& machines, double mixing_threads) {
+void check_cores(const FleetFile& file, const std::vector<FleetMachine>& machines, double media_cores) {
   double cores = 0;
   for (const FleetMachine& machine : machines) cores += machine.cores;
-  double needed = mixing_threads;
+  double needed = media_cores;
   for (const NodeEntry& node : file.nodes) {
     if (node.member.draining && node.member.cell == 0) continue;
     if (cores == 0 || std::ranges::count(machines, node.machine, &FleetMachine::name) == 0) return;
@@ -247,6 +250,10 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
     file.settings.mixer_threads = static_cast<uint32_t>(
         std::clamp(std::ceil(threads / static_cast<double>(machines.size())), 1.0, kMostMixerThreads));
   }
+  if (file.nodes.empty() && options.load.senders > 0 && !named.empty() && named[0].cores > 0) {
+    const size_t cores = std::ranges::min(named, {}, &FleetMachine::cores).cores;
+    file.settings.ingest_senders = std::min<size_t>(file.settings.ingest_senders, cores * kSendersPerCore);
+  }
   grow(file, wanted_shape(command, options, file, machines), machines);
   std::string new_cells;
   for (size_t i = cells_before; i < file.cells.size(); ++i)
@@ -257,8 +264,8 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
   for (const std::string& name : options.remove) remove_drained(file, name);
   if (!options.proxy.empty()) put_behind_proxy(file, options.proxy);
   const FleetPtr fleet = file.fleet();
-  if (options.load.viewers + options.load.battles + options.load.votes_per_s > 0)
-    check_cores(file, named, threads);
+  if (options.load.is_given())
+    check_cores(file, named, threads + std::ceil(options.load.senders / kSendersPerCore));
   check_links(before, file);
   save_if_readable(file, options.path);
 
@@ -305,6 +312,7 @@ void add_fleet(CLI::App& app) {
   add_load("--viewers", options->load.viewers, "Viewers at once");
   add_load("--battles", options->load.battles, "Battles at once");
   add_load("--votes-per-s", options->load.votes_per_s, "Votes a second at the peak");
+  add_load("--senders", options->load.senders, "Hosts who are connected over RTMP or SRT at once");
   add_load("--viewer-kbit", options->load.viewer_kbit, "A viewer's mean bitrate");
   add_load("--feed-kbit", options->load.feed_kbit, "A host's bitrate");
   add_load("--mix-cpu-ms", options->load.mix_cpu_ms, "CPU for one second of one synthetic rendition");

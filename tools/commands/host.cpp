@@ -1,12 +1,15 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include <boost/url/parse.hpp>
 #include <set>
 
 #include "commands/access.h"
 #include "contracts/protocol/battle_json.h"
 #include "demo/feeder.h"
 #include "fleet/fleet_file.h"
+#include "ingest/media/live_source.h"
+#include "ingest/ports/srt_port.h"
 
 namespace duelcast {
 namespace {
@@ -21,24 +24,46 @@ struct HostOptions {
 
 constexpr Duration kAskAgain = 1s;
 
-std::shared_ptr<tools::VideoFile> open_video(const HostOptions& options) {
-  if (options.listen.empty())
-    return options.video.empty() ? nullptr : std::make_shared<tools::VideoFile>(options.video);
-  // FFmpeg's RTMP listener takes any stream key.
-  if (!options.listen.starts_with("srt://") || options.listen.find('?') != std::string::npos)
-    throw Refusal(Code::malformed, "--listen takes srt://ADDRESS:PORT, since only SRT checks its key");
+// Takes the newest SRT sender that knows the key.
+struct Listener {
+  Listener(const boost::asio::ip::udp::endpoint& endpoint, const std::string& key)
+      : port(
+            endpoint, [key](std::string_view /*stream_id*/) { return key; },
+            [this](const std::string& /*stream_id*/, std::shared_ptr<ingest::Pipe> pipe) {
+              senders.add(std::make_unique<ingest::Demuxer>(std::move(pipe), nullptr));
+            }) {}
+
+  ingest::LiveSource senders;
+  ingest::SrtPort port;
+};
+
+boost::asio::ip::udp::endpoint listening_address(const std::string& address) {
+  const auto url = boost::urls::parse_uri(address);
+  if (!url || url->scheme() != "srt" || url->has_query() || url->port_number() == 0)
+    throw Refusal(Code::malformed, "--listen takes srt://ADDRESS:PORT. For RTMP, use an ingest node");
+  boost::asio::io_context io;
+  const std::string host = url->host_address().empty() ? "0.0.0.0" : url->host_address();
+  return *boost::asio::ip::udp::resolver(io).resolve(host, std::string(url->port())).begin();
+}
+
+std::shared_ptr<ingest::Source> open_video(const HostOptions& options) {
+  if (options.listen.empty()) return options.video.empty() ? nullptr : ingest::open_source(options.video);
+  const auto endpoint = listening_address(options.listen);
   // A sender gives it in an address, where FFmpeg reads + as a space, ends at & and decodes no escapes.
   if (options.key.size() < 10 || !is_plain_name(options.key))
     throw Refusal(Code::malformed,
                   "--listen needs a --key of 10 to 64 letters, digits, hyphens or underscores");
+  av_log_set_level(AV_LOG_ERROR);
+  const auto listener = std::make_shared<Listener>(endpoint, options.key);
   fmt::print("Waiting for a sender at {}?passphrase=KEY\n", options.listen);
   std::fflush(stdout);
-  return std::make_shared<tools::VideoFile>(options.listen + "?mode=listener", options.key);
+  listener->senders.await_picture(true);
+  return {listener, &listener->senders};
 }
 
 // What a host keeps from one battle to the next.
 struct Evening {
-  std::shared_ptr<tools::VideoFile> video;
+  std::shared_ptr<ingest::Source> video;
   uint64_t chunks = 0;
   uint64_t since = 0;
   Time chosen = client::steady_now();
@@ -46,6 +71,8 @@ struct Evening {
   std::optional<BattleId> fed;
   // Those that have ended, since their `next` may form a ring.
   std::set<BattleId> passed;
+  // Of the last of those.
+  bool taken_down = false;
 };
 
 // Until the battle has ended, which it may have already.
@@ -65,13 +92,15 @@ void feed(tools::Gateway& gateway, const BattleId& battle, const std::string& to
   if (feeder.end()->code != Code::ended) throw Refusal(feeder.end()->code, feeder.end()->message);
 }
 
-std::optional<BattleId> next_after(tools::Gateway& gateway, const BattleId& battle,
-                                   const std::string& token) {
+std::optional<BattleId> next_after(tools::Gateway& gateway, const BattleId& battle, const std::string& token,
+                                   Evening& evening) {
+  evening.taken_down = false;
   // An edge's copy may not have ended yet.
   for (;; gateway.run_until([] { return false; }, kAskAgain / 10)) {
     try {
       const Battle ended =
           battle_from_json(gateway.call({.target = tools::battle_path(battle), .bearer = token}));
+      evening.taken_down = ended.taken_down;
       if (ended.phase == Phase::ended) return ended.next;
     } catch (const Refusal& refusal) {
       if (is_transient(refusal.code())) continue;
@@ -97,7 +126,7 @@ void host(const HostOptions& options) {
         const std::string token = options.access.token(options.id, battle);
         feed(*gateway, *battle, token, evening);
         evening.passed.insert(*battle);
-        battle = next_after(*gateway, *battle, token);
+        battle = next_after(*gateway, *battle, token, evening);
         if (battle && evening.passed.contains(*battle)) break;
       } catch (const Refusal& refusal) {
         // A next battle may be named before it is created, and need not seat this host.
@@ -110,7 +139,8 @@ void host(const HostOptions& options) {
         gateway->run_until([] { return false; }, kAskAgain);
       }
     }
-    fmt::print("The battle has ended. {} chunks were taken.\n", evening.chunks);
+    fmt::print("The battle {}. {} chunks were taken.\n", evening.taken_down ? "was taken down" : "has ended",
+               evening.chunks);
   } catch (const tools::Interrupted&) {
     fmt::print("Stopped. {} chunks were taken.\n", evening.chunks);
   }

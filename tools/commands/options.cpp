@@ -16,6 +16,7 @@ void add_shape_options(CLI::App& command, FleetShape& shape) {
   add("--edges", shape.edges, "Edges", count);
   add("--relays", shape.relays, "Relays", count);
   add("--mixers", shape.mixers, "Mixers", count);
+  add("--ingests", shape.ingests, "Ingest nodes, which take RTMP and SRT", CLI::Range(0, 10'000));
   add("--stage-cells", shape.stage_cells, "Stage cells", count);
   add("--tally-cells", shape.tally_cells, "Tally cells", count);
   add("--cell-size", shape.cell_size, "Members of each new cell", CLI::IsMember({1, 3, 5}));

@@ -15,6 +15,10 @@ void up(const LocalCluster::Options& options) {
   fmt::print("{} {} nodes in {}\n", reopened ? "Restarted the" : "Started", file.nodes.size(),
              options.folder.string());
   for (const std::string& url : file.edge_urls()) fmt::print("Edge: {}\n", url);
+  for (const NodeEntry& node : file.nodes) {
+    for (const std::string& url : node.sender_urls(file.client_tls.has_value()))
+      fmt::print("Ingest: {}\n", url);
+  }
   fmt::print("Keys: [secrets] in {}\nReady. Ctrl-C stops the cluster and keeps its data.\n",
              cluster.fleet_path().string());
   std::fflush(stdout);
@@ -25,7 +29,8 @@ void up(const LocalCluster::Options& options) {
 
 void add_up(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("up", "Run a whole cluster on this machine");
-  auto options = std::make_shared<LocalCluster::Options>(LocalCluster::Options{.folder = kDefaultData});
+  auto options = std::make_shared<LocalCluster::Options>(
+      LocalCluster::Options{.folder = kDefaultData, .shape = {.ingests = 1}});
   const CLI::Option* data =
       command.add_option("--data", options->folder, "The cluster's folder")->capture_default_str();
   add_shape_options(command, options->shape);

@@ -17,7 +17,7 @@ void FeedForwarder::dismiss(Code code, const std::string& message) {
   for (const auto& [id, session] : hub_->sessions) session->end(code, message);
 }
 
-bool FeedForwarder::dry() const { return hub_->dry(); }
+bool FeedForwarder::dry() const { return hub_->lines.dry(); }
 
 void FeedForwarder::on_fleet_change() {
   if (node_.self().draining) dismiss(Code::draining, "this edge is draining: use another");

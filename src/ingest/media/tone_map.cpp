@@ -1,10 +1,10 @@
-#include "ingest/tone_map.h"
+#include "ingest/media/tone_map.h"
 
 #include <algorithm>
 #include <cmath>
 #include <thread>
 
-namespace duelcast::tools {
+namespace duelcast::ingest {
 namespace {
 
 constexpr int kSteps = 4096;
@@ -93,4 +93,4 @@ void tone_map(const uint16_t* pixels, size_t stride, Transfer transfer, const h2
   }
 }
 
-}  // namespace duelcast::tools
+}  // namespace duelcast::ingest

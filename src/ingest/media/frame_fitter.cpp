@@ -1,6 +1,7 @@
-#include "ingest/frame_fitter.h"
+#include "ingest/media/frame_fitter.h"
 
 #include <libyuv/rotate.h>
+#include <libyuv/scale.h>
 
 #include <algorithm>
 #include <cmath>
@@ -10,9 +11,9 @@ extern "C" {
 #include <libavutil/opt.h>
 }
 
-#include "ingest/tone_map.h"
+#include "ingest/media/tone_map.h"
 
-namespace duelcast::tools {
+namespace duelcast::ingest {
 namespace {
 
 using h264::Picture;
@@ -42,43 +43,82 @@ int matrix_of(const AVFrame& frame) {
   return std::max(frame.width, frame.height) >= 1280 ? SWS_CS_ITU709 : SWS_CS_ITU601;
 }
 
-}  // namespace
-
-FrameFitter::FrameFitter(AVFormatContext& format, AVStream& stream, AVFrame& first)
-    : first_pixel_(first.sample_aspect_ratio) {
-  const AVFrameSideData* of_frame = av_frame_get_side_data(&first, AV_FRAME_DATA_DISPLAYMATRIX);
-  const uint8_t* side_data =
-      of_frame ? of_frame->data : av_stream_get_side_data(&stream, AV_PKT_DATA_DISPLAYMATRIX, nullptr);
-  if (const auto* matrix = reinterpret_cast<const int32_t*>(side_data)) {
-    mirrored_ = int64_t{matrix[0]} * matrix[4] < int64_t{matrix[1]} * matrix[3];
-    // The matrix's second row says where "down" goes, which mirroring does not change.
-    degrees_ = static_cast<int>(std::lround(std::atan2(-1.0 * matrix[3], matrix[4]) * 2 / M_PI) + 4) % 4 * 90;
-  }
-  const AVRational pixel = av_guess_sample_aspect_ratio(&format, &stream, &first);
-  if (pixel.num > 0) pixel_shape_ = av_q2d(pixel);
+// It needs no more than scaling, as most frames do.
+bool is_plain(const AVFrame& frame) {
+  return frame.format == AV_PIX_FMT_YUV420P && frame.color_range != AVCOL_RANGE_JPEG && !is_hdr(frame) &&
+         matrix_of(frame) == SWS_CS_ITU709 && frame.interlaced_frame == 0;
 }
 
-Picture FrameFitter::fit(const AVFrame& frame) {
-  const AVRational pixel = frame.sample_aspect_ratio;
-  const double width =
-      frame.width * (pixel.num > 0 && av_cmp_q(pixel, first_pixel_) != 0 ? av_q2d(pixel) : pixel_shape_);
-  const double height = frame.height;
-  const double shrink = std::min({1.0, 1280 / std::max(width, height), 720 / std::min(width, height)});
+Picture shared_with(const std::shared_ptr<const AVFrame>& frame) {
+  Picture picture{.owner = std::const_pointer_cast<AVFrame>(frame)};
+  for (int i = 0; i < 3; ++i) {
+    const int step = i == 0 ? 1 : 2;
+    picture.planes[i] = {frame->data[i], frame->linesize[i], frame->width / step, frame->height / step};
+  }
+  return picture;
+}
+
+void read_matrix(const uint8_t* side_data, Posture& posture) {
+  const auto* matrix = reinterpret_cast<const int32_t*>(side_data);
+  if (matrix == nullptr) return;
+  posture.mirrored = int64_t{matrix[0]} * matrix[4] < int64_t{matrix[1]} * matrix[3];
+  // The matrix's second row says where "down" goes, which mirroring does not change.
+  posture.degrees =
+      static_cast<int>(std::lround(std::atan2(-1.0 * matrix[3], matrix[4]) * 2 / M_PI) + 4) % 4 * 90;
+}
+
+bool is_stated(AVRational shape) { return shape.num > 0 && shape.den > 0; }
+
+}  // namespace
+
+Posture::Posture(const AVStream& track) : pixel_shape(track.sample_aspect_ratio) {
+  read_matrix(av_stream_get_side_data(&track, AV_PKT_DATA_DISPLAYMATRIX, nullptr), *this);
+}
+
+void Posture::learn(const AVFrame& first) {
+  if (const AVFrameSideData* matrix = av_frame_get_side_data(&first, AV_FRAME_DATA_DISPLAYMATRIX))
+    read_matrix(matrix->data, *this);
+  first_frames_pixel = first.sample_aspect_ratio;
+  if (!is_stated(pixel_shape))
+    pixel_shape = is_stated(first_frames_pixel) ? first_frames_pixel : AVRational{1, 1};
+}
+
+const Picture& FrameFitter::fit(const std::shared_ptr<const AVFrame>& frame, Bounds bounds) {
+  if (frame == frame_ && bounds == bounds_) return picture_;
+  const AVRational pixel = frame->sample_aspect_ratio;
+  const bool reshaped = is_stated(pixel) && av_cmp_q(pixel, posture_.first_frames_pixel) != 0;
+  const double width = frame->width * av_q2d(reshaped ? pixel : posture_.pixel_shape);
+  const double height = frame->height;
+  const double shrink = std::min(
+      {1.0, bounds.long_side / std::max(width, height), bounds.short_side / std::min(width, height)});
   width_ = std::max(16, h264::even(std::lround(width * shrink)));
   height_ = std::max(16, h264::even(std::lround(height * shrink)));
+  picture_ = turned(converted(frame), posture_.degrees, posture_.mirrored);
+  frame_ = frame;
+  bounds_ = bounds;
+  return picture_;
+}
+
+Picture FrameFitter::converted(const std::shared_ptr<const AVFrame>& shared) {
+  const AVFrame& frame = *shared;
+  if (is_plain(frame) && frame.width == width_ && frame.height == height_) return shared_with(shared);
   // swscale writes whole vectors, so the rows get room to spare.
   const int room = (width_ + 127) / 64 * 64;
-  const Picture picture = Picture::allocate(room, height_).part({0, 0, width_, height_});
-  if (is_hdr(frame)) {
+  Picture picture = Picture::allocate(room, height_).part({0, 0, width_, height_});
+  const auto& [y, u, v] = picture.planes;
+  if (is_plain(frame)) {
+    libyuv::I420Scale(frame.data[0], frame.linesize[0], frame.data[1], frame.linesize[1], frame.data[2],
+                      frame.linesize[2], frame.width, frame.height, y.data, y.stride, u.data, u.stride,
+                      v.data, v.stride, width_, height_, libyuv::kFilterBox);
+  } else if (is_hdr(frame)) {
     std::vector<uint16_t> pixels(3 * room * height_);
     scale(frame, AV_PIX_FMT_RGB48, {reinterpret_cast<uint8_t*>(pixels.data())}, {6 * room});
     tone_map(pixels.data(), 3 * room, frame.color_trc == AVCOL_TRC_SMPTE2084 ? Transfer::pq : Transfer::hlg,
              picture);
   } else {
-    const auto& [y, u, v] = picture.planes;
     scale(frame, AV_PIX_FMT_YUV420P, {y.data, u.data, v.data}, {y.stride, u.stride, v.stride});
   }
-  return turned(picture, degrees_, mirrored_);
+  return picture;
 }
 
 void FrameFitter::prepare_scaler(const Input& input) {
@@ -110,4 +150,4 @@ void FrameFitter::scale(const AVFrame& frame, AVPixelFormat output, std::array<u
             "scale the video");
 }
 
-}  // namespace duelcast::tools
+}  // namespace duelcast::ingest

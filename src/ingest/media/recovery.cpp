@@ -1,10 +1,10 @@
-#include "ingest/recovery.h"
+#include "ingest/media/recovery.h"
 
 #include <utility>
 
 #include "common/media/h264/sei.h"
 
-namespace duelcast::tools {
+namespace duelcast::ingest {
 namespace {
 
 constexpr std::string_view kStartCode("\0\0\1", 3);
@@ -76,4 +76,4 @@ bool Recovery::damaged(const AVPacket& packet, bool follows_loss) {
   return false;
 }
 
-}  // namespace duelcast::tools
+}  // namespace duelcast::ingest

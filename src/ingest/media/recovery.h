@@ -2,7 +2,7 @@
 
 #include "common/media/h264/ffmpeg.h"
 
-namespace duelcast::tools {
+namespace duelcast::ingest {
 
 // Which frames of a live stream may still be drawn over what came before a loss.
 class Recovery {
@@ -27,4 +27,4 @@ class Recovery {
   int64_t whole_from_ = 0;
 };
 
-}  // namespace duelcast::tools
+}  // namespace duelcast::ingest

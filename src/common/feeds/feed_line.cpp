@@ -1,0 +1,218 @@
+#include "common/feeds/feed_line.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "common/battles/rules.h"
+#include "common/battles/unlisted.h"
+#include "common/media/codec.h"
+#include "contracts/model/deadlines.h"
+
+namespace duelcast::stage {
+namespace {
+
+constexpr Duration kStartDeadline = 3s;
+// A further chunk supersedes the oldest.
+constexpr size_t kMaxUnsaved = 4;
+
+std::string explain(Code code) {
+  switch (code) {
+    case Code::displaced:
+      return "a newer connection of this host has taken over";
+    case Code::ended:
+      return "the battle has ended";
+    default:
+      return "the host has no seat in this battle";
+  }
+}
+
+}  // namespace
+
+FeedLines::FeedLines(Node& node, Leaders& leaders)
+    : node_(node),
+      caller_(node, leaders, *this),
+      chunks_saved_(node.metrics().counter("chunks_saved_total", "Hosts' chunks that a stage has taken")),
+      chunks_refused_(node.metrics().counter("chunks_refused_total", "Hosts' chunks that were refused")),
+      chunks_superseded_(
+          node.metrics().counter("chunks_superseded_total", "Chunks that newer ones overtook")) {
+  node.metrics().gauge("feeds", "Connected hosts", [this] { return lines_.size(); });
+  node.metrics().gauge("chunks_unsaved", "Chunks that wait for a stage", [this] {
+    size_t sum = 0;
+    for (const auto& [id, line] : lines_) sum += line->unsaved_.size();
+    return sum;
+  });
+}
+
+bool FeedLines::dry() const {
+  return node_.hearing().deaf() || answers_.dry(node_.now(), deadline::kStageAnswer);
+}
+
+void FeedLines::resend(const LogId& shard) {
+  for (const auto& [id, line] : lines_) {
+    if (Routes::any_epoch(line->battle().shard) == shard) line->resend();
+  }
+}
+
+bool FeedLines::needs(const LogId& shard) const {
+  return std::ranges::any_of(
+      lines_, [&](const auto& entry) { return Routes::any_epoch(entry.second->battle().shard) == shard; });
+}
+
+void FeedLines::receive(const Answer& answer) {
+  answers_.came();
+  if (const auto found = lines_.find(answer.request); found != lines_.end()) found->second->on_battle(answer);
+}
+
+void FeedLines::receive(const FeedNews& news) {
+  answers_.came();
+  if (const auto found = lines_.find(news.feed); found != lines_.end()) found->second->on_news(news);
+}
+
+void FeedLines::receive(const FeedRung& news) {
+  if (const auto found = lines_.find(news.feed); found != lines_.end()) found->second->on_rung(news.rung);
+}
+
+FeedLine::FeedLine(FeedLines& lines, Grant grant, Listener& listener)
+    : lines_(lines),
+      listener_(listener),
+      grant_(std::move(grant)),
+      source_{.feed = {lines.node_.id(), lines.node_.world().random()}},
+      deadline_(lines.node_, [this] {
+        end({Code::unavailable, "no leader of the battle's stage answered in time"});
+      }) {
+  lines_.lines_.emplace(id(), this);
+}
+
+FeedLine::~FeedLine() { lines_.lines_.erase(id()); }
+
+void FeedLine::start(const BattleId& battle, uint64_t since, uint64_t waited_ms) {
+  if (grant_.battle && grant_.battle != battle)
+    return end({Code::forbidden, "the token is for another battle"});
+  if (!lines_.caller_.exists(battle.shard)) return end(unlisted(lines_.node_.fleet(), battle.shard));
+  source_.battle = battle;
+  asked_since_ = since;
+  waited_ms_ = waited_ms;
+  state_ = State::reading;
+  deadline_.set_in(kStartDeadline);
+  resend();
+}
+
+void FeedLine::send(uint32_t number, Bytes chunk) {
+  if (unsaved_.size() == kMaxUnsaved) supersede(unsaved_.begin());
+  unsaved_.push_back({number, ++last_sequence_, std::move(chunk)});
+  // Chunks would pile up on a link that is stuck, and the newest would then wait behind those.
+  if (!unanswered()) send_chunks();
+}
+
+void FeedLine::end(const Error& why) {
+  if (std::exchange(state_, State::over) == State::over) return;
+  unsaved_.clear();
+  deadline_.cancel();
+  listener_.on_ended(why);
+}
+
+bool FeedLine::check_unanswered() {
+  if (asked_ != kNever) await_answer();
+  return unanswered();
+}
+
+void FeedLine::await_answer() {
+  asked_ = std::min(asked_, lines_.node_.now());
+  lines_.answers_.awaited(lines_.node_.now());
+}
+
+bool FeedLine::unanswered() const { return asked_ <= lines_.node_.now() - deadline::kStageAnswer; }
+
+void FeedLine::supersede(const std::deque<Unsaved>::iterator& chunk) {
+  ++lines_.chunks_superseded_;
+  listener_.on_chunk_answered(chunk->number, {Code::superseded, "newer chunks overtook this one"});
+  unsaved_.erase(chunk);
+}
+
+// Of those that leave together, the stage would keep only the newest.
+void FeedLine::send_chunks() {
+  const auto unsent = [this] {
+    return std::ranges::upper_bound(unsaved_, sent_sequence_, {}, &Unsaved::sequence);
+  };
+  while (std::cmp_greater(unsaved_.end() - unsent(), kWaitingChunks)) supersede(unsent());
+  for (const Unsaved& unsaved : unsaved_) {
+    if (unsaved.sequence <= sent_sequence_) continue;
+    lines_.caller_.send(step::AddChunk{source_, sent_sequence_ = unsaved.sequence, unsaved.chunk});
+    await_answer();
+  }
+}
+
+void FeedLine::resend() {
+  if (state_ == State::reading) lines_.caller_.send(Ask{battle(), id(), command::Read{}});
+  if (state_ == State::opening || open()) lines_.caller_.send(source_);
+  if (state_ == State::reading || state_ == State::opening) await_answer();
+  sent_sequence_ = 0;
+  send_chunks();
+}
+
+void FeedLine::on_battle(const Answer& answer) {
+  if (state_ != State::reading) return;
+  asked_ = kNever;
+  if (!answer.battle) return end(answer.error);
+  try {
+    admit(*answer.battle, answer.ticket);
+  } catch (const Refusal& refusal) {
+    end(refusal.error());
+  }
+}
+
+void FeedLine::on_news(const FeedNews& news) {
+  asked_ = kNever;
+  if (news.sequence == 0 && news.code != Code::ok) return end({news.code, explain(news.code)});
+  if (state_ == State::opening) {
+    state_ = State::open;
+    deadline_.cancel();
+    listener_.on_opened();
+  }
+  const auto found = std::ranges::find(unsaved_, news.sequence, &Unsaved::sequence);
+  if (found == unsaved_.end()) return;
+  const bool saved = news.code == Code::ok;
+  ++(saved ? lines_.chunks_saved_ : lines_.chunks_refused_);
+  listener_.on_chunk_answered(found->number, {news.code, saved ? "" : "the battle's stage is overloaded"});
+  unsaved_.erase(found);
+  send_chunks();
+}
+
+void FeedLine::on_rung(size_t rung) {
+  if (open() && rung < kRungs && std::exchange(rung_, rung) != rung) listener_.on_rung(rung);
+}
+
+// Tickets follow the stage's clock in ms.
+uint64_t FeedLine::since_at(uint64_t ticket) const {
+  // One from another shard may lie ahead, and must not outrank a device that goes live later.
+  if (asked_since_ != 0) return std::min(asked_since_, ticket);
+  return ticket - std::min(waited_ms_, ticket - 1);
+}
+
+void FeedLine::admit(const Battle& battle, uint64_t ticket) {
+  const Host* host = find_host(battle, grant_.host);
+  if (host != nullptr && host->removed)
+    throw Refusal(Code::forbidden, "the host was removed from this battle");
+  if (!grant_.opens(battle)) throw Refusal(Code::forbidden, "the token's room is not in this battle");
+  if (host == nullptr)
+    throw Refusal(Code::forbidden, absl::StrCat("the battle has no host '", grant_.host, "'"));
+  if (!grant_.battle && host->spec.room != grant_.room) {
+    throw Refusal(Code::forbidden, "the token's room is not this host's");
+  }
+  if (battle.phase == Phase::ended) {
+    // A stored result comes without a ticket. `ended` sends a host on to the next battle.
+    const uint64_t now = std::max({ticket, lines_.node_.world().wall_ms(), host->since});
+    const Code code = since_at(now) < host->since ? Code::displaced : Code::ended;
+    throw Refusal(code, explain(code));
+  }
+  if (find_codec(battle.spec.media) == nullptr) {
+    throw Refusal(Code::unavailable, "this node does not have the battle's codec");
+  }
+  source_.host = host - battle.hosts.data();
+  source_.feed.ticket = ticket;
+  source_.feed.since = since_at(ticket);
+  media_ = battle.spec.media;
+  state_ = State::opening;
+  resend();
+}
+
+}  // namespace duelcast::stage

@@ -1,0 +1,122 @@
+// Hosts' feeds on their way to the stage, from an edge or an ingest node.
+#pragma once
+
+#include <deque>
+
+#include "common/battles/routes.h"
+#include "contracts/model/grant.h"
+#include "runtime/node/supply.h"
+
+namespace duelcast::stage {
+
+class FeedLine;
+
+// What the feeds of one node share.
+class FeedLines {
+ public:
+  FeedLines(Node& node, Leaders& leaders);
+
+  // Whether no stage answers them.
+  bool dry() const;
+  // For a chunk that is refused before it gets here.
+  void count_refusal() { ++chunks_refused_; }
+
+  // For the caller.
+  void resend(const LogId& shard);
+  bool needs(const LogId& shard) const;
+  void receive(const Answer& answer);
+  void receive(const FeedNews& news);
+  void receive(const FeedRung& news);
+
+ private:
+  friend class FeedLine;
+
+  Node& node_;
+  // Of any stage's answers.
+  Supply answers_;
+  ShardCaller<FeedRequests, FeedReplies> caller_;
+  // By Feed::id.
+  absl::btree_map<uint64_t, FeedLine*> lines_;
+  uint64_t& chunks_saved_;
+  uint64_t& chunks_refused_;
+  uint64_t& chunks_superseded_;
+};
+
+// One host's feed to one battle. It keeps each chunk until the stage has taken it.
+class FeedLine {
+ public:
+  // No call may destroy the line.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_opened() = 0;
+    virtual void on_chunk_answered(uint32_t number, const Error& answer) = 0;
+    // The highest rung that the host's picture is now needed for.
+    virtual void on_rung(size_t rung) = 0;
+    virtual void on_ended(const Error& why) = 0;
+  };
+
+  FeedLine(FeedLines& lines, Grant grant, Listener& listener);
+  FeedLine(const FeedLine&) = delete;
+  FeedLine& operator=(const FeedLine&) = delete;
+  ~FeedLine();
+
+  // Once. `since` is that of the device's last feed. Without one, the host chose the device so long ago.
+  void start(const BattleId& battle, uint64_t since, uint64_t waited_ms);
+  // Only while it is open. `number` comes back with the answer.
+  void send(uint32_t number, Bytes chunk);
+  void end(const Error& why);
+
+  bool idle() const { return state_ == State::idle; }
+  bool open() const { return state_ == State::open; }
+  bool over() const { return state_ == State::over; }
+  // The stage has owed it an answer for too long. Call it at least once a second.
+  bool check_unanswered();
+  uint64_t id() const { return source_.feed.id; }
+  const BattleId& battle() const { return source_.battle; }
+  // These hold once it has opened.
+  HostNumber host() const { return source_.host; }
+  uint64_t since() const { return source_.feed.since; }
+  const Media& media() const { return media_; }
+
+ private:
+  friend class FeedLines;
+
+  enum class State : uint8_t { idle, reading, opening, open, over };
+  struct Unsaved {
+    uint32_t number = 0;
+    uint64_t sequence = 0;
+    Bytes chunk;
+  };
+
+  void resend();
+  void on_battle(const Answer& answer);
+  void on_news(const FeedNews& news);
+  void on_rung(size_t rung);
+  // Throws Refusal.
+  void admit(const Battle& battle, uint64_t ticket);
+  uint64_t since_at(uint64_t ticket) const;
+  void supersede(const std::deque<Unsaved>::iterator& chunk);
+  void send_chunks();
+  void await_answer();
+  bool unanswered() const;
+
+  FeedLines& lines_;
+  Listener& listener_;
+  Grant grant_;
+  State state_ = State::idle;
+  step::OpenFeed source_;
+  uint64_t asked_since_ = 0;
+  uint64_t waited_ms_ = 0;
+  Media media_;
+  // What the listener was last told.
+  size_t rung_ = kRungs - 1;
+  std::deque<Unsaved> unsaved_;
+  uint64_t last_sequence_ = 0;
+  uint64_t sent_sequence_ = 0;
+  // Of the first request since the stage's last answer.
+  Time asked_ = kNever;
+  Timer deadline_;
+};
+
+}  // namespace duelcast::stage

@@ -1,0 +1,247 @@
+#include "ingest/ingest.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+
+#include "common/feeds/sender_cost.h"
+#include "ingest/node/gate.h"
+#include "ingest/node/seat_desk.h"
+#include "ingest/node/sender.h"
+#include "ingest/ports/rtmp_port.h"
+#include "ingest/ports/srt_port.h"
+
+namespace duelcast::ingest {
+namespace {
+
+// The log has at most one line about refusals in this time.
+constexpr Duration kRefusalRest = 1s;
+
+WallMs wall_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+std::string token_of_srt(std::string_view stream_id, const std::string& signature) {
+  return std::string(stream_id) + (signature.empty() ? "" : "." + signature);
+}
+
+}  // namespace
+
+class Ingest::Parts : public Part {
+ public:
+  Parts(boost::asio::io_context& io, Node& node, const Ports& ports, Keys keys, TlsContext tls)
+      : Part(node),
+        io_(io),
+        keys_(std::move(keys)),
+        refused_(node.metrics().counter("ingest_refused_total", "Senders that were turned away at the door")),
+        failed_(node.metrics().counter("ingest_failed_total", "Senders whose stream could not be used")) {
+    av::silence_log();
+    add_gauges();
+    inform_gate();
+    const auto take_flv = [this](std::string_view key, std::shared_ptr<Pipe> pipe) {
+      take(key, std::move(pipe), "flv");
+    };
+    using Tcp = boost::asio::ip::tcp::endpoint;
+    if (ports.rtmp != 0) rtmp_.emplace(io, Tcp(ports.address, ports.rtmp), nullptr, take_flv);
+    if (ports.rtmps != 0 && tls)
+      rtmps_.emplace(io, Tcp(ports.address, ports.rtmps), std::move(tls), take_flv);
+    if (ports.srt != 0) {
+      srt_.emplace(boost::asio::ip::udp::endpoint(ports.address, ports.srt),
+                   std::bind_front(&Parts::check_srt_caller, this), std::bind_front(&Parts::take_srt, this));
+    }
+    tick_.set_in(seats::kRepeat);
+  }
+
+  ~Parts() override {
+    surroundings_.discard = [](const std::shared_ptr<void>& /*threads*/) {};
+  }
+
+  void configure(Keys keys, TlsContext tls) {
+    keys_ = std::move(keys);
+    if (rtmps_) rtmps_->set_tls(std::move(tls));
+    for (const auto& sender : senders_) {
+      const auto signed_it = [&](const TokenKey& key) { return fingerprint(key) == sender->grant().key; };
+      if (std::ranges::none_of(keys_.tokens, signed_it))
+        sender->end({Code::unauthorized, "the key that signed this stream's token was removed"});
+    }
+    inform_gate();
+  }
+
+  void on_fleet_change() override { inform_gate(); }
+
+  void on_drain() override {
+    stopping_ = true;
+    for (const auto& sender : senders_) sender->end({Code::draining, "this ingest node is shutting down"});
+    inform_gate();
+  }
+
+  // So a balancer that asks for readiness sends newcomers elsewhere.
+  std::string waiting_for() const override {
+    if (node_.self().draining) return "the end of its draining";
+    return hosts().size() >= room() ? "room for another sender" : "";
+  }
+
+  uint64_t load_of(const BattleId& battle) const override {
+    return std::ranges::count_if(senders_, [&](const auto& sender) { return sender->feeds(battle); });
+  }
+
+ private:
+  void add_gauges() {
+    Metrics& metrics = node_.metrics();
+    metrics.gauge("ingest_senders", "Hosts who are connected", [this] { return hosts().size(); });
+    metrics.gauge("ingest_sender_limit", "The most that it takes", [this] { return room(); });
+    metrics.gauge("ingest_senders_on_air", "Those who feed a battle",
+                  [this] { return std::ranges::count_if(senders_, &Sender::on_air); });
+    metrics.gauge("ingest_losses", "Gaps that SRT could not repair, in the connected senders' streams",
+                  [this] {
+                    uint64_t sum = 0;
+                    for (const auto& sender : senders_) sum += sender->losses();
+                    return sum;
+                  });
+  }
+
+  size_t room() const {
+    const size_t cores = std::min<size_t>(node_.world().cores(), UINT16_MAX);
+    return std::min<size_t>(node_.settings().ingest_senders, kSendersPerCore * cores);
+  }
+
+  std::set<seats::Key> hosts() const {
+    std::set<seats::Key> hosts;
+    for (const auto& sender : senders_) {
+      if (!sender->ending()) hosts.insert(host_key(sender->grant()));
+    }
+    return hosts;
+  }
+
+  void inform_gate() { gate_.set({keys_, room(), stopping_ || node_.self().draining, hosts()}); }
+
+  void note_refusal(const std::string& why) {
+    ++refused_;
+    if (node_.now() < refusal_logged_ + kRefusalRest) return;
+    refusal_logged_ = node_.now();
+    spdlog::info("refused a sender: {}", why);
+  }
+
+  std::string check_srt_caller(std::string_view stream_id) {
+    try {
+      std::string signature = gate_.missing_signature(stream_id, wall_ms());
+      gate_.admit(token_of_srt(stream_id, signature), wall_ms());
+      return signature;
+    } catch (const Refusal& refusal) {
+      surroundings_.post([this, why = refusal.error()] { note_refusal(why.message); });
+      throw;
+    }
+  }
+
+  // The caller has proved any signature that its stream ID lacks.
+  void take_srt(const std::string& stream_id, const std::shared_ptr<Pipe>& pipe) {
+    surroundings_.post([=, this] {
+      try {
+        take(token_of_srt(stream_id, gate_.missing_signature(stream_id, wall_ms())), pipe, "mpegts");
+      } catch (const Refusal& refusal) {
+        pipe->close(refusal.error());
+      }
+    });
+  }
+
+  // Throws Refusal.
+  void take(std::string_view token, std::shared_ptr<Pipe> pipe, const char* format) {
+    Grant grant;
+    try {
+      grant = gate_.admit(token, wall_ms());
+    } catch (const Refusal& refusal) {
+      note_refusal(refusal.what());
+      throw;
+    }
+    spdlog::info("host {} has connected", grant.host);
+    const auto sender = senders_.emplace_back(std::make_shared<Sender>(surroundings_, std::move(grant)));
+    sender->start(std::make_unique<Demuxer>(std::move(pipe), format));
+    displace_older_than(*sender);
+    inform_gate();
+  }
+
+  // A sender that works stays until a newer one has given a picture.
+  void displace_older_than(const Sender& newer) {
+    for (const auto& older : senders_) {
+      if (older.get() == &newer) return;
+      if (host_key(older->grant()) == host_key(newer.grant()) &&
+          (newer.has_picture() || !older->has_picture()))
+        older->end({Code::displaced, "a newer connection of this host has taken over"});
+    }
+  }
+
+  void on_change(Sender& sender) {
+    if (const std::optional<Error>& why = sender.ending()) {
+      spdlog::info("host {} is disconnected: {}", sender.grant().host, why->message);
+      if (why->code == Code::malformed || why->code == Code::unsupported || why->code == Code::too_large)
+        ++failed_;
+      return sweep_.set_soon();
+    }
+    displace_older_than(sender);
+    look_for_battles(sender);
+  }
+
+  void look_for_battles(Sender& sender) {
+    const Grant& grant = sender.grant();
+    grant.battle ? offer(sender, *grant.battle) : desk_.await(host_key(grant));
+  }
+
+  void offer(Sender& sender, const BattleId& battle) const {
+    if (!node_.self().draining) sender.offer(battle);
+  }
+
+  void on_found(seats::Key key, const BattleId& battle) {
+    for (const auto& sender : senders_) {
+      if (host_key(sender->grant()) == key) offer(*sender, battle);
+    }
+  }
+
+  void tick() {
+    tick_.set_in(seats::kRepeat);
+    for (const auto& sender : senders_) {
+      // A host dials again, which costs her nothing between two battles.
+      if (node_.self().draining && !sender->on_air())
+        sender->end({Code::draining, "this ingest node is draining: use another"});
+      if (sender->has_picture() && !sender->ending()) look_for_battles(*sender);
+    }
+    inform_gate();
+  }
+
+  void sweep() {
+    std::erase_if(senders_, [](const auto& sender) { return sender->ending().has_value(); });
+    inform_gate();
+  }
+
+  void discard(std::shared_ptr<void> threads) {
+    node_.world().work(
+        Workers::bulk, [threads = std::move(threads)]() mutable { threads.reset(); }, [] {});
+  }
+
+  boost::asio::io_context& io_;
+  Keys keys_;
+  bool stopping_ = false;
+  uint64_t& refused_;
+  uint64_t& failed_;
+  Time refusal_logged_ = kLongAgo;
+  Gate gate_;
+  Leaders leaders_{node_};
+  stage::FeedLines lines_{node_, leaders_};
+  SeatDesk desk_{node_, std::bind_front(&Parts::on_found, this)};
+  Sender::Surroundings surroundings_{
+      node_, lines_, [&io = io_](std::function<void()> work) { boost::asio::post(io, std::move(work)); },
+      std::bind_front(&Parts::discard, this), std::bind_front(&Parts::on_change, this)};
+  // The newest last.
+  std::vector<std::shared_ptr<Sender>> senders_;
+  Timer tick_{node_, [this] { tick(); }};
+  Timer sweep_{node_, [this] { sweep(); }};
+  std::optional<RtmpPort> rtmp_;
+  std::optional<RtmpPort> rtmps_;
+  std::optional<SrtPort> srt_;
+};
+
+Ingest::Ingest(boost::asio::io_context& io, Node& node, const Ports& ports, Keys keys, TlsContext tls)
+    : parts_(std::make_unique<Parts>(io, node, ports, std::move(keys), std::move(tls))) {}
+
+Ingest::~Ingest() = default;
+
+void Ingest::configure(Keys keys, TlsContext tls) { parts_->configure(std::move(keys), std::move(tls)); }
+
+}  // namespace duelcast::ingest

@@ -1,0 +1,35 @@
+// The ingest role: it takes hosts' RTMP, RTMPS and SRT, and feeds their battles. docs/hosts.md describes it.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/address.hpp>
+
+#include "contracts/protocol/tokens.h"
+#include "runtime/net/tls.h"
+#include "runtime/node/node.h"
+
+namespace duelcast::ingest {
+
+// A port that is 0 stays closed.
+struct Ports {
+  boost::asio::ip::address address;
+  uint16_t rtmp = 0;
+  uint16_t rtmps = 0;
+  uint16_t srt = 0;
+};
+
+class Ingest {
+ public:
+  // `io` is the node's event loop. Without `tls`, the port of RTMPS stays closed. Throws if it cannot listen.
+  Ingest(boost::asio::io_context& io, Node& node, const Ports& ports, Keys keys, TlsContext tls);
+  ~Ingest();
+
+  // Senders whose key has gone are disconnected.
+  void configure(Keys keys, TlsContext tls);
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace duelcast::ingest

@@ -1,0 +1,43 @@
+#include "ingest/media/ages.h"
+
+namespace duelcast::ingest {
+namespace {
+
+// Frames that FFmpeg has held for longer were the last before a pause, and are not worth waiting for.
+constexpr Duration kLongestHold = 300ms;
+// A busy camera or encoder leaves out frames for so long, which damages none.
+constexpr Duration kLongestSkip = 400ms;
+
+}  // namespace
+
+Arrivals::Arrival Arrivals::note(const Demuxer& demuxer, std::optional<Duration> place, Time now) {
+  if (came_out_.empty()) came_out_.assign(demuxer.held_packets(), demuxer.began());
+  came_out_.push_back(demuxer.earliest_arrival());
+  const Time arrived = came_out_.front();
+  came_out_.pop_front();
+  // A packet without a timestamp is as late as the last.
+  last_.place = place.value_or(now.time_since_epoch() - last_.late);
+  last_.late = std::min(now, arrived + kLongestHold).time_since_epoch() - last_.place;
+  earliness_.note(now, last_.place - now.time_since_epoch());
+  last_.sent = std::max(last_.sent, std::min(arrived, Time(last_.place - earliness_.worst())));
+  return last_;
+}
+
+Time FrameAges::oldest_in(AVPacket& packet, const Arrivals::Arrival& arrival, std::optional<bool> lost) {
+  const Duration step = arrival.place - std::exchange(last_place_, arrival.place).value_or(arrival.place);
+  // FFmpeg misses some losses, so without the transport's word a pause has to count as one.
+  const bool paused = !lost && last_step_ > 0us && step > 2 * last_step_ + kLongestSkip;
+  last_step_ = step;
+  if (lost.value_or(false)) packet.flags |= AV_PKT_FLAG_CORRUPT;
+  const bool damaged = recovery_.damaged(packet, std::exchange(dropped_, false) || paused);
+  const Time oldest = damaged ? last_whole_.value_or(arrival.sent) : arrival.sent;
+  if (!recovery_.recovering() || !last_whole_) last_whole_ = oldest;
+  return oldest;
+}
+
+void FrameAges::note_drop() {
+  dropped_ = true;
+  last_whole_ = kLongAgo;
+}
+
+}  // namespace duelcast::ingest

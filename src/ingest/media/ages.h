@@ -1,0 +1,51 @@
+// How old the things are that a live stream shows, so that nothing from before a battle gets on its air.
+#pragma once
+
+#include "ingest/media/demuxer.h"
+#include "ingest/media/lateness.h"
+#include "ingest/media/recovery.h"
+
+namespace duelcast::ingest {
+
+// Of one track's packets.
+class Arrivals {
+ public:
+  struct Arrival {
+    // The packet's time on the sender's clock.
+    Duration place;
+    // As Lateness takes it.
+    Duration late;
+    // When it would have arrived if nothing had held it up. It never falls.
+    Time sent;
+  };
+
+  // Takes each packet in order, straight from the demuxer.
+  Arrival note(const Demuxer& demuxer, std::optional<Duration> place, Time now);
+
+ private:
+  // Of the packets that FFmpeg can have held this one behind.
+  std::deque<Time> came_out_;
+  // The lateness with its sign turned.
+  Lateness earliness_;
+  Arrival last_{0us, 0us, kLongAgo};
+};
+
+// What follows a loss is drawn over the last whole picture, until all of that is replaced.
+class FrameAges {
+ public:
+  explicit FrameAges(const AVCodecParameters& video) : recovery_(video) {}
+
+  // When the oldest thing that the frame may show was sent. `lost` is as Demuxer::take_loss gives it.
+  Time oldest_in(AVPacket& packet, const Arrivals::Arrival& arrival, std::optional<bool> lost);
+  // The decoder never gets the last packets, so its picture may be of any age.
+  void note_drop();
+
+ private:
+  Recovery recovery_;
+  std::optional<Time> last_whole_;
+  std::optional<Duration> last_place_;
+  Duration last_step_{};
+  bool dropped_ = false;
+};
+
+}  // namespace duelcast::ingest

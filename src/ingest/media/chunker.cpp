@@ -1,0 +1,27 @@
+#include "ingest/media/chunker.h"
+
+#include <cmath>
+
+#include "common/media/feed_size.h"
+
+namespace duelcast::ingest {
+
+std::optional<Bytes> Chunker::next(protocol::FeedSize size, const std::stop_token& stop) {
+  const auto frames =
+      static_cast<size_t>(std::ceil(share_ * static_cast<double>(media_.frames_in(index_++))));
+  std::optional<Take> take = source_.take({media_, frames, {size.short_side, size.long_side}, beat_}, stop);
+  if (!take) return std::nullopt;
+  Bytes chunk = chunk_within(media_, size, std::move(take->pictures), take->sound);
+  if (!source_.live()) return chunk;
+
+  const Duration period = media_.segment();
+  const Duration took = steady_now() - take->beat;
+  share_ = took > period * 0.85 ? std::max(share_ * 0.7, 0.05) : std::min(share_ * 1.02, 1.0);
+  // A chunk that leaves sooner than those before would have the stage drop its slack, and then miss a cut.
+  making_ = std::min<Duration>(std::max(took, making_ - period / 200), period * 9 / 10);
+  sleep_until(take->beat + making_, stop);
+  beat_ = take->beat + period;
+  return chunk;
+}
+
+}  // namespace duelcast::ingest

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "contracts/protocol/messages.h"
+#include "ingest/media/source.h"
+
+namespace duelcast::ingest {
+
+// Makes one feed's chunks of a source. Those of a live source come out a segment duration apart.
+class Chunker {
+ public:
+  Chunker(Source& source, const Media& media) : source_(source), media_(media) {}
+
+  // Nothing if the source gives nothing.
+  std::optional<Bytes> next(protocol::FeedSize size, const std::stop_token& stop);
+
+ private:
+  Source& source_;
+  Media media_;
+  Index index_ = 0;
+  Time beat_ = steady_now();
+  // From its beat to its leaving.
+  Duration making_{};
+  // Of the battle's frames. It falls while the processor is too slow, so that the sound goes on.
+  double share_ = 1;
+};
+
+}  // namespace duelcast::ingest

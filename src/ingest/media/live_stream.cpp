@@ -1,0 +1,251 @@
+#include "ingest/media/live_stream.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "ingest/media/playout.h"
+
+namespace duelcast::ingest {
+namespace {
+
+// Encoders send a keyframe sooner.
+constexpr Duration kLongestGroup = 12s;
+// For so long a battle waits for a picture that a loss has damaged to heal.
+constexpr Duration kLongestHealing = 10s;
+// Beyond either of these, the waiting packets are dropped.
+constexpr size_t kMostWaitingBytes = 64 << 20;
+constexpr Duration kLongestDecoding = 3s;
+constexpr size_t kPacketOverhead = 512;
+
+constexpr int64_t kMostPixels = 4096 * 2304;
+constexpr double kMostPixelsPerS = 30.0 * kMostPixels;
+constexpr double kMostBytesPerS = 50e6 / 8;
+// A smaller frame costs no less.
+constexpr int kLeastPixels = 640 * 360;
+
+size_t size_of(const AVPacket& packet) { return packet.size + kPacketOverhead; }
+
+// A rate that a stream may pass for a while, as it does when it catches up.
+class Allowance {
+ public:
+  explicit Allowance(double per_s) : per_s_(per_s) {}
+
+  void spend(double amount) {
+    const Time now = steady_now();
+    paid_until_ = std::max(paid_until_, now) + from_seconds(amount / per_s_);
+    if (paid_until_ < now + kLongestGroup) return;
+    throw Refusal(Code::too_large,
+                  "the stream is too heavy: send in real time, and at most 50 Mbit/s and 4K at "
+                  "30 frames/s");
+  }
+
+ private:
+  double per_s_;
+  Time paid_until_ = kLongAgo;
+};
+
+void check_codec(const AVStream& track) {
+  constexpr std::array kUsual = {AV_CODEC_ID_H264, AV_CODEC_ID_HEVC, AV_CODEC_ID_AAC, AV_CODEC_ID_AAC_LATM,
+                                 AV_CODEC_ID_MP2,  AV_CODEC_ID_MP3,  AV_CODEC_ID_OPUS};
+  if (std::ranges::count(kUsual, track.codecpar->codec_id) > 0) return;
+  throw Refusal(Code::unsupported, fmt::format("the stream has the codec {}: send H.264 and AAC",
+                                               avcodec_get_name(track.codecpar->codec_id)));
+}
+
+}  // namespace
+
+// The reading thread's part. It decodes the sound itself, so that no picture can hold that up.
+class LiveStream::Reader {
+ public:
+  explicit Reader(LiveStream& stream) : stream_(stream), demuxer_(*stream.demuxer_) {}
+
+  void take(av::Ptr<AVPacket> packet) {
+    const Time now = steady_now();
+    if (stream_.options_.guarded) bytes_.spend(size_of(*packet));
+    const std::optional<bool> lost = demuxer_.take_loss();
+    if (lost) video_lost_ = video_lost_.value_or(false) || *lost;
+    if (lost.value_or(false)) ++stream_.losses_;
+    if (lost.value_or(false) && sound_) sound_->note_loss();
+    const AVStream& track = *demuxer_.format().streams[packet->stream_index];
+    if (&track == choose(video_track_, AVMEDIA_TYPE_VIDEO)) take_video(track, std::move(packet), now);
+    if (packet && &track == choose(sound_track_, AVMEDIA_TYPE_AUDIO)) take_sound(track, *packet, now);
+  }
+
+ private:
+  // A track can begin at any time.
+  const AVStream* choose(const AVStream*& chosen, AVMediaType type) {
+    return chosen = chosen != nullptr ? chosen : demuxer_.first_track(type);
+  }
+
+  void take_video(const AVStream& track, av::Ptr<AVPacket> packet, Time now) {
+    if (!ages_) begin_video(track);
+    const auto place = time_of(packet->dts != AV_NOPTS_VALUE ? packet->dts : packet->pts, track.time_base);
+    const Arrivals::Arrival arrival = video_arrivals_.note(demuxer_, place, now);
+    const std::scoped_lock lock(stream_.mutex_);
+    const bool behind = (packet->flags & AV_PKT_FLAG_KEY) != 0 &&
+                        stream_.decoding_since_ < now - kLongestDecoding && !stream_.waiting_.empty();
+    if (behind || stream_.waiting_bytes_ > kMostWaitingBytes) {
+      stream_.waiting_.clear();
+      stream_.waiting_bytes_ = 0;
+      ages_->note_drop();
+    }
+    const Time oldest = ages_->oldest_in(*packet, arrival, std::exchange(video_lost_, std::nullopt));
+    for (Playout* playout : stream_.playouts_) playout->expect_frame(arrival, now);
+    stream_.waiting_bytes_ += size_of(*packet);
+    stream_.waiting_.push_back({std::move(packet), arrival, oldest});
+    stream_.queued_.notify_one();
+  }
+
+  void begin_video(const AVStream& track) {
+    if (stream_.options_.guarded) check_codec(track);
+    ages_.emplace(*track.codecpar);
+    const std::shared_ptr<AVCodecParameters> codec(
+        avcodec_parameters_alloc(), [](AVCodecParameters* unused) { avcodec_parameters_free(&unused); });
+    if (!codec) throw std::bad_alloc();
+    av::check(avcodec_parameters_copy(codec.get(), track.codecpar), "keep the video's settings");
+    const std::scoped_lock lock(stream_.mutex_);
+    stream_.video_ = {codec, track.time_base, Posture(track)};
+  }
+
+  void take_sound(const AVStream& track, const AVPacket& packet, Time now) {
+    if (!std::exchange(sound_began_, true)) begin_sound(track);
+    if (!sound_) return;
+    if ((packet.flags & AV_PKT_FLAG_CORRUPT) != 0) sound_->note_loss();
+    const std::vector<SoundPiece> pieces = sound_->decode(packet);
+    if (pieces.empty()) return;
+    const Arrivals::Arrival arrival = sound_arrivals_.note(demuxer_, time_of(pieces[0].place), now);
+    const std::scoped_lock lock(stream_.mutex_);
+    for (Playout* playout : stream_.playouts_) playout->hear(pieces, arrival.sent, now);
+    stream_.changed_.notify_all();
+  }
+
+  void begin_sound(const AVStream& track) {
+    if (stream_.options_.guarded) check_codec(track);
+    try {
+      sound_.emplace(track);
+    } catch (const Refusal& refusal) {
+      if (stream_.options_.guarded) throw;
+      spdlog::warn("the picture goes on without sound: {}", refusal.what());
+    }
+  }
+
+  LiveStream& stream_;
+  Demuxer& demuxer_;
+  Allowance bytes_{kMostBytesPerS};
+  const AVStream* video_track_ = nullptr;
+  Arrivals video_arrivals_;
+  std::optional<FrameAges> ages_;
+  std::optional<bool> video_lost_;
+  const AVStream* sound_track_ = nullptr;
+  Arrivals sound_arrivals_;
+  bool sound_began_ = false;
+  std::optional<SoundDecoder> sound_;
+};
+
+LiveStream::LiveStream(std::unique_ptr<Demuxer> demuxer, Options options)
+    : demuxer_(std::move(demuxer)), options_(std::move(options)) {}
+
+LiveStream::~LiveStream() { end({Code::unavailable, "the stream is no longer taken"}); }
+
+void LiveStream::start() {
+  started_ = steady_now();
+  reader_ = std::jthread([this] { run(&LiveStream::read); });
+  decoder_ = std::jthread([this] { run(&LiveStream::decode); });
+}
+
+void LiveStream::end(const Error& why) {
+  if (const std::scoped_lock lock(mutex_); ended_.exchange(true)) return;
+  demuxer_->close(why);
+  changed_.notify_all();
+  queued_.notify_all();
+  options_.on_end(why);
+}
+
+void LiveStream::run(void (LiveStream::*work)()) {
+  try {
+    (this->*work)();
+    end({Code::ended, "the sender has left"});
+  } catch (const Refusal& refusal) {
+    end(refusal.error());
+  } catch (const std::bad_alloc&) {
+    end({Code::overloaded, "there is no memory for the stream"});
+  }
+}
+
+void LiveStream::read() {
+  Reader reader(*this);
+  while (av::Ptr<AVPacket> packet = demuxer_->next()) reader.take(std::move(packet));
+}
+
+std::optional<LiveStream::Waiting> LiveStream::next_due() {
+  std::unique_lock lock(mutex_);
+  while (!ended_) {
+    const Time now = steady_now();
+    if (!has_picture_ && now >= started_ + kLongestGroup) {
+      throw Refusal(Code::malformed,
+                    "the stream has no picture that can be decoded: send H.264 of up to 4K, "
+                    "with a keyframe every few seconds");
+    }
+    Time due = now + 1s;
+    if (!waiting_.empty()) {
+      // The newest goes by its own timestamp, so a stray one holds nothing up.
+      const Duration place = std::min(waiting_.front().arrival.place, waiting_.back().arrival.place);
+      for (const Playout* playout : playouts_) due = std::min(due, playout->wants_frame_by(place));
+      if (playouts_.empty() || due <= now) break;
+    }
+    decoding_since_ = kNever;
+    changed_.notify_all();
+    queued_.wait_until(lock, due);
+  }
+  if (ended_) return std::nullopt;
+  decoding_since_ = std::min(decoding_since_, steady_now());
+  Waiting next = std::move(waiting_.front());
+  waiting_.pop_front();
+  waiting_bytes_ -= size_of(*next.packet);
+  return next;
+}
+
+// A stream that keeps losing packets may never heal. A fresh decoder holds no pixel from before the battle.
+bool LiveStream::starves_a_playout(const Waiting& next, Time decoder_began) {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(playouts_, [&](const Playout* playout) {
+    return std::max(next.oldest, decoder_began) < playout->since() &&
+           next.arrival.sent > playout->since() + kLongestHealing;
+  });
+}
+
+void LiveStream::decode() {
+  av::Ptr<AVCodecContext> decoder;
+  Time began;
+  Allowance pixels(kMostPixelsPerS);
+  while (std::optional<Waiting> next = next_due()) {
+    if (!decoder || starves_a_playout(*next, began)) {
+      decoder = open_decoder(*video_->codec, video_->time_base, options_.guarded ? 1 : 3,
+                             options_.guarded ? kMostPixels : INT_MAX);
+      began = next->arrival.sent;
+    }
+    // The decoder passes it on to the frame.
+    next->packet->pos = std::max(next->oldest, began).time_since_epoch().count();
+    // Damaged packets are skipped, as a player would. An empty one would end the decoding.
+    if (next->packet->size > 0) avcodec_send_packet(decoder.get(), next->packet.get());
+    if (options_.guarded) pixels.spend(std::max(decoder->width * decoder->height, kLeastPixels));
+    for (auto frame = av::own(av_frame_alloc()); avcodec_receive_frame(decoder.get(), frame.get()) == 0;) {
+      const auto place = time_of(frame->best_effort_timestamp, video_->time_base);
+      show(std::exchange(frame, av::own(av_frame_alloc())), place.value_or(next->arrival.place));
+    }
+  }
+}
+
+void LiveStream::show(av::Ptr<AVFrame> frame, Duration place) {
+  const Time oldest{Duration(frame->pkt_pos)};
+  const std::shared_ptr<const AVFrame> shared = std::move(frame);
+  std::unique_lock lock(mutex_);
+  const bool first = !has_picture_.exchange(true);
+  if (first) video_->posture.learn(*shared);
+  for (Playout* playout : playouts_) playout->see({place, shared}, oldest);
+  changed_.notify_all();
+  lock.unlock();
+  if (first) options_.on_first_picture();
+}
+
+}  // namespace duelcast::ingest

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "ingest/media/ages.h"
+#include "ingest/media/frame_fitter.h"
+#include "ingest/media/sound_decoder.h"
+
+namespace duelcast::ingest {
+
+class Playout;
+
+// One sender's stream, read and decoded on threads of its own for as long as it lasts. So it has a picture at
+// once whenever it goes on air, and nothing that it does holds up another stream.
+class LiveStream {
+ public:
+  struct Options {
+    // Refuses unusual codecs, and a stream that costs more than 4K at 30 frames/s.
+    bool guarded = false;
+    // Each is called once at most, on one of the stream's threads.
+    std::function<void()> on_first_picture = [] {};
+    std::function<void(const Error& why)> on_end = [](const Error& /*why*/) {};
+  };
+
+  LiveStream(std::unique_ptr<Demuxer> demuxer, Options options);
+  LiveStream(const LiveStream&) = delete;
+  LiveStream& operator=(const LiveStream&) = delete;
+  ~LiveStream();
+
+  void start();
+  // From any thread. Only the first cause counts.
+  void end(const Error& why);
+  bool ended() const { return ended_; }
+  bool has_picture() const { return has_picture_; }
+  // Times that the transport has lost something.
+  uint64_t losses() const { return losses_; }
+
+ private:
+  friend class Playout;
+
+  struct Video {
+    std::shared_ptr<AVCodecParameters> codec;
+    AVRational time_base;
+    Posture posture;
+  };
+  struct Waiting {
+    av::Ptr<AVPacket> packet;
+    Arrivals::Arrival arrival;
+    Time oldest;
+  };
+  class Reader;
+
+  void run(void (LiveStream::*work)());
+  void read();
+  void decode();
+  // Waits until a packet is due. Nothing at the end.
+  std::optional<Waiting> next_due();
+  bool starves_a_playout(const Waiting& next, Time decoder_began);
+  void show(av::Ptr<AVFrame> frame, Duration place);
+
+  std::unique_ptr<Demuxer> demuxer_;
+  Options options_;
+  Time started_;
+  std::atomic<uint64_t> losses_ = 0;
+
+  // For all below, and for the playouts.
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::condition_variable queued_;
+  std::atomic<bool> ended_ = false;
+  std::atomic<bool> has_picture_ = false;
+  std::vector<Playout*> playouts_;
+  std::optional<Video> video_;
+  // A backlog waits here, since seconds of decoded frames would take gigabytes.
+  std::deque<Waiting> waiting_;
+  size_t waiting_bytes_ = 0;
+  // kNever while the decoder has nothing to do.
+  Time decoding_since_ = kNever;
+
+  std::jthread reader_;
+  std::jthread decoder_;
+};
+
+}  // namespace duelcast::ingest

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "base/error.h"
+
+namespace duelcast::ingest {
+
+// One sender's connection, as the bytes of a container format.
+class Pipe {
+ public:
+  virtual ~Pipe() = default;
+
+  // Waits for some bytes, and gives their number, or 0 at the end. `room` holds at least a datagram.
+  virtual size_t read(std::span<char> room) = 0;
+  // On the reading thread: whether the transport has lost bytes among those read since the last call.
+  virtual bool take_loss() { return false; }
+  // Why it has ended, unless the sender has simply left.
+  virtual std::optional<Error> fault() { return std::nullopt; }
+  // From any thread. It ends the reading, and tells the sender why if the protocol can.
+  virtual void close(const Error& why) = 0;
+};
+
+}  // namespace duelcast::ingest

@@ -1,0 +1,75 @@
+#pragma once
+
+#include "ingest/media/live_stream.h"
+#include "ingest/media/source.h"
+#include "ingest/media/tape.h"
+
+namespace duelcast::ingest {
+
+// A live stream on the air, from the moment at which this is made.
+//
+// One rule times picture and sound, at every segment duration: a take ends at the sender's time that lies a
+// *delay* before its beat, and the delay is the worst lateness of the stream's recent packets. Sound leads.
+// While it flows, the delay changes only by playing a little faster or slower, or by skipping a long backlog,
+// and a frame that has not come in time is simply not shown yet.
+class Playout final : public Source {
+ public:
+  explicit Playout(std::shared_ptr<LiveStream> stream, Time since = steady_now());
+  Playout(const Playout&) = delete;
+  Playout& operator=(const Playout&) = delete;
+  ~Playout() override;
+
+  // Waits for the beat, and for a sender that has sent nothing for a while.
+  std::optional<Take> take(const Order& order, const std::stop_token& stop) override;
+
+ private:
+  friend class LiveStream;
+
+  struct Frame {
+    Duration place;
+    std::shared_ptr<const AVFrame> decoded;
+  };
+  struct Timing {
+    Duration delay;
+    // How far the picture's clock is behind the sound's, if they have nothing to do with each other.
+    Duration skew;
+  };
+  using Lock = std::unique_lock<std::mutex>;
+
+  // The stream calls these with its lock held.
+  Time since() const { return since_; }
+  void hear(const std::vector<SoundPiece>& pieces, Time sent, Time now);
+  void expect_frame(const Arrivals::Arrival& arrival, Time now);
+  void see(Frame frame, Time oldest);
+  Time wants_frame_by(Duration place) const;
+
+  Timing timing() const;
+  bool has_run_dry(Time now) const;
+  Time starts_at() const;
+  // Gives the beat, or nothing if there will be no take.
+  std::optional<Time> await_beat(Lock& lock, const Order& order, const std::stop_token& stop);
+  // Gives the number of samples that the next take is to use up.
+  int64_t steer(Time beat, int64_t length);
+  std::vector<std::shared_ptr<const AVFrame>> pick_frames(Duration from, Duration length, size_t count);
+
+  std::shared_ptr<LiveStream> stream_;
+  const Time since_;
+
+  // Under the stream's lock.
+  Lateness sound_lateness_;
+  Lateness picture_lateness_;
+  Tape tape_;
+  std::deque<Frame> frames_;
+  Time first_heard_ = kNever;
+
+  bool playing_ = false;
+  // The place at which the last take's span ended.
+  int64_t head_ = 0;
+  // Whether there was sound up to there.
+  bool flowing_ = false;
+  sound::Samples span_;
+  std::shared_ptr<const AVFrame> shown_;
+  std::optional<FrameFitter> fitter_;
+};
+
+}  // namespace duelcast::ingest

@@ -1,0 +1,69 @@
+// Pictures and sound that a host may send, one segment duration at a time.
+#pragma once
+
+#include <algorithm>
+#include <condition_variable>
+#include <optional>
+#include <stop_token>
+
+#include "common/media/h264/picture.h"
+#include "common/media/sound/samples.h"
+
+namespace duelcast::ingest {
+
+// Everything that works on media goes by this clock, on any thread.
+inline Time steady_now() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
+
+inline void sleep_until(Time time, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_until(lock, stop, time, [] { return false; });
+}
+
+constexpr int64_t samples_in(Duration time) { return time.count() * sound::kSamplesPerMs / 1000; }
+constexpr Duration time_of(int64_t samples) { return Duration(samples * 1000 / sound::kSamplesPerMs); }
+
+// The largest picture that is wanted, whichever way up it is.
+struct Bounds {
+  int short_side = 720;
+  int long_side = 1280;
+
+  bool operator==(const Bounds&) const = default;
+};
+
+struct Order {
+  Media media;
+  size_t frames = 1;
+  Bounds bounds{};
+  // When a live source is to give it. Beats that are a segment duration apart give unbroken sound.
+  Time beat = steady_now();
+};
+
+struct Take {
+  // All of one size.
+  h264::Clip pictures;
+  // A span.
+  sound::Samples sound;
+  // The order's, or a later one if a live source had to wait for its sender.
+  Time beat{};
+};
+
+// A picture of another size replaces those before it, since a chunk has one size.
+inline void add_to_clip(h264::Clip& clip, const h264::Picture& picture) {
+  clip.push_back(picture);
+  if (clip.front().bounds() != clip.back().bounds()) std::ranges::fill(clip, h264::Picture(clip.back()));
+}
+
+class Source {
+ public:
+  virtual ~Source() = default;
+
+  // Whether a sender sets the pace.
+  virtual bool live() const { return true; }
+  // Not during a `take`. Nothing that a sender has sent so far will be given.
+  virtual void go_on_air() {}
+  // Nothing once `stop` is requested, or if no more will ever come.
+  virtual std::optional<Take> take(const Order& order, const std::stop_token& stop) = 0;
+};
+
+}  // namespace duelcast::ingest

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "common/feeds/seats.h"
+#include "contracts/protocol/tokens.h"
+
+namespace duelcast::ingest {
+
+// Names the host of a token, in her room or in the token's one battle.
+seats::Key host_key(const Grant& grant);
+
+// Decides whom a node takes. Any thread may use it.
+class Gate {
+ public:
+  struct State {
+    Keys keys;
+    size_t room = 0;
+    bool draining = false;
+    // Those who have a sender here. Another of theirs replaces it, and so needs no room.
+    std::set<seats::Key> hosts;
+  };
+
+  void set(State state);
+  // Throws Refusal.
+  Grant admit(std::string_view token, WallMs now) const;
+  // An SRT caller may keep its token's signature off the network, by giving it as the passphrase. This is the
+  // signature that would complete such a stream ID, or empty for a whole token. The caller has yet to prove
+  // it. Throws Refusal.
+  std::string missing_signature(std::string_view stream_id, WallMs now) const;
+
+ private:
+  mutable std::mutex mutex_;
+  State state_;
+};
+
+}  // namespace duelcast::ingest

@@ -1,0 +1,42 @@
+#include "ingest/node/seat_desk.h"
+
+namespace duelcast::ingest {
+
+SeatDesk::SeatDesk(Node& node, Found found)
+    : node_(node), found_(std::move(found)), outbox_(node), sweep_(node, [this] { sweep(); }) {
+  node.on<seats::Notices>([this](NodeId from, const seats::Notices& notices) {
+    for (const auto& item : notices.items) std::visit([&](const auto& notice) { take(from, notice); }, item);
+    sweep_.set_by(node_.now() + seats::kRepeat);
+  });
+}
+
+void SeatDesk::await(seats::Key key) {
+  for (const NodeId desk : seats::desks_of(node_, key)) outbox_.send(desk, seats::Await{key});
+}
+
+void SeatDesk::take(NodeId /*from*/, const seats::Seated& seated) {
+  Entry& entry = entries_[seated.key];
+  entry.battles[seated.battle] = node_.now();
+  for (const auto& [node, asked] : entry.waiting) outbox_.send(node, seats::Found{seated.key, seated.battle});
+}
+
+void SeatDesk::take(NodeId from, const seats::Await& await) {
+  Entry& entry = entries_[await.key];
+  entry.waiting[from] = node_.now();
+  for (const auto& [battle, told] : entry.battles) outbox_.send(from, seats::Found{await.key, battle});
+}
+
+void SeatDesk::sweep() {
+  const auto is_old = [old = node_.now() - 2 * seats::kRepeat](const auto& notice) {
+    return notice.second < old;
+  };
+  absl::erase_if(entries_, [&](auto& keyed) {
+    Entry& entry = keyed.second;
+    absl::erase_if(entry.battles, is_old);
+    absl::erase_if(entry.waiting, is_old);
+    return entry.battles.empty() && entry.waiting.empty();
+  });
+  if (!entries_.empty()) sweep_.set_in(seats::kRepeat);
+}
+
+}  // namespace duelcast::ingest

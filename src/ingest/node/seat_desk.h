@@ -1,0 +1,37 @@
+#pragma once
+
+#include "common/feeds/seats.h"
+
+namespace duelcast::ingest {
+
+// An ingest node's two parts in finding hosts' battles: it is the desk of some hosts, and it asks the desks
+// of those who send here. See common/feeds/seats.h.
+class SeatDesk {
+ public:
+  using Found = std::function<void(seats::Key, const BattleId&)>;
+
+  SeatDesk(Node& node, Found found);
+
+  // To be repeated for as long as the host sends here.
+  void await(seats::Key key);
+
+ private:
+  // With the time of each one's last notice.
+  struct Entry {
+    absl::btree_map<BattleId, Time> battles;
+    absl::btree_map<NodeId, Time> waiting;
+  };
+
+  void take(NodeId from, const seats::Seated& seated);
+  void take(NodeId from, const seats::Await& await);
+  void take(NodeId /*from*/, const seats::Found& found) { found_(found.key, found.battle); }
+  void sweep();
+
+  Node& node_;
+  Found found_;
+  stage::Outbox<seats::Notices> outbox_;
+  absl::flat_hash_map<seats::Key, Entry> entries_;
+  Timer sweep_;
+};
+
+}  // namespace duelcast::ingest

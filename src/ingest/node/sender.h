@@ -1,0 +1,57 @@
+#pragma once
+
+#include "common/feeds/feed_line.h"
+#include "ingest/media/live_stream.h"
+
+namespace duelcast::ingest {
+
+// One host's connection to an ingest node. It feeds every battle in which she is seated.
+class Sender : public std::enable_shared_from_this<Sender> {
+ public:
+  // What the senders of a node share.
+  struct Surroundings {
+    Node& node;
+    stage::FeedLines& lines;
+    // From any thread: has the node's thread run it.
+    std::function<void(std::function<void()>)> post;
+    // Has a worker let go of it, since waiting for its threads would hold up the node.
+    std::function<void(std::shared_ptr<void>)> discard;
+    // A sender has its first picture, or has ended.
+    std::function<void(Sender&)> on_change;
+  };
+
+  Sender(Surroundings& surroundings, Grant grant);
+  Sender(const Sender&) = delete;
+  Sender& operator=(const Sender&) = delete;
+  ~Sender();
+
+  void start(std::unique_ptr<Demuxer> demuxer);
+  // She may be seated there. It does nothing if that battle is being fed.
+  void offer(const BattleId& battle);
+  void end(const Error& why);
+
+  const Grant& grant() const { return grant_; }
+  bool has_picture() const { return has_picture_; }
+  // Why it has ended, once it has.
+  const std::optional<Error>& ending() const { return ending_; }
+  bool on_air() const;
+  bool feeds(const BattleId& battle) const;
+  uint64_t losses() const { return stream_->losses(); }
+
+ private:
+  class Airing;
+
+  void on_feed_ended(const Error& why);
+
+  Surroundings& surroundings_;
+  Grant grant_;
+  Time connected_;
+  // See stage::Feed. 0 before its first feed.
+  uint64_t since_ = 0;
+  bool has_picture_ = false;
+  std::optional<Error> ending_;
+  std::shared_ptr<LiveStream> stream_;
+  std::vector<std::shared_ptr<Airing>> airings_;
+};
+
+}  // namespace duelcast::ingest

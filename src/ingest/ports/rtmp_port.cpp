@@ -1,0 +1,258 @@
+#include "ingest/ports/rtmp_port.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+#include <condition_variable>
+#include <deque>
+
+#include "ingest/media/source.h"
+#include "ingest/ports/rtmp_session.h"
+
+namespace duelcast::ingest {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+
+// For a caller to show its key. Beyond so many that have not, the oldest is dropped.
+constexpr Duration kKeyDeadline = 10s;
+constexpr size_t kMostStrangers = 1024;
+constexpr Duration kSenderSilence = 30s;
+// Closing with unread input would reset the connection before the sender has read why.
+constexpr Duration kLinger = 2s;
+constexpr size_t kMostUnreadBytes = 32 << 20;
+constexpr size_t kMostUnsentBytes = 64 << 10;
+// After a failed accept, as when descriptors have run out.
+constexpr Duration kAcceptPause = 100ms;
+
+// Carries a connection's FLV to the thread that reads it.
+class FlvPipe final : public Pipe {
+ public:
+  explicit FlvPipe(std::function<void(const Error&)> on_close) : on_close_(std::move(on_close)) {}
+
+  void write(std::string_view bytes) {
+    const std::scoped_lock lock(mutex_);
+    if (bytes_ > kMostUnreadBytes)
+      throw Refusal(Code::too_large, "the stream comes faster than it is played");
+    bytes_ += parts_.emplace_back(bytes).size();
+    written_.notify_one();
+  }
+  void finish(std::optional<Error> fault = {}) {
+    const std::scoped_lock lock(mutex_);
+    if (!std::exchange(finished_, true)) fault_ = std::move(fault);
+    written_.notify_one();
+  }
+
+  size_t read(std::span<char> room) override {
+    std::unique_lock lock(mutex_);
+    written_.wait(lock, [this] { return finished_ || !parts_.empty(); });
+    if (finished_) return 0;
+    const size_t count = parts_.front().copy(room.data(), room.size(), taken_);
+    bytes_ -= count;
+    taken_ += count;
+    if (taken_ == parts_.front().size()) {
+      parts_.pop_front();
+      taken_ = 0;
+    }
+    return count;
+  }
+  std::optional<Error> fault() override {
+    const std::scoped_lock lock(mutex_);
+    return fault_;
+  }
+  void close(const Error& why) override {
+    finish();
+    on_close_(why);
+  }
+
+ private:
+  std::function<void(const Error&)> on_close_;
+  std::mutex mutex_;
+  std::condition_variable written_;
+  std::deque<std::string> parts_;
+  // Of the first part.
+  size_t taken_ = 0;
+  size_t bytes_ = 0;
+  bool finished_ = false;
+  std::optional<Error> fault_;
+};
+
+class Connection final : RtmpSession::Listener, public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(tcp::socket socket, TlsContext tls, RtmpPort::Take take)
+      : socket_(std::move(socket)),
+        tls_(std::move(tls)),
+        take_(std::move(take)),
+        timer_(socket_.get_executor()) {
+    if (tls_) secure_.emplace(socket_, *tls_);
+  }
+
+  void start() {
+    expire_in(kKeyDeadline);
+    if (!secure_) return read();
+    secure_->async_handshake(asio::ssl::stream_base::server, [self = shared_from_this()](ErrorCode error) {
+      error ? self->drop() : self->read();
+    });
+  }
+
+  bool is_stranger() const { return !pipe_ && socket_.is_open(); }
+
+  void drop() {
+    ErrorCode ignored;
+    socket_.close(ignored);
+    timer_.cancel();
+    if (pipe_) pipe_->finish();
+  }
+
+ private:
+  void on_publish(std::string_view key) override {
+    const auto pipe = std::make_shared<FlvPipe>(
+        [executor = socket_.get_executor(), weak = weak_from_this()](const Error& why) {
+          asio::post(executor, [weak, why] {
+            if (const auto self = weak.lock()) self->refuse(why);
+          });
+        });
+    take_(key, pipe);
+    pipe_ = pipe;
+  }
+
+  void on_flv(std::string_view bytes) override { pipe_->write(bytes); }
+
+  void expire_in(Duration time) {
+    timer_.expires_after(time);
+    timer_.async_wait([self = shared_from_this()](ErrorCode cancelled) {
+      if (cancelled) return;
+      const Duration left = self->heard_ + kSenderSilence - steady_now();
+      self->pipe_ && !self->refused_ && left > 0us ? self->expire_in(left) : self->drop();
+    });
+  }
+
+  void read() {
+    auto done = [self = shared_from_this()](ErrorCode error, size_t count) {
+      if (error) return self->drop();
+      if (!self->refused_) self->take({self->room_.data(), count});
+      self->read();
+    };
+    const auto room = asio::buffer(room_);
+    secure_ ? secure_->async_read_some(room, std::move(done))
+            : socket_.async_read_some(room, std::move(done));
+  }
+
+  void take(std::string_view bytes) {
+    heard_ = steady_now();
+    try {
+      session_.receive(bytes);
+      write();
+    } catch (const Refusal& refusal) {
+      refuse(refusal.error());
+      if (pipe_) pipe_->finish(refusal.error());
+    }
+  }
+
+  void refuse(const Error& why) {
+    if (std::exchange(refused_, true) || !socket_.is_open()) return;
+    session_.refuse(why);
+    expire_in(kLinger);
+    write();
+  }
+
+  void write() {
+    unsent_ += session_.take_output();
+    if (unsent_.size() > kMostUnsentBytes) return drop();
+    if (!sending_.empty()) return;
+    ErrorCode ignored;
+    if (unsent_.empty() && refused_) socket_.shutdown(tcp::socket::shutdown_send, ignored);
+    if (unsent_.empty()) return;
+    sending_.swap(unsent_);
+    auto done = [self = shared_from_this()](ErrorCode error, size_t /*count*/) {
+      self->sending_.clear();
+      error ? self->drop() : self->write();
+    };
+    const auto bytes = asio::buffer(sending_);
+    secure_ ? asio::async_write(*secure_, bytes, std::move(done))
+            : asio::async_write(socket_, bytes, std::move(done));
+  }
+
+  tcp::socket socket_;
+  TlsContext tls_;
+  std::optional<asio::ssl::stream<tcp::socket&>> secure_;
+  RtmpPort::Take take_;
+  asio::steady_timer timer_;
+  RtmpSession session_{*this};
+  std::shared_ptr<FlvPipe> pipe_;
+  std::array<char, 16 << 10> room_{};
+  std::string sending_;
+  std::string unsent_;
+  Time heard_;
+  bool refused_ = false;
+};
+
+}  // namespace
+
+class RtmpPort::Door : public std::enable_shared_from_this<Door> {
+ public:
+  Door(asio::io_context& io, const tcp::endpoint& endpoint, TlsContext certificate, Take take)
+      : tls(std::move(certificate)), acceptor(io, endpoint), take_(std::move(take)), pause_(io) {}
+
+  void accept() {
+    acceptor.async_accept([self = shared_from_this()](ErrorCode error, tcp::socket socket) {
+      if (!self->acceptor.is_open()) return;
+      if (!error) self->welcome(std::move(socket));
+      self->pause_.expires_after(error ? kAcceptPause : 0us);
+      self->pause_.async_wait([self](ErrorCode /*cancelled*/) { self->accept(); });
+    });
+  }
+
+  void close() {
+    ErrorCode ignored;
+    acceptor.close(ignored);
+    while (!strangers_.empty()) drop_oldest_stranger();
+  }
+
+  TlsContext tls;
+  tcp::acceptor acceptor;
+
+ private:
+  void welcome(tcp::socket socket) {
+    ErrorCode ignored;
+    socket.set_option(tcp::no_delay(true), ignored);
+    std::erase_if(strangers_, [](const auto& weak) { return weak.expired() || !weak.lock()->is_stranger(); });
+    if (strangers_.size() == kMostStrangers) drop_oldest_stranger();
+    const auto connection = std::make_shared<Connection>(std::move(socket), tls, take_);
+    strangers_.push_back(connection);
+    connection->start();
+  }
+
+  void drop_oldest_stranger() {
+    if (const auto oldest = strangers_.front().lock(); oldest && oldest->is_stranger()) oldest->drop();
+    strangers_.pop_front();
+  }
+
+  Take take_;
+  asio::steady_timer pause_;
+  std::deque<std::weak_ptr<Connection>> strangers_;
+};
+
+RtmpPort::RtmpPort(asio::io_context& io, const tcp::endpoint& endpoint, TlsContext tls, Take take) {
+  try {
+    door_ = std::make_shared<Door>(io, endpoint, std::move(tls), std::move(take));
+  } catch (const boost::system::system_error& error) {
+    throw std::runtime_error(fmt::format("cannot listen for RTMP on {}, port {}: {}",
+                                         endpoint.address().to_string(), endpoint.port(),
+                                         error.code().message()));
+  }
+  door_->accept();
+}
+
+RtmpPort::~RtmpPort() { door_->close(); }
+
+uint16_t RtmpPort::port() const { return door_->acceptor.local_endpoint().port(); }
+
+void RtmpPort::set_tls(TlsContext tls) { door_->tls = std::move(tls); }
+
+}  // namespace duelcast::ingest

@@ -1,0 +1,112 @@
+#include "ingest/ports/srt_port.h"
+
+#include <fmt/format.h>
+#include <srt/access_control.h>
+#include <srt/srt.h>
+
+#include <atomic>
+#include <mutex>
+#include <utility>
+
+namespace duelcast::ingest {
+namespace {
+
+constexpr int kBacklog = 256;
+// All of a port's senders share it. The kernel gives at most net.core.rmem_max.
+constexpr int kUdpBufferBytes = 32 << 20;
+constexpr size_t kLongestStreamId = 512;
+
+class SrtPipe final : public Pipe {
+ public:
+  explicit SrtPipe(SRTSOCKET socket) : socket_(socket) {}
+  ~SrtPipe() override { SrtPipe::close({}); }
+
+  size_t read(std::span<char> room) override {
+    SRT_MSGCTRL about = srt_msgctrl_default;
+    const int count = srt_recvmsg2(socket_, room.data(), static_cast<int>(room.size()), &about);
+    if (count <= 0) return 0;
+    // SRT gives up on a packet that is too late, and goes on with the next.
+    lost_ |= expected_ && about.pktseq != *expected_;
+    expected_ = about.pktseq == INT32_MAX ? 0 : about.pktseq + 1;
+    return count;
+  }
+  bool take_loss() override { return std::exchange(lost_, false); }
+  void close(const Error& /*why*/) override {
+    if (!closed_.exchange(true)) srt_close(socket_);
+  }
+
+ private:
+  SRTSOCKET socket_;
+  std::optional<int32_t> expected_;
+  bool lost_ = false;
+  std::atomic<bool> closed_ = false;
+};
+
+int reason_for(Code code) {
+  if (code == Code::overloaded) return SRT_REJX_OVERLOAD;
+  if (code == Code::draining) return SRT_REJX_DOWN;
+  return code == Code::forbidden ? SRT_REJX_FORBIDDEN : SRT_REJX_UNAUTHORIZED;
+}
+
+SRTSOCKET new_socket() {
+  static std::once_flag started;
+  std::call_once(started, [] {
+    srt_startup();
+    srt_setloglevel(LOG_CRIT);
+  });
+  return srt_create_socket();
+}
+
+}  // namespace
+
+SrtPort::SrtPort(const boost::asio::ip::udp::endpoint& endpoint, Check check, Take take)
+    : check_(std::move(check)), take_(std::move(take)), socket_(new_socket()) {
+  const int no = 0;
+  srt_setsockflag(socket_, SRTO_UDP_RCVBUF, &kUdpBufferBytes, sizeof kUdpBufferBytes);
+  // Or a second process could bind the same port, and take some of the packets.
+  srt_setsockflag(socket_, SRTO_REUSEADDR, &no, sizeof no);
+  if (endpoint.address().is_v6()) srt_setsockflag(socket_, SRTO_IPV6ONLY, &no, sizeof no);
+  const auto on_call = [](void* self, SRTSOCKET caller, int /*version*/, const sockaddr* /*peer*/,
+                          const char* id) { return static_cast<const SrtPort*>(self)->check(caller, id); };
+  if (srt_listen_callback(socket_, on_call, this) != 0 ||
+      srt_bind(socket_, endpoint.data(), static_cast<int>(endpoint.size())) != 0 ||
+      srt_listen(socket_, kBacklog) != 0) {
+    const std::string cause = srt_getlasterror_str();
+    srt_close(socket_);
+    throw Refusal(Code::malformed, fmt::format("cannot listen for SRT on {}, port {}: {}",
+                                               endpoint.address().to_string(), endpoint.port(), cause));
+  }
+  acceptor_ = std::jthread([this] { accept(); });
+}
+
+SrtPort::~SrtPort() { srt_close(socket_); }
+
+uint16_t SrtPort::port() const {
+  boost::asio::ip::udp::endpoint endpoint;
+  auto size = static_cast<int>(endpoint.capacity());
+  srt_getsockname(socket_, endpoint.data(), &size);
+  return endpoint.port();
+}
+
+int SrtPort::check(int caller, const char* stream_id) const {
+  try {
+    const std::string passphrase = check_(stream_id != nullptr ? stream_id : "");
+    return srt_setsockflag(caller, SRTO_PASSPHRASE, passphrase.data(), static_cast<int>(passphrase.size()));
+  } catch (const Refusal& refusal) {
+    srt_setrejectreason(caller, reason_for(refusal.code()));
+    return -1;
+  }
+}
+
+void SrtPort::accept() const {
+  while (srt_getsockstate(socket_) == SRTS_LISTENING) {
+    const SRTSOCKET caller = srt_accept(socket_, nullptr, nullptr);
+    if (caller == SRT_INVALID_SOCK) continue;
+    std::string id(kLongestStreamId + 1, 0);
+    auto size = static_cast<int>(id.size());
+    id.resize(srt_getsockflag(caller, SRTO_STREAMID, id.data(), &size) == 0 ? size : 0);
+    take_(std::move(id), std::make_shared<SrtPipe>(caller));
+  }
+}
+
+}  // namespace duelcast::ingest
