@@ -80,7 +80,7 @@ TEST_F(Supervision, UpRestartsADeadNodeAndTakesItsNodesWithIt) {
   start("up --edges 1 --relays 1 --mixers 1 --cell-size 1");
   ASSERT_TRUE(says("Ready."));
   file = FleetFile::load(folder / "duelcast-data/fleet.toml");
-  EXPECT_EQ(file.nodes.size(), 5);
+  EXPECT_EQ(file.nodes.size(), 6);
   EXPECT_TRUE(says(file.edge_urls()[0]));
   expect_a_restart_of("mixer0");
 
@@ -88,7 +88,7 @@ TEST_F(Supervision, UpRestartsADeadNodeAndTakesItsNodesWithIt) {
   for (const NodeEntry& node : file.nodes)
     EXPECT_TRUE(eventually([&] { return pid_of(node.member.name) == 0; }));
   start("up");
-  ASSERT_TRUE(says("Restarted the 5 nodes"));
+  ASSERT_TRUE(says("Restarted the 6 nodes"));
   EXPECT_EQ(end(SIGINT), 0);
 }
 
