@@ -56,6 +56,10 @@ groups:
         expr: max by (machine) (duelcast_cpu_short) == 1
         for: 2m
         annotations: {summary: "{{ $labels.machine }} keeps running short of CPU. Replace it, or add machines if many do."}
+      - alert: IngestShort
+        expr: rate(duelcast_ingest_frames_left_out_total[1m]) > 0 or duelcast_ingest_senders >= duelcast_ingest_sender_limit
+        for: 2m
+        annotations: {summary: "An ingest node is full or short of CPU. Add ingest nodes, or give it more cores."}
       - alert: VotesShed
         expr: rate(duelcast_tally_votes_shed_total[1m]) > 0 or rate(duelcast_edge_votes_shed_total[1m]) > 0
         for: 1m
