@@ -35,7 +35,7 @@ class Ingest::Parts : public Part {
         failed_(node.metrics().counter("ingest_failed_total", "Senders whose stream could not be used")) {
     av::silence_log();
     add_gauges();
-    inform_gate();
+    tick();
     const auto take_flv = [this](std::string_view key, std::shared_ptr<Pipe> pipe) {
       take(key, std::move(pipe), "flv");
     };
@@ -47,7 +47,6 @@ class Ingest::Parts : public Part {
       srt_.emplace(boost::asio::ip::udp::endpoint(ports.address, ports.srt),
                    std::bind_front(&Parts::check_srt_caller, this), std::bind_front(&Parts::take_srt, this));
     }
-    tick_.set_in(seats::kRepeat);
   }
 
   ~Parts() override {
@@ -90,12 +89,16 @@ class Ingest::Parts : public Part {
     metrics.gauge("ingest_sender_limit", "The most that it takes", [this] { return room(); });
     metrics.gauge("ingest_senders_on_air", "Those who feed a battle",
                   [this] { return std::ranges::count_if(senders_, &Sender::on_air); });
-    metrics.gauge("ingest_losses", "Gaps that SRT could not repair, in the connected senders' streams",
-                  [this] {
-                    uint64_t sum = 0;
-                    for (const auto& sender : senders_) sum += sender->losses();
-                    return sum;
-                  });
+  }
+
+  void report_troubles() {
+    Metrics& metrics = node_.metrics();
+    const Troubles& troubles = *surroundings_.troubles;
+    metrics.counter("ingest_losses_total", "Losses that SRT could not repair") = troubles.losses;
+    metrics.counter("ingest_sound_gaps_total", "Times that a sender's sound broke off on air") =
+        troubles.sound_gaps;
+    metrics.counter("ingest_frames_left_out_total", "Frames that were given up for want of CPU") =
+        troubles.frames_left_out;
   }
 
   size_t room() const {
@@ -202,6 +205,7 @@ class Ingest::Parts : public Part {
         sender->end({Code::draining, "this ingest node is draining: use another"});
       if (sender->has_picture() && !sender->ending()) look_for_battles(*sender);
     }
+    report_troubles();
     inform_gate();
   }
 

@@ -2,16 +2,15 @@
 
 #include <cmath>
 
-#include "common/media/feed_size.h"
-
 namespace duelcast::ingest {
 
 std::optional<Bytes> Chunker::next(protocol::FeedSize size, const std::stop_token& stop) {
-  const auto frames =
-      static_cast<size_t>(std::ceil(share_ * static_cast<double>(media_.frames_in(index_++))));
+  const size_t all = media_.frames_in(index_++);
+  const auto frames = static_cast<size_t>(std::ceil(share_ * static_cast<double>(all)));
+  troubles_->frames_left_out += all - frames;
   std::optional<Take> take = source_.take({media_, frames, {size.short_side, size.long_side}, beat_}, stop);
   if (!take) return std::nullopt;
-  Bytes chunk = chunk_within(media_, size, std::move(take->pictures), take->sound);
+  Bytes chunk = encoder_.encode(*take, size);
   if (!source_.live()) return chunk;
 
   const Duration period = media_.segment();

@@ -1,14 +1,15 @@
 #pragma once
 
-#include "contracts/protocol/messages.h"
-#include "ingest/media/source.h"
+#include "ingest/media/chunk_encoder.h"
 
 namespace duelcast::ingest {
 
 // Makes one feed's chunks of a source. Those of a live source come out a segment duration apart.
 class Chunker {
  public:
-  Chunker(Source& source, const Media& media) : source_(source), media_(media) {}
+  Chunker(Source& source, const Media& media,
+          std::shared_ptr<Troubles> troubles = std::make_shared<Troubles>())
+      : source_(source), media_(media), troubles_(std::move(troubles)), encoder_(media) {}
 
   // Nothing if the source gives nothing.
   std::optional<Bytes> next(protocol::FeedSize size, const std::stop_token& stop);
@@ -16,6 +17,8 @@ class Chunker {
  private:
   Source& source_;
   Media media_;
+  std::shared_ptr<Troubles> troubles_;
+  ChunkEncoder encoder_;
   Index index_ = 0;
   Time beat_ = steady_now();
   // From its beat to its leaving.

@@ -64,7 +64,7 @@ class LiveStream::Reader {
     if (stream_.options_.guarded) bytes_.spend(size_of(*packet));
     const std::optional<bool> lost = demuxer_.take_loss();
     if (lost) video_lost_ = video_lost_.value_or(false) || *lost;
-    if (lost.value_or(false)) ++stream_.losses_;
+    if (lost.value_or(false)) ++stream_.options_.troubles->losses;
     if (lost.value_or(false) && sound_) sound_->note_loss();
     const AVStream& track = *demuxer_.format().streams[packet->stream_index];
     if (&track == choose(video_track_, AVMEDIA_TYPE_VIDEO)) take_video(track, std::move(packet), now);

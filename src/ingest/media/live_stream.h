@@ -21,6 +21,7 @@ class LiveStream {
     // Each is called once at most, on one of the stream's threads.
     std::function<void()> on_first_picture = [] {};
     std::function<void(const Error& why)> on_end = [](const Error& /*why*/) {};
+    std::shared_ptr<Troubles> troubles = std::make_shared<Troubles>();
   };
 
   LiveStream(std::unique_ptr<Demuxer> demuxer, Options options);
@@ -33,8 +34,6 @@ class LiveStream {
   void end(const Error& why);
   bool ended() const { return ended_; }
   bool has_picture() const { return has_picture_; }
-  // Times that the transport has lost something.
-  uint64_t losses() const { return losses_; }
 
  private:
   friend class Playout;
@@ -62,7 +61,6 @@ class LiveStream {
   std::unique_ptr<Demuxer> demuxer_;
   Options options_;
   Time started_;
-  std::atomic<uint64_t> losses_ = 0;
 
   // For all below, and for the playouts.
   std::mutex mutex_;

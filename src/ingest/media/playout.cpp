@@ -169,7 +169,8 @@ std::optional<Take> Playout::take(const Order& order, const std::stop_token& sto
     return seen && (!flowing_ || tape_.reaches(head_ + used));
   });
 
-  flowing_ = tape_.covers(head_ + used);
+  if (std::exchange(flowing_, tape_.covers(head_ + used)) && !flowing_)
+    ++stream_->options_.troubles->sound_gaps;
   const sound::Samples heard = tape_.read(head_, used);
   head_ += used;
   const auto frames = pick_frames(end - period, period, order.frames);

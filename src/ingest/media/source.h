@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <optional>
 #include <stop_token>
@@ -53,6 +54,16 @@ inline void add_to_clip(h264::Clip& clip, const h264::Picture& picture) {
   clip.push_back(picture);
   if (clip.front().bounds() != clip.back().bounds()) std::ranges::fill(clip, h264::Picture(clip.back()));
 }
+
+// What has gone wrong with some streams, counted by their threads.
+struct Troubles {
+  // Times that the transport has lost something.
+  std::atomic<uint64_t> losses = 0;
+  // Times that sound which was flowing on air has broken off.
+  std::atomic<uint64_t> sound_gaps = 0;
+  // For want of CPU.
+  std::atomic<uint64_t> frames_left_out = 0;
+};
 
 class Source {
  public:

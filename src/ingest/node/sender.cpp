@@ -35,21 +35,23 @@ class Sender::Airing final : stage::FeedLine::Listener, public std::enable_share
     sender_.since_ = std::max(sender_.since_, line.since());
     spdlog::info("host {} is on air in {}", sender_.grant_.host, to_string(line.battle()));
     maker_ = std::make_shared<Maker>();
-    maker_->thread =
-        std::jthread([media, &rung = maker_->rung, stream = sender_.stream_, weak = weak_from_this(),
-                      post = sender_.surroundings_.post](const std::stop_token& stop) {
-          try {
-            Playout playout(stream);
-            Chunker chunker(playout, media);
-            while (const auto chunk = chunker.next(feed_size_for(media, rung), stop)) {
-              post([weak, chunk] {
-                if (const auto self = weak.lock(); self && self->line.open()) self->line.send(0, *chunk);
-              });
-            }
-          } catch (const Refusal& refusal) {
-            stream->end(refusal.error());
-          }
-        });
+    maker_->thread = std::jthread([media, &rung = maker_->rung, stream = sender_.stream_,
+                                   weak = weak_from_this(), post = sender_.surroundings_.post,
+                                   troubles = sender_.surroundings_.troubles](const std::stop_token& stop) {
+      try {
+        Playout playout(stream);
+        Chunker chunker(playout, media, troubles);
+        while (const auto chunk = chunker.next(feed_size_for(media, rung), stop)) {
+          post([weak, chunk] {
+            if (const auto self = weak.lock(); self && self->line.open()) self->line.send(0, *chunk);
+          });
+        }
+      } catch (const Refusal& refusal) {
+        stream->end(refusal.error());
+      } catch (const std::bad_alloc&) {
+        stream->end({Code::overloaded, "there is no memory for the stream"});
+      }
+    });
   }
 
   void on_chunk_answered(uint32_t /*number*/, const Error& /*answer*/) override {}
@@ -91,8 +93,8 @@ void Sender::start(std::unique_ptr<Demuxer> demuxer) {
     });
   };
   const auto on_end = [on_node](const Error& why) { on_node([why](Sender& self) { self.end(why); }); };
-  stream_ =
-      std::make_shared<LiveStream>(std::move(demuxer), LiveStream::Options{true, on_first_picture, on_end});
+  stream_ = std::make_shared<LiveStream>(
+      std::move(demuxer), LiveStream::Options{true, on_first_picture, on_end, surroundings_.troubles});
   stream_->start();
 }
 

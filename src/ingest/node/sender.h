@@ -18,6 +18,7 @@ class Sender : public std::enable_shared_from_this<Sender> {
     std::function<void(std::shared_ptr<void>)> discard;
     // A sender has its first picture, or has ended.
     std::function<void(Sender&)> on_change;
+    std::shared_ptr<Troubles> troubles = std::make_shared<Troubles>();
   };
 
   Sender(Surroundings& surroundings, Grant grant);
@@ -36,7 +37,6 @@ class Sender : public std::enable_shared_from_this<Sender> {
   const std::optional<Error>& ending() const { return ending_; }
   bool on_air() const;
   bool feeds(const BattleId& battle) const;
-  uint64_t losses() const { return stream_->losses(); }
 
  private:
   class Airing;
