@@ -16,4 +16,4 @@ A store that starts empty takes whatever one member still keeps. If the other ha
 
 **Rejected:** the same rule for an empty store. It sees one member with the result and one without, both when the lost disk had dropped it and when it still kept it.
 The rule would lose the result early in the second case (`KeptLongerByOne.AResultThatMostKeptSurvivesTheLossOfOneOfTheirDisks`), which is worse.
-A real fix needs each result's time in the log, so that all members drop it together.
+A real fix needs each result's time in the log, so that all members drop it together. [0.9.0 has one](../result-retention.md).

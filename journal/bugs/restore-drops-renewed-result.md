@@ -1,6 +1,6 @@
 # A result that the webhook took late goes before its new time
 
-Open.
+Fixed in 0.9.0, where [the log decides](../result-retention.md). This is how it stood in 0.8.0.
 
 - **Found by** a model-made test of the fixes to the result store. Release 0.7.0 has it too.
 - **Shows:** the webhook takes a result on day 20, while one member is down. That member drops it on day 30. On day 35 another is restored from a backup, and the result reads 404, 15 days early.

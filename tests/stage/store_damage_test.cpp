@@ -6,6 +6,7 @@
 #include "common/battles/rules.h"
 #include "stage/results/marks.h"
 #include "stage/rig.h"
+#include "stage/state/steps.h"
 #include "support/system.h"
 
 namespace duelcast::test {
@@ -560,6 +561,21 @@ TEST_F(KeptLongerByOne, AResultThatMostHaveDroppedDoesNotComeBackWithANewDisk) {
   sim.run_for(30s);
   ASSERT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
   restart(members[1], [&] { remove_all(path(members[1]).parent_path()); });
+  sim.run_for(5s);
+  ASSERT_TRUE(stores[members[0]].find(id));
+  EXPECT_FALSE(stores[members[1]].find(id));
+  EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
+}
+
+TEST_F(BrieflyKept, AResultThatAnEarlierReleaseDroppedDoesNotComeBack) {
+  sim.run_for(50s);
+  const stage::Step drop = stage::step::DropResults{stores[members[0]].find(id).value().kept_from + 1000};
+  replica_of(sim, leader_of(sim, kStageCell, 0))
+      .propose(0, Bytes(wire::encode(Format{8}, sim.wall_ms(), drop)));
+  for (const NodeId member : {members[1], members[2]})
+    stores[member].prune(stores[member].names(id.shard, 0, 1), 0, 100);
+  sim.run_for(15s);
+  restart(members[1], [] {});
   sim.run_for(5s);
   ASSERT_TRUE(stores[members[0]].find(id));
   EXPECT_FALSE(stores[members[1]].find(id));
