@@ -114,14 +114,14 @@ TEST_F(Victims, AnApartIsAnOutageOnlyIfItLeavesNoWay) {
   EXPECT_THAT(apart("edge", "stage"), ElementsAre(Loss{Outage::role, cell("stage0")}));
 }
 
-TEST_F(Victims, AMemberOfACellHasNewWorkOnlyIfItLeadsMore) {
+TEST_F(Victims, AMemberOfACellHasNewWorkOnlyIfItLeads) {
   const auto took = [&](const char* name, std::map<Rank, uint64_t> now) {
     return took_new_work(fleet_.node(name).member, loads_, {{name, now}});
   };
   EXPECT_FALSE(took("edge1", {{1, 4}}));
   EXPECT_TRUE(took("edge1", {{1, 4}, {2, 1}}));
-  EXPECT_FALSE(took("stage2", {{1, 2}, {2, 1}}));
-  EXPECT_TRUE(took("stage2", {{2, 2}}));
+  EXPECT_FALSE(took("stage2", {{1, 1}, {2, 1}}));
+  EXPECT_TRUE(took("stage2", {{1, 2}}));
 }
 
 }  // namespace

@@ -52,7 +52,19 @@ void Witness::violate(Promise promise, std::string example) {
 }
 
 void Witness::note_voter_silent() {
-  if (battle_record_ != nullptr) battle_record_->close.voter_fell_silent = true;
+  for (BattleRecord* battle : {battle_record_, other_record_}) {
+    if (battle != nullptr) battle->close.voter_fell_silent = true;
+  }
+}
+
+void Witness::vote_in_other(const BattleId& battle, Time now) {
+  recorder_.use_edge(battle, connection_.edge, now);
+  other_record_ = &recorder_.record().battles[battle];
+  if (may_be_silent(now)) note_voter_silent();
+}
+
+bool Witness::may_be_silent(Time now) const {
+  return impaired_ || link_.path() != nullptr || link_.down_since(now);
 }
 
 void Witness::begin_interruption(Time now) {
@@ -130,7 +142,7 @@ void Witness::on_join(Time now, const BattleId& battle, Layout layout, client::I
   if (connection_.served && connection_.lost == kNever) recorder_.use_edge(battle, connection_.edge, now);
   battle_ = battle;
   battle_record_ = &recorder_.record().battles[battle];
-  if (impaired_ || link_.path() != nullptr || link_.down_since(now)) note_voter_silent();
+  if (may_be_silent(now)) note_voter_silent();
   layout_ = layout;
   top_rung_asked_ = std::max<uint8_t>(top_rung_asked_, layout.rung());
   joining_ = intent;
@@ -233,8 +245,9 @@ void Witness::take_bridge(Time now, IndexRecord& index) {
   countdown_ends_ = std::min(countdown_ends_, countdown_end(index.header, now, media_->segment()));
   if (std::exchange(bridging_, true)) return;
   if (const Time since = on_time_at_ - kAfterFault; link_.troubled_since(since)) {
-    return scores().excuse(Promise::gapless,
-                           link_.down_since(since) ? Excuse::own_link : Excuse::lost_packets);
+    return scores().excuse(Promise::gapless, link_.loses_packets() && !link_.down_since(since)
+                                                 ? Excuse::lost_packets
+                                                 : Excuse::own_link);
   }
   plead({.kind = Plea::Kind::bridge, .edge = connection_.edge}, on_time_at_, now);
 }
@@ -435,7 +448,7 @@ void Witness::on_vote(Time now, const client::Cast& cast) {
   const bool goes_on = std::exchange(last_vote_timely_, timely) && timely_.back().battle == battle_.nonce &&
                        timely_.back().edge == edge && timely_.back().screen_behind == screen_behind_;
   if (timely && !goes_on) timely_.push_back({battle_.nonce, now, now, edge, screen_behind_});
-  if (cast.battle != battle_) recorder_.use_edge(cast.battle, edge, now);
+  if (cast.battle != battle_) vote_in_other(cast.battle, now);
   if (timely) timely_.back().until = now;
 }
 
@@ -464,7 +477,7 @@ Time Witness::link_failure_after(Time from) const {
 
 void Witness::on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) {
   // A duplicate, or a vote that was sent again elsewhere, has passed no `on_vote` there.
-  if (cast.battle != battle_) recorder_.use_edge(cast.battle, connection_.edge, now);
+  if (cast.battle != battle_) vote_in_other(cast.battle, now);
   recorder_.vote_answered(now, cast, answer, standing(cast));
 }
 

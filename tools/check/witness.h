@@ -128,6 +128,8 @@ class Witness final : public client::ViewerListener {
     }
   }
   void note_voter_silent();
+  bool may_be_silent(Time now) const;
+  void vote_in_other(const BattleId& battle, Time now);
 
   // What a viewer on a path needs for the short windows, once that has lost a packet.
   struct Packets {
@@ -139,6 +141,8 @@ class Witness final : public client::ViewerListener {
   const client::Viewer* client_ = nullptr;
   BattleId battle_;
   BattleRecord* battle_record_ = nullptr;
+  // The last battle in which it voted without watching.
+  BattleRecord* other_record_ = nullptr;
   std::optional<Media> media_;
   OwnLink link_;
   Meter meter_;

@@ -15,7 +15,9 @@ constexpr double kMostPartConnections = 8'000;
 constexpr double kEdgeClientCores = 46e-6;
 constexpr double kEdgeActionCores = 23e-6;
 constexpr double kPartClientCores = 30e-6;
-constexpr double kPartActionCores = 21e-6;
+constexpr double kPartActionCores = 27e-6;
+// A part needs the rest when all its viewers move at once.
+constexpr double kBusiestPart = 0.45;
 // How busy the other edges may be with all the work of slow ones.
 constexpr double kBusiestHelper = 0.7;
 // What one process carries with ease.
@@ -152,7 +154,7 @@ Sizing size_for(const Scenario& scenario, size_t cores) {
   const double carrying = scenario.has_phones() ? bits_per_s / kEasyPhoneBitsPerS : 0;
   const double playing = connections * kPartClientCores + demand.actions_per_s * kPartActionCores;
   sizing.parts =
-      count(std::max(connections / kMostPartConnections, std::min(playing / kEasyCores, 1.0 * cores)),
+      count(std::max(connections / kMostPartConnections, std::min(playing / kBusiestPart, 1.0 * cores)),
             std::max(easy, carrying) + feed_bits_per_s / kMostEdgeBitsPerS / 2, cores / 3.0);
   return sizing;
 }

@@ -169,7 +169,8 @@ bool took_new_work(const Member& node, const Loads& before, const Loads& now) {
   const auto& had = before.contains(node.name) ? before.at(node.name) : none;
   return std::ranges::any_of(now.at(node.name), [&](const auto& work) {
     const auto& [rank, load] = work;
-    return load > std::max<uint64_t>(had.contains(rank) ? had.at(rank) : 0, replicated(node.role) ? 1 : 0);
+    if (replicated(node.role)) return load > 1;
+    return !had.contains(rank) || load > had.at(rank);
   });
 }
 

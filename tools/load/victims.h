@@ -19,7 +19,8 @@ Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
 std::vector<std::vector<std::string>> by_machine(const FleetFile& fleet,
                                                  const std::vector<std::string>& names);
 
-// Whether the node has more of some battle than before. For a member of a cell, only leading counts.
+// Whether the node has more of some battle than before. A cell's member must lead a log, to which new battles
+// come.
 bool took_new_work(const Member& node, const Loads& before, const Loads& now);
 
 // Among the healthy nodes that serve the ranks, or all the healthy ones of a role if none of them does.

@@ -49,7 +49,10 @@ void ViewerPool::dismiss(Time now, Slot slot) {
 void ViewerPool::vote(Time now, const Action& action, ScriptedViewer& viewer) {
   VoteId id{mix64(key_, action.draw), action.draw};
   if (action.gift == 0) {
-    if (context_.scenario.votes.gift_share > 0) last_free_ids_[action.battle] = id;
+    // A vote that was held comes here again, and a gift may have taken its ID already.
+    if (context_.scenario.votes.gift_share > 0 && action.at > last_free_at_)
+      last_free_ids_[action.battle] = id;
+    last_free_at_ = std::max(last_free_at_, action.at);
     return viewer.vote(now, action, id);
   }
   // A vote is named by its kind too, so both must count.

@@ -60,6 +60,7 @@ class ViewerPool {
   absl::flat_hash_map<Slot, std::shared_ptr<ScriptedViewer>> viewers_;
   // The next gift takes that ID.
   absl::flat_hash_map<BattleNumber, VoteId> last_free_ids_;
+  Duration last_free_at_{};
   size_t served_ = 0;
 };
 

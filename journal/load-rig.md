@@ -1,0 +1,82 @@
+# The rig is neither the fault nor the excuse
+
+## The problem
+
+Runs of the peak failed for reasons of the generator's own, and some of the system's failures were hidden by it. We knew from the reports of local runs and of two runs on 64 machines.
+
+| Seen | Cause |
+|---|---|
+| Closes 15 and 25 s late, with `tally_out` | Local cells had three members, of which a leader and a machine are a majority |
+| 21,868 of 24,098 taps of a storm were not timed | The judge left out any outage, also one that no event had asked for |
+| The generator 2 s late, or out of descriptors | A part was planned for 14,000 viewers, each of whom may hold two sockets |
+| An edge spent 260 ms on the survey before a fault | It was asked about each of 40,000 battles, and scanned all its streams for each |
+| 14,213 viewers were shed, and one waited 27 s | A viewer could not leave its machine |
+| Nobody knew where 2,197 violations had been | The report had five examples of each promise |
+
+A fleet run also took three scripts from outside the project. One of them repeated the placement, to guess which machines the faults would take.
+
+## Slow nodes
+
+| Option | For | Against |
+|---|---|---|
+| A cgroup with a quota for each 50 ms | The kernel does it, exactly | Needs root and one of two interfaces. Some supervisors lose sight of a process that changes its cgroup. Not built |
+| Spinners pinned beside the victims | Real contention | The share depends on the scheduler's weights, and the generator is slowed too. Not built |
+| **SIGSTOP once the period's CPU is spent** | Needs no rights, and looks like stolen time: the clock moves and the kernel counts no wait | The kernel counts CPU at its ticks, so a period can overspend. That is owed in the next |
+
+A victim must take new work within a minute. Our first rule was "its load for some battle rises". It failed a tally member that had never lost a lane, since a new battle
+on the same lanes has the same load. A cell's member now only has to lead.
+
+## One command for a fleet
+
+| Option | Outcome |
+|---|---|
+| The first machine plans the fleet and sends it to the others | Refused. The line is not encrypted, and a machine would run what another tells it to |
+| A script that calls `duelcast fleet` and edits the file | That was the old way, and it needed its own placement |
+| **Each machine plans the same fleet from the list and a shared secret** | Chosen. The digest in each machine's greeting covers the whole file |
+
+A self-signed certificate cannot be made twice, as ECDSA signatures differ and OpenSSL wants the very same bytes in its store. So each machine derives one key from the secret, and writes an authority
+and a certificate under it.
+
+A machine that will fail keeps one edge. Removing edges moves battles, so the plan tries each edge and keeps one with which the real placement still dooms the same machines.
+
+The packed folder has 97 MB. The stubs for FFmpeg's unused libraries leave libssh2 and GnuTLS alone, since libcurl now starts them.
+
+`--watch-packets` is off by default. Its cost was not measured. Turn it on when a link is full and the roles' own figures do not say why.
+
+## The survey
+
+A prototype kept the question and answered it in one pass: 24 to 37 ms for an edge, where 20 are allowed. Most of that was reading 40,000 IDs. So the question went instead. An edge, relay or mixer lists its own battles,
+and a cell's member is asked about one battle of each shard.
+
+## Who may leave a machine
+
+A machine's link carries a fraction of its viewers, so they still begin on it. They follow any edge that sends them away, and they know one edge elsewhere. After 1.5 s without one they try all.
+With a blackout in the scenario, only the first of these holds. Everybody would otherwise leave at once, and fill links that real viewers never share.
+
+## Excuses that the measures do not name
+
+A model read the judge against the measures, and found these. Each is gone.
+
+- An outage of some battles left out the taps of all battles that the same fault hit.
+- Every tally member counted as a leader, so the loss of any was a spell.
+- A battle that was created ahead of its start had that lead added to its close's allowance, up to 5 s.
+- A vote that a full client skipped was not timed.
+
+## What the rehearsals found
+
+- A second try at the setup failed with "a battle with other settings has this ID". Each machine emptied its disks and started its nodes in one step, so a fresh member copied the old data from a machine that had not stopped yet.
+- Players read the first node's clock before it listened, in one start of 35. They now read it after all machines have said that their nodes are ready.
+- 16,000 viewers with TLS on 8 namespaces and 4 cores never got seated. The cores were full, links fell silent, and the handshakes kept them so.
+
+## Runs
+
+Each is one run on 4 cores of a busy host, which stole 0.2 to 1.2 of them. Media is thin, and mixing costs 0.2 ms.
+
+| Scenario | Scale | Where | Result |
+|---|---|---|---|
+| `peak-machines.toml` | 0.002, TLS | 6 + 2 namespaces | Broke down in the setup, as above |
+| `peak-machines.toml` | 0.001 | 6 + 2 namespaces | Passed. Hit viewers' taps 1.09 s |
+| `peak-machines.toml` | 0.001 | Local | Passed, 1.11 s |
+| `peak-faults.toml` | 0.001 | Local | Only the final failed, at 3.98 s: the close waits for a lost edge's voters |
+| `peak-slow.toml` | 0.001 | Local | Failed only the first rule for new work |
+| `top-battle-machines.toml` | 0.005 | Local | The final took 6.65 s. The one part was 0.21 s late at 0.67 cores, so parts are now planned for 0.45 |
