@@ -84,7 +84,8 @@ struct LaneState::Step {
     for (size_t i = 0; i < count + kAhead; ++i) {
       if (i < count && steps[i].box != nullptr) steps[i].hash = steps[i].box->ids.prepare(steps[i].vote.id);
       if (i < kAhead) continue;
-      answers.push_back(decide(steps[i - kAhead], head));
+      const Step& step = steps[i - kAhead];
+      answers.push_back(step.vote.limited() ? decide_limited(step, head) : decide<false>(step, head));
     }
   }
 }
@@ -100,6 +101,7 @@ void LaneState::begin_reign(uint32_t reign) {
   }
 }
 
+template <bool kLimited>
 inline VoteAnswer LaneState::decide(const Step& step, const tally::EntryHead& head) {
   Box* const box = step.box;
   const Vote& vote = step.vote;
@@ -108,11 +110,10 @@ inline VoteAnswer LaneState::decide(const Step& step, const tally::EntryHead& he
   const Spill* spill = box->shut ? spill_of(box->poll, head.round) : nullptr;
   const bool taking = box->status == Status::open && !barred && spill == nullptr && !box->full &&
                       box->ids.size() < step.most && ids_ < head.pause.lane;
-  const bool over_quota = vote.limited() && box->quota_left(vote, head.round) == 0;
+  const bool over_quota = kLimited && box->quota_left(vote, head.round) == 0;
   const IdSet::Counted first = !taking || over_quota ? box->ids.find(vote.id, step.hash)
-                               : vote.limited()
-                                   ? box->ids.insert_limited(vote.id, step.hash, vote.host, head.round)
-                                   : box->ids.insert(vote.id, step.hash, vote.host, vote.gift);
+                               : kLimited ? box->ids.insert_limited(vote.id, step.hash, vote.host, head.round)
+                                          : box->ids.insert(vote.id, step.hash, vote.host, vote.gift);
   if (first.host != kNoHost) return repeated(first, vote);
   if (spill != nullptr && (!spill->to.empty() || (!spill->everywhere && box->status == Status::open)))
     return kSpilled;
@@ -120,13 +121,18 @@ inline VoteAnswer LaneState::decide(const Step& step, const tally::EntryHead& he
   if (!taking) return {refuse(*box, head.share, spill != nullptr)};
   if (over_quota) return {Verdict::forbidden};
 
-  if (vote.limited()) box->spend(vote.id, head.round);
+  if (kLimited) box->spend(vote.id, head.round);
   if (vote.host >= box->points.size()) box->points.resize(vote.host + 1);
   Points& points = box->points[vote.host];
   (vote.gift == 0 ? points.free : points.gift) += vote.points();
   ++ids_;
   note_change(*box);
   return {Verdict::counted, vote.host};
+}
+
+// Out of line, so that the loop of `count` stays small for all other votes.
+[[gnu::noinline]] VoteAnswer LaneState::decide_limited(const Step& step, const tally::EntryHead& head) {
+  return decide<true>(step, head);
 }
 
 // Becoming full is a change like a count, so no voter is told until the stage has committed it.

@@ -146,7 +146,9 @@ class LaneState {
   const Spill* spill_of(const Poll& poll, uint32_t round) const;
   bool needs(const Spill& order) const;
   void begin_reign(uint32_t reign);
+  template <bool kLimited>
   VoteAnswer decide(const Step& step, const tally::EntryHead& head);
+  VoteAnswer decide_limited(const Step& step, const tally::EntryHead& head);
   Verdict refuse(Box& box, uint32_t share, bool capped);
   void finish_restoring();
   void note_change(Box& box);

@@ -86,7 +86,7 @@ class BatchReader {
 
   bool done() const { return reader_.rest().empty(); }
   // Sets `poll` and returns true only where the batch names a battle, as it does for its first vote.
-  bool read(Poll& poll, Vote& vote) {
+  [[gnu::always_inline]] bool read(Poll& poll, Vote& vote) {
     const auto tag = reader_.get<uint8_t>();
     const bool named = (tag & VoteTag::kSerial) != 0;
     if ((tag & VoteTag::kShard) != 0) reader_.get(shard_);
