@@ -56,6 +56,7 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
   sim.run_for(400ms);
   const std::string rematch = to_string(id_of(create()));
   ok("POST", battle + "/sign-off");
+  ok("PUT", battle + "/bans/troll");
   ok("POST", battle + "/end", kKey, R"({"next": ")" + rematch + "\"}");
   sim.run_for(3s);
   EXPECT_EQ(ok("POST", battle + "/votes", viewer, vote_body(2, "bo")),
@@ -223,7 +224,7 @@ TEST_F(Door, EveryDescribedCallExistsAndOpensOnlyToItsCallersAndTheirBattle) {
               1);
     using fmt::arg;
     const std::string target =
-        fmt::format(fmt::runtime(path), arg("battle", to_string(id)), arg("host", "ana"),
+        fmt::format(fmt::runtime(path), arg("battle", to_string(id)), arg("host", "ana"), arg("sub", "troll"),
                     arg("gift", to_string(VoteId{})), arg("layout", "grid.portrait0"),
                     arg("size", "portrait0"), arg("index", 0), arg("signature", std::string(32, '0')));
     if (callers.empty()) {

@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
+#include <set>
 
 #include "common/media/codec.h"
 
@@ -11,6 +12,8 @@ namespace {
 
 constexpr size_t kMaxNameBytes = 128;
 constexpr size_t kMaxReferenceBytes = 256;
+// Each change of a battle takes the list to every node that watches it.
+constexpr size_t kMaxBans = 1000;
 constexpr size_t kMaxFormerNames = 64;
 // Longer than any cut is kept.
 constexpr Duration kFormerNamesKept = 900s;
@@ -152,6 +155,10 @@ struct Amendment {
     return battle.phase == Phase::voting && !std::exchange(battle.signed_off, true);
   }
 
+  bool operator()(const command::Ban& ban) const {
+    return battle.phase != Phase::ended && add_bans(battle.banned, ban.people);
+  }
+
   bool operator()(const command::NameNext& command) const {
     check_next(battle.id, command.next);
     if (command.next == battle.next) return false;
@@ -264,6 +271,14 @@ std::string to_string(const Thing& thing) {
 bool wish_holds(Battle battle, const command::Command& command) {
   const auto* end = std::get_if<command::End>(&command);
   return !amend(battle, end != nullptr ? command::NameNext{end->next} : command, 0);
+}
+
+bool add_bans(std::vector<uint64_t>& banned, std::span<const uint64_t> people) {
+  std::set<uint64_t> all(banned.begin(), banned.end());
+  all.insert(people.begin(), people.end());
+  require(all.size() <= kMaxBans, Code::conflict, "a battle can ban ", kMaxBans,
+          " viewers, those of the battles before it included");
+  return std::exchange(banned, {all.begin(), all.end()}).size() < all.size();
 }
 
 const Host* find_host(const Battle& battle, std::string_view id) {

@@ -40,6 +40,9 @@ bool wish_holds(Battle battle, const command::Command& command);
 inline Error no_such_battle() { return {Code::unknown_battle, "no battle has this ID"}; }
 
 // Null if the battle never had that host.
+// Keeps `banned` in order, and says whether it has grown. Throws Refusal(conflict) if it would be too long.
+bool add_bans(std::vector<uint64_t>& banned, std::span<const uint64_t> people);
+
 const Host* find_host(const Battle& battle, std::string_view id);
 
 }  // namespace duelcast::stage

@@ -58,8 +58,16 @@ struct NameNext {
 struct SignOff {
   static constexpr Format kSince = 9;
 };
+// Keeps these viewers out. It changes nothing in a battle that has ended.
+struct Ban {
+  static constexpr Format kSince = 9;
+  // See person_of.
+  std::vector<uint64_t> people;
+  // If the battle is unknown, it gets these bans when it is created.
+  bool ahead = false;
+};
 
 using Command = std::variant<Create, Read, SeatHost, UnseatHost, BlankHost, Close, End, TakeDown, NameNext,
-                             MuteHost, SignOff>;
+                             MuteHost, SignOff, Ban>;
 
 }  // namespace duelcast::command

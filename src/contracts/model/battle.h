@@ -218,7 +218,10 @@ struct Battle {
   bool signed_off = false;
   // Set once, with the final. Results of releases before 0.9.0 lack it, so read `winners()`.
   std::optional<HostSet> fixed_winners{};
+  // The viewers who are kept out, in rising order. See person_of.
+  std::vector<uint64_t> banned{};
 
+  bool bans(uint64_t person) const { return std::ranges::binary_search(banned, person); }
   HostSet removed_hosts() const {
     HostSet removed = 0;
     for (size_t host = 0; host < hosts.size(); ++host) removed |= hosts[host].removed ? only_host(host) : 0;

@@ -11,7 +11,8 @@ namespace duelcast {
 // Stands for a `sub`, and is never 0. It is stored, so every release must give the same.
 inline uint64_t person_of(std::string_view sub) { return std::max<uint64_t>(hash64(sub), 1); }
 
-// What a checked token allows: one battle, or every battle that a room is in. A removed host's opens none.
+// What a checked token allows: one battle, or every battle that a room is in. A removed host's opens none,
+// nor does a banned viewer's.
 struct Grant {
   std::optional<BattleId> battle;
   std::string room;
@@ -26,12 +27,14 @@ struct Grant {
   uint64_t key = 0;
   // Stands for the `sub` of a viewer, which a renewal keeps. 0 if it has none.
   uint64_t subject = 0;
-  // The same with or without a `jti`. Limits on free votes go by it.
+  // The same with or without a `jti`. Limits on free votes and bans go by it.
   uint64_t person = 0;
 
+  bool banned_in(const Battle& candidate) const { return candidate.bans(person) && host.empty(); }
   bool opens(const Battle& candidate) const {
-    const auto banned = [this](const Host& member) { return member.removed && member.spec.id == host; };
-    if (!host.empty() && std::ranges::any_of(candidate.hosts, banned)) return false;
+    if (banned_in(candidate)) return false;
+    const auto removed = [this](const Host& member) { return member.removed && member.spec.id == host; };
+    if (!host.empty() && std::ranges::any_of(candidate.hosts, removed)) return false;
     if (battle) return *battle == candidate.id;
     for (const Host& member : candidate.hosts) {
       if (!room.empty() && member.spec.room == room) return true;

@@ -235,6 +235,7 @@ json::object battle_to_json(const Battle& battle, bool for_platform) {
   add_voter_count(battle.voter_count, out);
   if (for_platform) {
     add_on_air(battle, out);
+    if (!battle.banned.empty()) out["banned_viewers"] = battle.banned.size();
   } else {
     out.erase("reference");
     out.erase("rooms");

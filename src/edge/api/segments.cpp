@@ -28,8 +28,10 @@ void segment(const Call& call) {
   };
   const Reply<Edge::Fetched> reply = then<Edge::Fetched>(call.respond, answer);
   if (!mixer) {
-    return call.if_allowed(
-        [&edge = call.edge, rendition, index, reply] { edge.fetch(rendition, index, reply); });
+    const auto fetch = [&edge = call.edge, rendition, index, reply] { edge.fetch(rendition, index, reply); };
+    // Even the battle's own token may be a banned viewer's.
+    return call.from_platform() ? fetch()
+                                : call.with_battle([fetch](const BattlePtr& /*battle*/) { fetch(); });
   }
   if (!call.from_platform()) throw Refusal(Code::forbidden, "only the platform may choose a mixer");
   if (!index) throw Refusal(Code::malformed, "choosing a mixer needs an index, not newest");

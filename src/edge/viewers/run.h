@@ -36,6 +36,7 @@ class Run {
   void end(Code code, bool by_viewer = false);
 
   const BattleId& battle_id() const { return join_.battle; }
+  bool bans(const Grant& grant) const { return battle_ && grant.banned_in(battle()); }
   bool over() const { return over_; }
   // Its viewer seemed gone, and others have taken its place.
   bool displaced() const { return displaced_; }

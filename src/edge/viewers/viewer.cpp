@@ -286,6 +286,7 @@ void Viewer::step() {
   if (closed_) return;
   const Time now = audience_.node().now();
   if (outlet_.flooded()) return close(Code::rate_limited, "too many requests");
+  if (run_ && run_->bans(grant_)) return close(Code::forbidden, "this viewer is banned from the battle");
   seat_if_idle(now);
   Time wake = run_ ? run_->step(now) : idle_at_;
   if (run_ && run_->displaced()) return close(Code::overloaded, "go on at another edge");

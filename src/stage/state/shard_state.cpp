@@ -362,6 +362,8 @@ class ShardState::Applier {
     // The battle may be among the results that the leader did not search.
     if (step.searched < books_.retired)
       throw Refusal(Code::unavailable, "the stage is still gathering its stored results");
+    if (const auto* ban = std::get_if<command::Ban>(&step.command); ban != nullptr && ban->ahead)
+      books_.early_bans.add(step.battle, ban->people, wall_ms_);
     const auto* command = std::get_if<command::Create>(&step.command);
     if (command == nullptr) throw Refusal(Code::unknown_battle, no_such_battle().message);
     BattleState state{new_battle(step.battle, command->spec, wall_ms_), {step.window}};
@@ -370,6 +372,7 @@ class ShardState::Applier {
     state.rank = books_.created++;
     state.battle.request_hash = command->request_hash;
     state.battle.next = command->next;
+    state.battle.banned = books_.early_bans.take(step.battle);
     state.battle.keep_ids_ms = step.keep_ids_ms;
     state.maxima.resize(step.lanes.size());
     if (format_ == 1) state.unheard = step.lanes;

@@ -8,6 +8,7 @@
 #include "contracts/model/deadlines.h"
 #include "runtime/log/replica.h"
 #include "stage/state/battle_state.h"
+#include "stage/state/early_bans.h"
 #include "stage/state/retention.h"
 
 namespace duelcast::stage {
@@ -72,6 +73,7 @@ struct ShardBooks {
   std::vector<uint64_t> doubted{};
   wire::Since<9> since9{};
   Retention retention{};
+  EarlyBans early_bans{};
 
   // Whether that result is kept, even if its sequence is dropped.
   bool spares(const FinalName& name) const;

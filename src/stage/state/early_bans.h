@@ -1,0 +1,27 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "contracts/model/battle.h"
+
+namespace duelcast::stage {
+
+// The bans of battles that have been named as the next, and not created yet.
+struct EarlyBans {
+  // Longer than any battle, whose next is mostly created at its end.
+  static constexpr Duration kKept = 48h;
+  static constexpr size_t kMostBattles = 4096;
+
+  struct Entry {
+    std::vector<uint64_t> people;
+    WallMs changed_ms = 0;
+  };
+
+  // Throws Refusal if there is no room.
+  void add(const BattleId& battle, std::span<const uint64_t> people, WallMs now);
+  std::vector<uint64_t> take(const BattleId& battle);
+
+  absl::btree_map<BattleId, Entry> battles;
+};
+
+}  // namespace duelcast::stage

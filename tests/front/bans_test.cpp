@@ -1,0 +1,128 @@
+// A viewer's ban, in its battle and in those that follow.
+#include <fmt/format.h>
+
+#include "contracts/protocol/messages.h"
+#include "front/door.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::StartsWith;
+
+class Bans : public Door {
+ protected:
+  // The signer writes `host` as the `sub`.
+  std::string token_of(const std::string& sub, Grant grant = {.room = "ana"}) const {
+    grant.host = sub;
+    return sign_token(kTokenKey,
+                      {TokenRole::viewer, grant, static_cast<int64_t>(sim.wall_ms() / 1000 + 600)});
+  }
+  std::string mint() { return ok("POST", "/v1/battle-ids").at("id").as_string().c_str(); }
+  static std::string at(const std::string& id) { return "/v1/battles/" + id; }
+  static std::string next_is(const std::string& id) { return fmt::format(R"({{"next": "{}"}})", id); }
+  void create_at(const std::string& id, const std::string& next = "") {
+    ok("PUT", at(id), kKey,
+       fmt::format(
+           R"({{"hosts": [{{"id": "ana", "room": "ana"}}, {{"id": "bo"}}], "result_s": 0, "next": {}}})",
+           next.empty() ? "null" : '"' + next + '"'));
+  }
+  bool keeps_out(const std::string& id, const std::string& sub) {
+    sim.run_for(100ms);
+    return call("GET", at(id), token_of(sub)).result_int() == 403;
+  }
+  Peer watch(const std::string& battle, const std::string& credential) {
+    Peer peer = open_socket("/v1/watch", credential);
+    peer.send(client_frame(protocol::encode(protocol::Join{1, id_of(battle)})));
+    return peer;
+  }
+};
+
+TEST_F(Bans, OneEndsTheViewersSocketsAndRefusesAllItsTokens) {
+  const std::string battle = create(R"("media": {"codec": "h264"})");
+  const std::array tokens = {token_of("a/é"), token_of("a/é", {id_of(battle)}),
+                             token_of("a/é", {.room = "bo", .only_watches = true})};
+  const auto vote = [](uint64_t id) {
+    return fmt::format(R"({{"id": "{}", "host": "bo"}})", to_string(VoteId{id, 0}));
+  };
+  std::deque<Peer> sockets;
+  for (const std::string& own : tokens) next<protocol::Joined>(sockets.emplace_back(watch(battle, own)));
+  Peer other = watch(battle, token_of("fan"));
+  next<protocol::Joined>(other);
+  ok("POST", battle + "/votes", tokens[0], vote(1));
+
+  for (int again = 0; again < 2; ++again)
+    EXPECT_EQ(ok("PUT", battle + "/bans/a%2F%C3%A9").at("banned_viewers"), 1);
+  for (Peer& socket : sockets) EXPECT_EQ(next<protocol::Goodbye>(socket).code, Code::forbidden);
+  for (const std::string& own : tokens) {
+    for (const char* path :
+         {"", "/segments/grid.portrait0/newest", "/init/portrait0.mp4", "/hls/grid.portrait0.m3u8"})
+      EXPECT_THAT(refusal("GET", battle + path, own), StartsWith("403")) << path;
+    EXPECT_THAT(refusal("POST", battle + "/votes", own, vote(2)), StartsWith("403"));
+    Peer back = watch(battle, own);
+    EXPECT_EQ(next<protocol::JoinRefused>(back).code, Code::forbidden);
+    back.send(client_frame(protocol::encode(protocol::CastVote{1, id_of(battle), {3, 0}, 1})));
+    EXPECT_EQ(next<protocol::VoteAnswers>(back).items.at(0).answer.verdict, Verdict::forbidden);
+  }
+  other.send(client_frame(protocol::encode(protocol::CastVote{1, id_of(battle), {4, 0}, 1})));
+  EXPECT_EQ(next<protocol::VoteAnswers>(other).items.at(0).answer.verdict, Verdict::counted);
+  ok("PUT", battle + "/bans/bo");
+  sim.run_for(100ms);
+  EXPECT_FALSE(ok("GET", battle, token({id_of(battle), "", "bo"})).as_object().contains("banned_viewers"));
+  ok("POST", battle + "/close");
+  EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/1/points"), 2);
+}
+
+TEST_F(Bans, OneFollowsInEveryOrderOfBanningNamingAndCreating) {
+  std::string order = "bcn";
+  do {
+    const std::string first = mint();
+    const std::string second = mint();
+    const std::string third = mint();
+    create_at(first);
+    for (const char step : order) {
+      if (step == 'b') ok("PUT", at(first) + "/bans/troll");
+      if (step == 'c') create_at(second, third);
+      if (step == 'n') ok("PUT", at(first) + "/next", kKey, next_is(second));
+    }
+    create_at(third, first);
+    for (const std::string& id : {first, second, third}) {
+      EXPECT_TRUE(keeps_out(id, "troll")) << order;
+      EXPECT_FALSE(keeps_out(id, "fan")) << order;
+    }
+    ok("PUT", at(second) + "/bans/fan");
+  } while (std::ranges::next_permutation(order).found);
+  EXPECT_FALSE(keeps_out(to_string(id_of(create())), "troll"));
+}
+
+TEST_F(Bans, OneThatComesAfterTheEndGoesToTheNextBattleIfThereIsOne) {
+  const std::string first = mint();
+  const std::string second = mint();
+  create_at(first);
+  ok("PUT", at(first) + "/bans/early");
+  ok("POST", at(first) + "/end", kKey, next_is(second));
+  sim.run_for(200s);
+  ok("PUT", at(first) + "/bans/late");
+  create_at(second);
+  EXPECT_TRUE(keeps_out(second, "early"));
+  EXPECT_TRUE(keeps_out(second, "late"));
+  ok("POST", at(second) + "/take-down");
+  ok("PUT", at(first) + "/bans/late");
+  EXPECT_THAT(refusal("PUT", at(first) + "/bans/too-late"),
+              testing::HasSubstr("ended: the battle has ended"));
+}
+
+TEST_F(Bans, BadOnesAreRefusedByNameAndChangeNothing) {
+  const std::string id = mint();
+  EXPECT_THAT(refusal("PUT", at(id) + "/bans/troll"), StartsWith("404 unknown_battle"));
+  create_at(id);
+  EXPECT_THAT(refusal("PUT", at(id) + "/bans/troll", kKey, R"({"for_s": 60})"), StartsWith("400 malformed"));
+  EXPECT_THAT(refusal("PUT", at(id) + "/bans/%FF"), StartsWith("400 malformed"));
+  EXPECT_FALSE(keeps_out(id, "troll"));
+  for (int sub = 0; sub < 1000; ++sub) ok("PUT", fmt::format("{}/bans/{}", at(id), sub));
+  EXPECT_THAT(refusal("PUT", at(id) + "/bans/troll"),
+              StartsWith("409 conflict: a battle can ban 1000 viewers"));
+  EXPECT_EQ(ok("PUT", at(id) + "/bans/7").at("banned_viewers"), 1000);
+}
+
+}  // namespace
+}  // namespace duelcast::test
