@@ -162,17 +162,18 @@ TEST_F(Door, AnIdThatIsSentAgainWithOtherPointsIsToldWhatItCounted) {
   EXPECT_EQ(points_of(1, R"(, "points": 4294967295)"), 4'294'967'295);
   EXPECT_EQ(points_of(1, R"(, "points": 7)"), 4'294'967'295);
   EXPECT_EQ(points_of(2, ""), 1);
-  EXPECT_EQ(points_of(2, R"(, "points": 7)"), 1);
+  EXPECT_EQ(points_of(2, R"(, "points": 7)"), 7);
+  EXPECT_EQ(points_of(2, ""), 1);
 
   Peer bulk = open_socket("/v1/votes", kKey);
   const std::vector<VoteId> ids{{3, 0xab}, {1, 0xab}, {2, 0xab}, {2, 0xab}};
   bulk.send(client_frame(
-      protocol::encode(protocol::BulkVotes{5, {{id_of(battle), ids, {0, 0, 0, 0}, {9, 0, 0, 9}}}})));
+      protocol::encode(protocol::BulkVotes{5, {{id_of(battle), ids, {0, 0, 0, 0}, {9, 5, 0, 9}}}})));
   using namespace std::string_literals;
   EXPECT_EQ(bulk.message().payload,
             "\x31\5\0\0\0"                       // BulkAnswers to batch 5
             "\4\0\0\1\1\1\1\1\1"                 // four verdicts and hosts
-            "\2\1\xff\xff\xff\xff\3\1\0\0\0"s);  // two positions and points
+            "\2\1\xff\xff\xff\xff\3\7\0\0\0"s);  // two positions and points
 }
 
 TEST_F(Door, ASegmentIsImmutableAndTheSameFromEachMixer) {
