@@ -50,3 +50,28 @@ With callers retrying, the old `random` upstream with `max_fails=0` would send a
 So calls now leave a failed edge out for 10 s, as players did. The cost is that votes which wait 2 s for a stage also mark edges, and HTTP calls at the shared name then use fewer edges for a while. If all are marked, all are used.
 Sockets at the edges' own paths are not affected.
 
+## What it gained
+
+`tests/bugs/api/given-up-call.py` holds up 100 calls in six ways: directly, and behind nginx and HAProxy with and without TLS. None undoes a later one. With 0.8.0's program behind the same ordinary recipes, 86 did.
+
+One caller blanked and unblanked a host 150 times, one call after another, on a busy machine with cells of three. 0.8.0 had its own recipe. These are the medians of three alternate runs, in ms, with the 99th percentiles in brackets.
+A battle with 32 hosts was within 4 ms of these medians.
+
+| Way | 0.8.0 | Now |
+|---|---|---|
+| Directly | 24.7 (46), 24.6 (44), 23.9 (34) | 15.9 (27), 16.3 (32), 18.9 (24) |
+| nginx with TLS | 55.1 (90), 58.3 (104), 57.0 (79) | 16.4 (24), 17.6 (29), 16.3 (24) |
+
+Directly, the gain is the fence's round trip and the probe. Behind nginx it is also the handshake, the second pass and the 25 ms. The parts were not timed apart.
+
+## What it costs
+
+- Back ends that change a thing twice must send the header, or get 428.
+- A battle that runs across the upgrade starts with no revisions, so the first call about each thing after it is served without a tag.
+- A frozen edge's share of calls now fails once in 10 s behind nginx, and the caller repeats them. nginx used to hide that.
+
+## What went wrong on the way
+
+- The recipes' tests first asked a new proxy for `/`, to see that it was up. With a recipe that remembers failures, that request marked the silent edge, and the gifts never met it. They now only connect.
+- The checker's case `held-calls` found no undone call in 0.8.0 behind HAProxy, where we expected some. Its callers' closes are never lost, and the fences saw them. It does find them in a build without the check of the tag: 7 reads of 57,842.
+- The new timing made one of the simulator's 120 seeds close 4 ms beyond its allowance, just after a partition. It passed again a few commits later with no fix, so that rare wait remains.

@@ -46,6 +46,8 @@ export class Duelcast {
     const headers = new Headers({ Authorization: `Bearer ${this.platformKey}` });
     for (let attempt = 1; ; attempt++) {
       const edge = this.edge;
+      // It outvotes an edge's clock that is far ahead.
+      headers.set("Duelcast-Timestamp", String(Math.floor(Date.now() / 1000)));
       const { status, text, tag } = await fetch(`${this.edges[edge]}/v1/${path}`, {
         method,
         headers,

@@ -73,6 +73,27 @@ TEST_P(RewoundWithStores, NewBattlesCountTheirVotesAndKeepTheirResults) {
 
 INSTANTIATE_TEST_SUITE_P(OldStores, RewoundWithStores, testing::Range<size_t>(0, 4));
 
+TEST_F(Rewound, ACallWithATagOfTheLostHistoryUndoesNothing) {
+  const BattleId id = start(1);
+  const auto ask = [&](const command::Command& command, const std::optional<command::Tag>& seen = {}) {
+    std::optional<StageClient::Ruling> ruling;
+    edges[0]->client.run(id, command, seen, [&](const StageClient::Ruling& given) { ruling = given; });
+    wait_for([&] { return ruling.has_value(); });
+    return *ruling;
+  };
+  const command::Tag kept = ask(command::MuteHost{"host0"}).tag;
+  back_up();
+  ask(command::MuteHost{"host1"});
+  const command::Tag lost = ask(command::BlankHost{"host0"}).tag;
+  restore();
+  must(id, command::BlankHost{"host0"});
+  for (int other = 0; other < 3; ++other) {
+    EXPECT_EQ(ask(command::BlankHost{"host0", false}, lost).error.code, Code::precondition_failed);
+    must(id, command::MuteHost{"host1"});
+  }
+  EXPECT_EQ(ask(command::MuteHost{"host0", false}, kept).error.code, Code::ok);
+}
+
 TEST_F(Rewound, AReopenedBattleKeepsItsPublishedFinalAndIsPostedAgain) {
   for (const size_t old_stores : {0, 2}) {
     const BattleId id = start(5);

@@ -1,0 +1,24 @@
+/** When the close and the final came. */
+export function checkClose(world, battle) {
+  const { T, judge, during, paused, near, faulty } = world;
+  const { b, B, last, final, closed, finalSeen, stop, byCall, onTime, late } = battle;
+  if (!byCall && final) {
+    judge("no timed close is early", late >= -100, () => `${B} ${-late} ms early${near(b.made, closed)}`);
+    const spells = during(last.created_ms, closed, 1500, (span) => !span.own),
+      allowed = 1000 + spells.reduce((sum, span) => sum + Math.max(span.to, span.ready ?? 0) - span.from + 6500, 0);
+    judge(
+      "~a close is late only by its spells",
+      late <= Math.min(allowed, 65000),
+      () => `${B} ${late} ms late at ${T(closed)}${near(b.made, closed)}`,
+      () => paused(onTime, closed),
+    );
+    judge("`forced` only after 60 s", last.outcome !== "forced" || late >= 59000, () => `${B} ${late} ms late`);
+  }
+  if (stop?.status === 200 && byCall)
+    judge(
+      "~a call's close gives the final at once",
+      finalSeen - stop.t1 < 1000,
+      () => `${B} ${stop.what} at ${T(stop.t1)}, final at ${T(finalSeen)}`,
+      () => faulty(stop.t0, finalSeen),
+    );
+}
