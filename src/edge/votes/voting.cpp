@@ -67,6 +67,8 @@ Voting::Voting(Node& node, Leaders& leaders, Battles& battles)
     : node_(node), battles_(battles), router_(node, leaders) {
   battles.hear_changes([this](const Battle& battle) {
     if (awaits_final(battle)) routes_.erase(battle.id);
+    // From now on they hold up its close.
+    if (unchecked_.contains(battle.id)) review_kept_.set_soon();
   });
 }
 
