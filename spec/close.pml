@@ -19,7 +19,7 @@
  * a while. Asserted: the final has every tapped vote, unless its voter left and its edge died. With MINORITY one voter
  * alone may be cut off while no edge is lost. That fails, and no rule can mend it without letting one silent token
  * hold the close. The same holds for an edge that is out of reach while other voters are heard, which acts as
- * LOST_IS_DEAD does. A voter here stands for four or more, and the stage has been told of each before its edge is lost.
+ * LOST_IS_DEAD does. A voter here stands for four or more, and each is in the roster. roster.pml has the count.
  *
  * VOTES (2 or 3), ENTRIES (votes sent and lane leaders replaced) and QUEUE (messages under way) bound the search.
  *
@@ -37,7 +37,7 @@
  *   EDGE_VOUCHES       an edge that is well stands in for the voters (with VOTERS)
  *   NO_STRAGGLERS      the wait ends when the first voter is back (with VOTERS)
  *   PONG_IS_SETTLED    the votes that came with a late pong are not waited for (with VOTERS)
- *   SAMPLE_DIES        the close forgets the voters of an edge that has died (with VOTERS)
+ *   ROSTER_DIES        the close forgets the voters of an edge that has died (with VOTERS)
  *   LOST_IS_DEAD       the close ends without an edge that is out of reach, though it hears no voter (with VOTERS)
  *   RETRY_DROPS        an edge drops a vote that its lane answered `retry` (with VOTERS)
  */
@@ -250,7 +250,7 @@ inline done() {
 #define ATTENDED ((awaited & ~heard) == 0)
 #endif
 
-#ifdef SAMPLE_DIES
+#ifdef ROSTER_DIES
 #define STRANDED 0
 #else
 #define STRANDED (awaited | cut_off)

@@ -32,14 +32,14 @@ void CallRelay::take(const CallPost::Address& from, const calls::Mark& mark) {
   const auto found = entries_.find(mark.battle);
   if (found == entries_.end()) return;
   found->second.roll.take(from, mark);
+  std::ranges::copy(mark.reports, std::back_inserter(found->second.reports));
   if (found->second.roll.complete()) answer(found->second);
 }
 
 void CallRelay::answer(Entry& entry) {
   if (entry.callers.empty()) return;
   calls::Mark sum = entry.roll.sum();
-  sum.voters = entry.roll.voters();
-  sum.arrivals = entry.roll.arrivals();
+  sum.reports = std::exchange(entry.reports, {});
   for (const CallPost::Address& caller : std::exchange(entry.callers, {})) post_.send(caller, sum);
 }
 

@@ -20,6 +20,7 @@ class CallRelay {
     Time lost = kLongAgo;
     // They wait for an answer to the last call. There are two while this relay changes its parent.
     std::vector<CallPost::Address> callers{};
+    std::vector<roster::Report> reports{};
   };
 
   Entry& entry_for(const BattleId& id);

@@ -41,6 +41,9 @@ class Leader {
       term_.propose(request);
     } else if constexpr (std::is_same_v<Request, step::AddChunk>) {
       desk_.add_chunk(request);
+    } else if constexpr (std::is_same_v<Request, roster::Report>) {
+      request.way.push_back(from);
+      cutter_.take(request);
     } else {
       watchers_.take(from, request);
     }

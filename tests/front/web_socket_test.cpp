@@ -40,6 +40,7 @@ class Echo : public Session {
     socket_.send(frame_of(message));
     if (message == "close") socket_.close();
   }
+  void on_pong(uint16_t payload) override { socket_.send(frame_of("pong " + std::to_string(payload))); }
   size_t max_message_bytes() const override { return 300'000; }
 
  private:
@@ -93,16 +94,16 @@ INSTANTIATE_TEST_SUITE_P(, Sockets, testing::Bool(),
 
 TEST_P(Sockets, ASessionLearnsOfPongsAndOfHowItsClientWent) {
   using enum Socket::Ending;
-  for (const Socket::Ending way : {end_of_stream, close_frame, broken}) {
+  for (const Socket::Ending way : {end_of_stream, close_frame, going_away, broken}) {
     std::optional<Peer> peer = connect();
     peer->send(client_frame("\x01\x02", 0x8a) + client_frame("odd", 0x8a) + client_frame("echo"));
-    peer->message();
-    EXPECT_EQ(sockets.at(0)->take_pong(), 0x201);
-    EXPECT_EQ(sockets.at(0)->take_pong(), std::nullopt);
+    EXPECT_EQ(peer->message().payload, "pong 513");
+    EXPECT_EQ(peer->message().payload, "echo");
     if (way == close_frame) peer->send(client_frame("", 0x88));
+    if (way == going_away) peer->send(client_frame("\x03\xe9", 0x88));
     // A close with unread bytes is a reset.
     if (way == broken) sockets.at(0)->send(frame_of("unread"));
-    if (way != close_frame) peer.reset();
+    if (way < close_frame) peer.reset();
     loop.until([&] { return sockets.empty(); });
     EXPECT_EQ(ending, way);
   }

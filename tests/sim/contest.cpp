@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 namespace duelcast::test {
 
 Contest::Contest(uint64_t seed, Duration lag, const Shape& shape, Duration voting,
@@ -31,7 +33,7 @@ void Contest::part(const std::vector<NodeId>& some, const std::vector<NodeId>& o
   }
 }
 
-Duration Contest::judge() {
+Duration Contest::judge(size_t short_voters) {
   cluster.await(
       "the result", [&] { return on_screen().phase == Phase::result; }, 30s);
   cluster.run_for(lag_ + 500ms);
@@ -42,7 +44,7 @@ Duration Contest::judge() {
         Cluster::patience_for_answers(*viewer));
   const BattlePtr final = *cluster.command(battle, command::Read{});
   size_t timely = 0;
-  size_t timely_lost = 0;
+  std::set<const SimViewer*> lacking;
   size_t late = 0;
   size_t late_saved = 0;
   uint64_t saved = 0;
@@ -50,12 +52,16 @@ Duration Contest::judge() {
     const bool counts = tap.viewer->answers.at(tap.id).saved();
     saved += counts ? 1 : 0;
     timely += tap.timely ? 1 : 0;
-    timely_lost += tap.timely && !counts ? 1 : 0;
+    if (tap.timely && !counts) lacking.insert(tap.viewer);
     late += tap.when > final->closed_ms ? 1 : 0;
     late_saved += tap.when > final->closed_ms && counts ? 1 : 0;
   }
   EXPECT_GT(timely, 30);
-  EXPECT_EQ(timely_lost, 0) << "of " << timely << '\n' << cluster.story();
+  const size_t timely_lost = lacking.size();
+  EXPECT_EQ(timely_lost, short_voters) << cluster.story();
+  if (short_voters > 0) {
+    EXPECT_EQ(final->voter_count.value().unheard, short_voters);
+  }
   EXPECT_GT(late, 0);
   EXPECT_EQ(late_saved, 0) << cluster.story();
   EXPECT_EQ(final->points.at(0).total(), saved) << cluster.story();

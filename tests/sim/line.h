@@ -25,7 +25,6 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   void send(std::string_view frames, const SharedFrame* shared) override;
   size_t unsent() override;
   Flight flight() override;
-  std::optional<uint16_t> take_pong() override { return std::exchange(pong_, {}); }
   Ending ending() const override { return ending_; }
   void close() override;
 
@@ -70,7 +69,6 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   Duration waited_{};
   Duration least_latency_ = 1h;
   uint32_t resends_ = 0;
-  std::optional<uint16_t> pong_;
   Ending ending_ = Ending::broken;
   bool client_gone_ = false;
   bool address_gone_ = false;
@@ -105,6 +103,8 @@ class Line final : public client::Transport {
   bool proxied = false;
   // If not, the edge sees a viewer that sends no reports.
   bool reports = true;
+  // If not, its Leave is not sent.
+  bool says_leave = true;
   // One way. Each packet takes up to a quarter longer.
   Duration latency = 5ms;
   // Towards the client. 0 is no limit.

@@ -15,6 +15,7 @@ client::Edges edges_from(const Machines& machines, client::EdgeNumber first) {
 
 SimViewer::SimViewer(Machines& machines, check::Recorder& recorder, client::EdgeNumber edge, Grant grant)
     : machines_(machines),
+      recorder_(recorder),
       seed_(machines.sim().rng()()),
       witness_(recorder),
       line_(machines, viewer_,
@@ -50,6 +51,8 @@ VoteId SimViewer::vote(HostNumber host) {
 }
 
 void SimViewer::resend(const client::Cast& cast) {
+  resent_in_.insert(cast.battle);
+  if (line_.stalled) note_silent_voter();
   viewer_.resend(machines_.now(), cast);
   line_.arm();
 }
@@ -58,6 +61,7 @@ void SimViewer::close() { viewer_.close(machines_.now()); }
 
 void SimViewer::stall(bool stalled) {
   line_.stalled = stalled;
+  if (stalled) note_silent_voter();
   witness_.set_stalled(machines_.now(), stalled);
   viewer_.set_stalled(machines_.now(), stalled);
   line_.arm();
@@ -106,6 +110,13 @@ void SimViewer::on_vote_answered(Time now, const client::Cast& cast, VoteAnswer 
 void SimViewer::on_connection_lost(Time /*now*/, const Error& error) {
   ++lost_connections;
   trace("starts over: " + error.message);
+}
+
+void SimViewer::note_silent_voter() {
+  for (const BattleId& battle : resent_in_) {
+    auto& close = recorder_.record().battles[battle].close;
+    close.voter_fell_silent |= close.outcomes.empty();
+  }
 }
 
 void SimViewer::trace(const std::string& event) const {

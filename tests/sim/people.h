@@ -1,6 +1,8 @@
 // The real clients on simulated lines, with what a story wants to know of them.
 #pragma once
 
+#include <set>
+
 #include "check/witness.h"
 #include "client/host.h"
 #include "sim/line.h"
@@ -53,8 +55,12 @@ class SimViewer final : private client::ViewerListener {
   void on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) override;
   void on_connection_lost(Time now, const Error& error) override;
   void trace(const std::string& event) const;
+  void note_silent_voter();
 
   Machines& machines_;
+  check::Recorder& recorder_;
+  // It has resent votes in these, which makes it their voter though its witness follows another battle.
+  std::set<BattleId> resent_in_;
   uint64_t seed_;
   check::Witness witness_;
   Line line_;

@@ -23,6 +23,12 @@ void cut_off(Contest& contest, Viewers viewers, Duration from, Duration until) {
   }
 }
 
+// With a close frame alone, which a client also sends when it moves.
+void hang_up(SimViewer& viewer) {
+  viewer.line().says_leave = false;
+  viewer.close();
+}
+
 // They do not tap.
 std::vector<SimViewer*> join(Cluster& cluster, const BattleId& battle, size_t count,
                              client::EdgeNumber edge) {
@@ -42,6 +48,11 @@ BattlePtr await_final(Cluster& cluster, const BattleId& battle) {
 
 Duration length_of(const Battle& battle) {
   return 1ms * static_cast<int64_t>(battle.closed_ms - battle.created_ms);
+}
+
+void expect_unheard(const BattlePtr& final, Outcome outcome, uint64_t unheard) {
+  EXPECT_EQ(final->outcome, outcome);
+  EXPECT_EQ(final->voter_count.value().unheard, unheard);
 }
 
 TEST(Voters, WhoAreCutOffHoldTheCloseHoweverFewEachEdgeHas) {
@@ -128,7 +139,7 @@ TEST(Voters, WhoStayAreAwaitedHoweverManyHavePassedBy) {
   for (int wave = 0; wave < 7; ++wave) {
     const auto passing = join(contest.cluster, contest.battle, 100, wave % 3);
     contest.cluster.run_for(1s);
-    for (SimViewer* viewer : passing) viewer->close();
+    for (SimViewer* viewer : passing) hang_up(*viewer);
   }
   cut_off(contest, contest.viewers, 18s, 30s);
   contest.run_to(30s);
@@ -140,7 +151,7 @@ void pass_by(Contest& contest, int passers) {
   for (int passer = 0; passer < passers; ++passer) {
     SimViewer* viewer = join(contest.cluster, contest.battle, 1, passer % 3).front();
     contest.cluster.run_for(1s);
-    viewer->close();
+    hang_up(*viewer);
   }
 }
 
@@ -160,7 +171,7 @@ TEST(Voters, WhoFellSilentAreOutnumberedByALaterCrowdThatHasLeft) {
   cluster.run_for(10s);
   const auto crowd = join(cluster, battle, 10, 1);
   cluster.run_for(10s);
-  for (SimViewer* viewer : crowd) viewer->close();
+  for (SimViewer* viewer : crowd) hang_up(*viewer);
   EXPECT_LE(length_of(*await_final(cluster, battle)), 26s + kOnTime);
 }
 
@@ -192,7 +203,7 @@ TEST(Voters, WhoLeaveTogetherOrFallSilentOneByOneDelayNothing) {
     const BattleId battle = cluster.create(thin_battle(2, 90s));
     for (SimViewer* viewer : join(cluster, battle, 6, 0)) {
       if (together) {
-        cluster.sim().after(88s, [viewer] { viewer->close(); });
+        cluster.sim().after(88s, [viewer] { hang_up(*viewer); });
       } else {
         cluster.run_for(14s);
         viewer->line().offline = true;
@@ -305,7 +316,7 @@ TEST(Voters, WhoLeaveInALongOutageOfTheStageDelayNothing) {
     Cluster cluster;
     const BattleId battle = cluster.create(thin_battle(2, 20s));
     for (SimViewer* viewer : join(cluster, battle, 12, 0))
-      cluster.sim().after(8s, [viewer] { viewer->close(); });
+      cluster.sim().after(8s, [viewer] { hang_up(*viewer); });
     cluster.run_for(6s);
     restart_all(cluster, Role::stage, 27s);
     // The first leader goes before it has heard of the goodbyes.
@@ -325,7 +336,7 @@ TEST(Voters, WhoLeftLongBeforeTheStageRestartedSpeakForNobody) {
   const auto early = join(cluster, battle, 20, 0);
   const auto stayers = join(cluster, battle, 12, 1);
   cluster.run_for(3s);
-  for (SimViewer* viewer : early) viewer->close();
+  for (SimViewer* viewer : early) hang_up(*viewer);
   cluster.run_for(25s);
   for (SimViewer* viewer : stayers) viewer->line().offline = true;
   cluster.crash(node_id("edge1"));
@@ -344,7 +355,7 @@ TEST(Voters, WhoLeftWhileOthersWereAwaitedAreNotMissedByTheNextLeader) {
   for (SimViewer* viewer : stranded) viewer->line().offline = true;
   cluster.crash(node_id("edge2"));
   cluster.run_for(12s);
-  for (SimViewer* viewer : crowd) viewer->close();
+  for (SimViewer* viewer : crowd) hang_up(*viewer);
   cluster.run_for(4s);
   cluster.crash(node_id("edge0"));
   cluster.restart(node_id("edge0"));
@@ -365,7 +376,7 @@ TEST(Voters, WhoLeaveAsTheLeaderDiesDelayNothing) {
     const auto crowd = join(cluster, battle, audience, 0);
     cluster.run_for(8s);
     cluster.crash(cluster.stage_leader(battle));
-    for (SimViewer* viewer : crowd) viewer->close();
+    for (SimViewer* viewer : crowd) hang_up(*viewer);
     cluster.run_for(4s);
     EXPECT_LE(length_of(*await_final(cluster, battle)), 18s + kOnTime) << audience;
   }
@@ -395,8 +406,8 @@ TEST(Voters, DelayNothingAfterSuchAStopIfMostOfALargeAudienceIsBack) {
 }
 
 // Nobody hears their goodbyes, so they look just like an audience that is kept out.
-TEST(Voters, WhoLeaveInSuchAStopForceNoClose) {
-  const auto outcome = [](bool in_the_stop) {
+TEST(Voters, WhoLeaveInSuchAStopAreStatedAsUnheard) {
+  const auto final = [](bool in_the_stop) {
     Cluster cluster;
     const BattleId battle = cluster.create(thin_battle(2, 40s));
     const auto viewers = join(cluster, battle, 6, 0);
@@ -404,13 +415,13 @@ TEST(Voters, WhoLeaveInSuchAStopForceNoClose) {
       cluster.run_for(15s);
       if (stop) restart_all_edges_and_stages(cluster);
       if (stop != in_the_stop) continue;
-      for (SimViewer* viewer : viewers) viewer->close();
+      for (SimViewer* viewer : viewers) hang_up(*viewer);
     }
     cluster.run_for(5s);
-    return await_final(cluster, battle)->outcome;
+    return await_final(cluster, battle);
   };
-  EXPECT_EQ(outcome(false), Outcome::exact);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(outcome(true), Outcome::exact), "Outcome::exact");
+  EXPECT_EQ(final(false)->outcome, Outcome::exact);
+  expect_unheard(final(true), Outcome::forced, 6);
 }
 
 // A battle that counts down for 40 s, and whose clients use HTTP at each edge in turn.
@@ -436,6 +447,11 @@ class HttpContest {
     each(first, last, age, [this](Edge& edge, const Grant& grant) {
       edge.vote(
           contest_.battle, {{++votes_, 1}, 0}, [](VoteAnswer) {}, &grant);
+    });
+  }
+  void sign_off(uint64_t first, uint64_t last, Duration age) {
+    each(first, last, age, [this](Edge& edge, const Grant& grant) {
+      edge.sign_off(contest_.battle, grant, [](bool saved) { EXPECT_TRUE(saved); });
     });
   }
   void poll(Duration from, Duration until) {
@@ -570,11 +586,20 @@ TEST(HttpVoters, WhoHaveNotVotedLatelyAreAwaitedOnlyIfTheVideoIsMissingToo) {
   }
 }
 
-TEST(HttpVoters, WhoHaveNotVotedLatelyAreAwaitedThoughAHostIsOnAir) {
+TEST(HttpVoters, WhoHaveNotVotedLatelyAreStatedAsUnheardWhileAHostIsOnAir) {
   HttpContest contest;
   play_until_cut_off(contest, 5, 55s, 3s);
-  const Duration length = contest.length();
-  EXPECT_KNOWN_BUG(EXPECT_GT(length, 55s), "length");
+  expect_unheard(contest.final(), Outcome::exact, 5);
+}
+
+TEST(HttpVoters, WhoSignOffAreNeitherAwaitedNorUnheard) {
+  for (const uint64_t signing : {4, 6}) {
+    HttpContest contest;
+    play_until_cut_off(contest, 6, 1h);
+    contest.sign_off(1, signing, 38s);
+    EXPECT_LE(contest.length(), HttpContest::kInTime);
+    EXPECT_EQ(contest.final()->voter_count, (VoterCount{6, 6 - signing, 6 - signing}));
+  }
 }
 
 TEST(HttpVoters, AreNotHeldByHostsWhoStopEarly) {
@@ -622,28 +647,27 @@ TEST(HttpVoters, DelayNothingIfTheyAreHeardOrFewOrAMinority) {
 }
 
 // A player has no goodbye, so they look just like an audience that is cut off.
-TEST(HttpVoters, WhoVoteAndAllLeaveDelayNothing) {
+TEST(HttpVoters, WhoVoteAndAllLeaveAreStatedAsUnheard) {
   HttpContest contest;
   play_until_cut_off(contest, 6, 1h);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contest.final()->outcome, Outcome::exact), "outcome");
+  expect_unheard(contest.final(), Outcome::forced, 6);
 }
 
-TEST(HttpVoters, WhoLeaveAtZeroLongAfterTheHostsDelayNothing) {
+TEST(HttpVoters, WhoLeaveAtZeroLongAfterTheHostsAreStatedAsUnheard) {
   HttpContest contest;
   play_until_cut_off(contest, 5, 55s, 3s);
   contest.cut_hosts_off(10s, 1h);
-  const Duration length = contest.length();
-  EXPECT_KNOWN_BUG(EXPECT_LE(length, HttpContest::kInTime), "length");
+  EXPECT_GT(contest.length(), 55s);
+  expect_unheard(contest.final(), Outcome::exact, 5);
 }
 
 // Their back end has opened HLS for them, so nothing ties the playlist's requests to their tokens.
-TEST(HttpVoters, WhoShareOneAddressAreAwaited) {
+TEST(HttpVoters, WhoShareOneAddressAreStatedAsUnheard) {
   HttpContest contest;
   contest.vote(1, 5, 37s);
   contest.poll(2s, 38s);
   contest.poll(55s, 70s);
-  const Duration length = contest.length();
-  EXPECT_KNOWN_BUG(EXPECT_GT(length, 55s), "length");
+  expect_unheard(contest.final(), Outcome::exact, 5);
 }
 
 TEST(Voters, WhoDoNotWatchAtAnEdgeHaveTheTimeToMoveWhenItPauses) {
@@ -693,7 +717,7 @@ TEST(Voters, WhoWereSentOnAreNotMissedIfTheyOnlyVoteOrHaveLeftSince) {
       for (Member& member : members) member.draining = member.name == "edge2";
     });
     cluster.run_for(3s);
-    for (SimViewer* viewer : viewers) viewer->close();
+    for (SimViewer* viewer : viewers) hang_up(*viewer);
     EXPECT_LE(length_of(*await_final(cluster, battle)), 116s + kOnTime) << watching;
   }
 }
@@ -738,7 +762,7 @@ void expect_votes_kept_through(Role role, Duration outage, bool watched) {
   for (uint64_t vote = 0; vote < 20; ++vote, cluster.run_for(500ms))
     viewer.resend({.battle = battle, .vote = {{vote, 1}, 0}});
   cluster.run_for(3s);
-  viewer.close();
+  hang_up(viewer);
   cluster.run_for(outage - 13s);
   for (const NodeId id : cluster.with_role(role)) cluster.restart(id);
   const BattlePtr final = await_final(cluster, battle);
@@ -796,7 +820,7 @@ TEST(ReadVotes, OutlastALackOfRoomWhichHoldsUpNoOtherBattle) {
   }
   cluster.run_for(1s);
   ASSERT_TRUE(viewer.answers.empty());
-  viewer.close();
+  hang_up(viewer);
   EXPECT_LE(length_of(*await_final(cluster, calm)), 6s + kOnTime);
   for (const NodeId id : others) cluster.restart(id);
   EXPECT_EQ(await_final(cluster, hot)->points.at(0).total(), 60);
@@ -894,23 +918,23 @@ TEST(LostEdge, ItsVotersAreMissedAfterARollingRestartInWhichNoEdgeTellsOfTheBatt
 }
 
 // Six vote once under a room's token without watching, and their edge dies. So many `others` watch elsewhere.
-Outcome outcome_with_room_voters(size_t others) {
+BattlePtr final_with_room_voters(size_t others) {
   Cluster cluster;
   const BattleId battle = cluster.create(thin_battle(2, 20s));
   join(cluster, battle, others, 1);
   for (uint64_t id = 0; id < 6; ++id) cluster.add_viewer(2).resend({.battle = battle, .vote = {{id, 1}, 0}});
   cluster.run_for(8s);
   cluster.crash(node_id("edge2"));
-  return await_final(cluster, battle)->outcome;
+  return await_final(cluster, battle);
 }
 
 TEST(LostEdge, AMinorityThatNoOtherEdgeWouldReportIsNotAwaited) {
-  EXPECT_EQ(outcome_with_room_voters(10), Outcome::exact);
+  expect_unheard(final_with_room_voters(10), Outcome::exact, 6);
 }
 
 // Their new sockets name no battle, so they look just like an audience that is cut off.
-TEST(LostEdge, AMajorityThatHasMovedWithNothingToSendForcesNoClose) {
-  EXPECT_KNOWN_BUG(EXPECT_EQ(outcome_with_room_voters(2), Outcome::exact), "Outcome::exact");
+TEST(LostEdge, AMajorityThatHasMovedWithNothingToSendIsStatedAsUnheard) {
+  expect_unheard(final_with_room_voters(2), Outcome::forced, 6);
 }
 
 TEST(LostEdge, ItsVotersAreAwaitedThoughOthersResumeOrJoin) {
@@ -950,22 +974,20 @@ TEST(LostEdge, ItsVotersAreAwaitedThoughMoreHaveMovedFromAnother) {
 }
 
 // Five of an edge's voters find no other door when it dies, and so many do.
-Duration close_with_movers(size_t movers) {
+Duration close_with_movers(size_t movers, size_t short_voters = 0) {
   Contest contest(1, 0s, kSmallCluster, 20s, 15);
   join(contest.cluster, contest.battle, movers, 2);
   cut_off(contest, Viewers(contest.viewers).last(5), 17s, 35s);
   contest.run_to(17s);
   contest.cluster.crash(node_id("edge2"), Crash::power);
   contest.run_to(35s);
-  return contest.judge();
+  return contest.judge(short_voters);
 }
 
 TEST(LostEdge, ItsVotersAreAwaitedThoughMoreOfThemHaveMoved) { EXPECT_GT(close_with_movers(12), 35s); }
 
 // They look just like the few who leave whenever their picture stops.
-TEST(LostEdge, ItsVotersAreAwaitedThoughTheyAreUnderAQuarter) {
-  EXPECT_KNOWN_BUG(close_with_movers(35), "timely_lost");
-}
+TEST(LostEdge, ItsVotersAreStatedAsUnheardIfTheyAreUnderAQuarter) { close_with_movers(35, 5); }
 
 TEST(LostEdge, ItsVotersAreAwaitedHoweverManyWatchElsewhere) {
   for (const bool leader_too : {false, true}) {
@@ -991,7 +1013,7 @@ TEST(LostEdge, ItsVotersWhoHaveMovedIntoACrowdDelayNothing) {
     cluster.crash(node_id("edge2"), Crash::power);
     cluster.run_for(6s);
     for (SimViewer* viewer : movers) {
-      if (then == "leave") viewer->close();
+      if (then == "leave") hang_up(*viewer);
       if (then == "go offline") viewer->go_offline(true);
     }
     EXPECT_LE(length_of(*await_final(cluster, battle)), 16s + kOnTime) << then;
@@ -1007,7 +1029,7 @@ TEST(LostEdge, ItsVotersWhoHaveMovedIntoACrowdAndLeftAreNotMissedWhenThatEdgeRes
   cluster.run_for(3s);
   cluster.crash(node_id("edge2"));
   cluster.run_for(7s);
-  for (SimViewer* viewer : Viewers(movers).first(10)) viewer->close();
+  for (SimViewer* viewer : Viewers(movers).first(10)) hang_up(*viewer);
   cluster.run_for(6s);
   cluster.crash(node_id("edge1"));
   cluster.restart(node_id("edge1"));
@@ -1026,7 +1048,7 @@ TEST(LostEdge, ItsVotersWhoHaveMovedAreNotMissedWhenTheCrowdLeaves) {
   cluster.run_for(8s);
   cluster.crash(node_id("edge2"));
   cluster.run_for(10s);
-  for (SimViewer* viewer : Viewers(viewers).subspan(20)) viewer->close();
+  for (SimViewer* viewer : Viewers(viewers).subspan(20)) hang_up(*viewer);
   EXPECT_LE(length_of(*await_final(cluster, battle)), 26s + kOnTime);
 }
 
@@ -1071,7 +1093,7 @@ void lose_an_edge(Contest& contest, size_t moving, bool all_return) {
   contest.run_to(17s);
   contest.cluster.crash(node_id("edge2"), Crash::power);
   for (SimViewer* viewer : gone) {
-    if (!all_return) viewer->close();
+    if (!all_return) hang_up(*viewer);
   }
 }
 
@@ -1090,11 +1112,10 @@ TEST(LostEdge, AFewOfItsVotersWhoNeverReturnDelayNothing) {
 }
 
 // They look just like four of nine who find no other door.
-TEST(LostEdge, FourOfNineWhoNeverReturnDelayNothing) {
+TEST(LostEdge, FourOfNineWhoNeverReturnAreStatedAsUnheard) {
   Contest contest(1, 0s, kSmallCluster, 20s, 2);
   lose_an_edge(contest, 5, false);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(await_final(contest.cluster, contest.battle)->outcome, Outcome::exact),
-                   "outcome");
+  expect_unheard(await_final(contest.cluster, contest.battle), Outcome::forced, 4);
 }
 
 // Four of fourteen close their pages as their edge dies.
@@ -1105,7 +1126,7 @@ BattlePtr final_after_leavers(std::optional<Duration> edge_back_at) {
   const auto leavers = join(cluster, battle, 4, 2);
   cluster.run_for(8s);
   cluster.crash(node_id("edge2"), Crash::power);
-  for (SimViewer* viewer : leavers) viewer->close();
+  for (SimViewer* viewer : leavers) hang_up(*viewer);
   if (edge_back_at) cluster.sim().after(*edge_back_at - 10s, [&] { cluster.restart(node_id("edge2")); });
   return await_final(cluster, battle);
 }
@@ -1117,8 +1138,8 @@ TEST(LostEdge, AMinorityThatLeftWithItIsNotAwaitedOnceItIsBack) {
   EXPECT_GE(length_of(*late), 30s + deadline::kQuietAfterLoss);
 }
 
-TEST(LostEdge, AMinorityThatLeftWithItForcesNoCloseIfItStaysAway) {
-  EXPECT_KNOWN_BUG(EXPECT_EQ(final_after_leavers({})->outcome, Outcome::exact), "Outcome::exact");
+TEST(LostEdge, AMinorityThatLeftWithItIsStatedAsUnheardIfItStaysAway) {
+  expect_unheard(final_after_leavers({}), Outcome::forced, 4);
 }
 
 TEST(LostEdge, VotersWhoMovedAndThenLeftAreNotMissed) {
@@ -1129,7 +1150,7 @@ TEST(LostEdge, VotersWhoMovedAndThenLeftAreNotMissed) {
     cluster.run_for(5s);
     cluster.crash(node_id("edge2"), Crash::power);
     cluster.run_for(stay);
-    for (SimViewer* viewer : viewers) viewer->close();
+    for (SimViewer* viewer : viewers) hang_up(*viewer);
     EXPECT_LE(length_of(*await_final(cluster, battle)), 196s + kOnTime);
   }
 }
@@ -1141,7 +1162,7 @@ TEST(Voters, WhoLeftWhileTheStageHeardNoEdgeAreNotMissed) {
   cluster.run_for(5s);
   const auto stages = cluster.with_role(Role::stage);
   for (const NodeId id : stages) cluster.pause(id);
-  for (SimViewer* viewer : viewers) viewer->close();
+  for (SimViewer* viewer : viewers) hang_up(*viewer);
   cluster.run_for(30s);
   for (const NodeId id : stages) cluster.pause(id, false);
   const BattlePtr final = await_final(cluster, contest.battle);
@@ -1221,7 +1242,7 @@ BattlePtr final_with_an_edge_cut_off(size_t others, const std::function<void(Clu
   block_edge2(cluster, true);
   viewer.vote(0);
   cluster.run_for(100ms);
-  viewer.close();
+  hang_up(viewer);
   cluster.run_for(8s);
   later(cluster);
   return await_final(cluster, battle);
@@ -1243,7 +1264,6 @@ TEST(ReadVotes, AtAnEdgeThatNoNodeReachesAreAwaitedWhileNoVoterIsHeard) {
   EXPECT_LE(length_of(*restarted), 16s);
 }
 
-// The stage has yet to be told of its only voter.
 TEST(ReadVotes, OutlastAnEdgeThatIsCutOffJustAfterTheirViewersJoin) {
   Cluster cluster;
   const BattleId battle = cluster.create(thin_battle(2, 5s));
@@ -1252,39 +1272,157 @@ TEST(ReadVotes, OutlastAnEdgeThatIsCutOffJustAfterTheirViewersJoin) {
     cluster.sim().block(node_id("edge0"), id, true);
   viewer.vote(0);
   cluster.run_for(100ms);
-  viewer.close();
+  hang_up(viewer);
   const BattlePtr final = await_final(cluster, battle);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(final->points.at(0).total() == 1 || final->outcome != Outcome::exact),
-                   "points");
+  EXPECT_TRUE(final->points.at(0).total() == 1 || final->outcome != Outcome::exact);
 }
 
 // It looks just like a dead one, of which one viewer never returned.
-TEST(ReadVotes, OutlastAnEdgeThatNoNodeReaches) {
-  const BattlePtr final = final_with_an_edge_cut_off(3, [](Cluster&) {});
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(final->points.at(0).total() == 1 || final->outcome != Outcome::exact),
-                   "points");
+TEST(ReadVotes, AtAnEdgeThatNoNodeReachesHaveTheirVoterStatedAsUnheard) {
+  expect_unheard(final_with_an_edge_cut_off(3, [](Cluster&) {}), Outcome::exact, 1);
 }
 
 // A few voters who are cut off look just like a few who have stopped reading.
-TEST(Voters, AMinorityThatIsCutOffIsAwaited) {
+TEST(Voters, AMinorityThatIsCutOffIsStatedAsUnheard) {
   Contest contest(1, 0s, kSixEdges, 10s, 12);
   cut_off(contest, Viewers(contest.viewers).last(3), 9s, 19s);
-  EXPECT_KNOWN_BUG(contest.judge(), "timely_lost");
+  contest.judge(3);
 }
 
-TEST(Voters, OneWhoComesBackLongAfterTheRestIsAwaited) {
+TEST(Voters, OneWhoComesBackLongAfterTheRestIsStatedAsUnheard) {
   Contest contest(1, 0s, kSixEdges, 10s, 12);
   cut_off(contest, Viewers(contest.viewers).first(11), 9s, 17s);
   cut_off(contest, Viewers(contest.viewers).last(1), 9s, 25s);
-  EXPECT_KNOWN_BUG(contest.judge(), "timely_lost");
+  contest.judge(1);
 }
 
 // And most voters who choose to fall silent look just like most who are cut off.
-TEST(Voters, AMajorityThatFallsSilentOnPurposeDelaysNothing) {
+TEST(Voters, AMajorityThatFallsSilentOnPurposeIsStatedAsUnheard) {
   Contest contest(1, 0s, kSmallCluster, 10s, 3);
   for (SimViewer* viewer : join(contest.cluster, contest.battle, 6, 0)) viewer->stall(true);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(await_final(contest.cluster, contest.battle)->outcome, Outcome::exact),
-                   "outcome");
+  expect_unheard(await_final(contest.cluster, contest.battle), Outcome::forced, 6);
+}
+
+TEST(Roster, HasNobodyUnheardWhoStaysLeavesOrMoves) {
+  Contest contest(1, 3500ms, kSmallCluster, 20s, 6);
+  Cluster& cluster = contest.cluster;
+  const auto others = join(cluster, contest.battle, 12, 2);
+  others[0]->vote(1);
+  others[0]->close();
+  others[1]->join(cluster.create(), {});
+  others[2]->line().lose_address();
+  contest.run_to(12s);
+  cluster.crash(node_id("edge2"), Crash::power);
+  contest.run_to(16s);
+  others[3]->close();
+  EXPECT_LE(contest.judge(), 16s + kOnTime);
+  EXPECT_EQ(await_final(cluster, contest.battle)->voter_count, (VoterCount{18, 0, 0}));
+}
+
+TEST(Roster, ClearsNobodyWhoOnlyClosesItsSocket) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 5s));
+  for (SimViewer* viewer : join(cluster, battle, 5, 0)) hang_up(*viewer);
+  expect_unheard(await_final(cluster, battle), Outcome::exact, 5);
+}
+
+TEST(Roster, TellsEarlyPocketsFromThoseOfTheLastMinute) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 100s));
+  const auto viewers = join(cluster, battle, 10, 0);
+  for (SimViewer* viewer : Viewers(viewers).first(2)) viewer->line().offline = true;
+  cluster.run_for(80s);
+  viewers.back()->line().offline = true;
+  EXPECT_EQ(await_final(cluster, battle)->voter_count, (VoterCount{10, 3, 1}));
+}
+
+TEST(Roster, IsStatedOnlyAfterATimedClose) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 20s));
+  join(cluster, battle, 2, 0);
+  cluster.command(battle, command::Close{});
+  EXPECT_EQ(await_final(cluster, battle)->voter_count, std::nullopt);
+}
+
+// Its edge has the picture at hand, and dies as soon as the viewer has it or an answer.
+TEST(Roster, HasAViewerBeforeItsJoinOrItsFirstVoteIsAnswered) {
+  for (const bool watches : {true, false}) {
+    Cluster cluster;
+    const BattleId battle = cluster.create(thin_battle(2, 10s));
+    join(cluster, battle, 5, 2);
+    SimViewer& viewer = cluster.add_viewer(2);
+    viewer.after_segment = [&] {
+      viewer.line().offline = true;
+      if (cluster.sim().running(node_id("edge2"))) cluster.crash(node_id("edge2"), Crash::power);
+    };
+    viewer.after_answer = [&](const client::Cast&, VoteAnswer) { viewer.after_segment(); };
+    watches ? viewer.join(battle, {}) : viewer.resend({.battle = battle, .vote = {{1, 1}, 0}});
+    EXPECT_EQ(await_final(cluster, battle)->voter_count, (VoterCount{6, 1, 1})) << watches;
+  }
+}
+
+TEST(Roster, ClearsNobodyWhoseVotesAreStillRefused) {
+  Shape shape = kSmallCluster;
+  shape.settings.viewer_votes_per_s = 1;
+  Cluster cluster(shape);
+  const BattleId battle = cluster.create(thin_battle(2, 5s));
+  SimViewer& eager = *join(cluster, battle, 3, 0).front();
+  for (int tap = 0; tap < 100; ++tap) eager.vote(0);
+  const BattlePtr final = await_final(cluster, battle);
+  ASSERT_LT(final->points.at(0).total(), 100);
+  expect_unheard(final, Outcome::exact, 1);
+}
+
+TEST(Roster, ClearsNoLeaverWhoseVoteDiesWithItsEdge) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, 20s));
+  SimViewer& leaver = *join(cluster, battle, 5, 2).front();
+  for (const NodeId id : cluster.with_role(Role::tally)) cluster.crash(id);
+  leaver.vote(0);
+  leaver.close();
+  cluster.run_for(3s);
+  cluster.crash(node_id("edge2"));
+  // They may hold a copy.
+  for (const Role role : {Role::relay, Role::stage}) restart_all(cluster, role);
+  for (const NodeId id : cluster.with_role(Role::tally)) cluster.restart(id);
+  const BattlePtr final = await_final(cluster, battle);
+  ASSERT_EQ(final->points.at(0).total(), 0);
+  expect_unheard(final, Outcome::exact, 1);
+}
+
+// Their sockets have answered pings long ago, for the last battle.
+TEST(Roster, AnAudienceThatHasJustComeFromAnotherBattleDelaysNothing) {
+  Cluster cluster;
+  const BattleId last = cluster.create();
+  const auto viewers = join(cluster, last, 100, 0);
+  cluster.run_for(10s);
+  cluster.command(last, command::Close{});
+  const BattleId next = cluster.create(thin_battle(2, 12s));
+  cluster.run_for(13s);
+  for (SimViewer* viewer : viewers) viewer->join(next, {});
+  const BattlePtr final = await_final(cluster, next);
+  EXPECT_LE(length_of(*final), 8s + kOnTime);
+  EXPECT_EQ(final->voter_count, (VoterCount{100, 0, 0}));
+}
+
+TEST(SignOff, OfThePlatformIsAwaitedIfTheBattleSaysSo) {
+  for (const std::optional<Duration> at : {std::optional<Duration>(6s), {20s}, {}}) {
+    Cluster cluster;
+    BattleSpec spec = thin_battle(2, kVoting);
+    spec.await_sign_off = true;
+    const BattleId battle = cluster.create(spec);
+    if (at) {
+      cluster.run_for(*at);
+      const VoteId gift = cluster.gift(battle, 0, 7);
+      cluster.await("the gift's answer", [&] { return cluster.gift_answers.contains(gift); });
+      EXPECT_TRUE((*cluster.command(battle, command::SignOff{}))->signed_off);
+    }
+    const BattlePtr final = await_final(cluster, battle);
+    EXPECT_EQ(final->outcome, at ? Outcome::exact : Outcome::forced);
+    EXPECT_EQ(final->points.at(0).total(), at ? 7 : 0);
+    EXPECT_GE(length_of(*final), kClose - 100ms);
+    EXPECT_LE(length_of(*final), at ? std::max(*at, kClose) + 1s : kClose + 65s);
+  }
 }
 
 }  // namespace

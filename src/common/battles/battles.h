@@ -46,7 +46,7 @@ class Battles : private BattleSource::Listener {
 
   // These pass it towards the stage, if the battle is watched here.
   void spend(const stage::Spent& spent) { source_.tell(spent); }
-  void tell(const auto& voters) { source_.tell(voters); }
+  void tell(const roster::Report& report) { source_.tell(report); }
   // It is told what the stage says of tokens.
   void hear_overdrawn(Overdrawn overdrawn) { overdrawn_ = std::move(overdrawn); }
 

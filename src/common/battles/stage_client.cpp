@@ -384,7 +384,7 @@ void StageClient::watch(const BattleId& battle, uint32_t viewers) { calls_->watc
 
 void StageClient::count(const BattleId& battle, uint32_t viewers) { calls_->count(battle, viewers); }
 
-void StageClient::tell(const std::variant<Spent, Heard, Polled>& notice) {
+void StageClient::tell(const std::variant<Spent, roster::Report>& notice) {
   std::visit([this](const auto& each) { calls_->tell(each); }, notice);
 }
 

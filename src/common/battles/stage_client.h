@@ -56,7 +56,7 @@ class StageClient {
   // `viewers` are this watcher's part of the audience.
   void watch(const BattleId& battle, uint32_t viewers = 0);
   void count(const BattleId& battle, uint32_t viewers);
-  void tell(const std::variant<stage::Spent, stage::Heard, stage::Polled>& notice);
+  void tell(const std::variant<stage::Spent, roster::Report>& notice);
   bool has_leader(const BattleId& battle);
   void unwatch(const BattleId& battle);
 

@@ -21,7 +21,6 @@ class CallPost {
   // Either may be empty.
   CallPost(Node& node, OnCall on_call, OnMark on_mark);
 
-  uint64_t life() const { return life_; }
   void send(const Address& to, const calls::Call& call) { calls_.send(next_to(to), letter_to(to, call)); }
   // A mark goes back the way that its call came.
   void send(const Address& to, calls::Mark mark) {

@@ -28,12 +28,8 @@ class RollCall {
   void add_stakes(std::vector<NodeId>& nodes) const;
   // Every watcher that is not lost has answered the last call.
   bool complete() const;
-  // Without the voters and arrivals.
+  // Without the reports.
   calls::Mark sum() const;
-  // Those of a lost watcher stay in it, as they were last heard.
-  std::vector<calls::Voter> voters() const;
-  // The last of each rank, without a lost watcher's.
-  std::vector<std::pair<uint32_t, calls::Stamp>> arrivals() const;
 
  private:
   struct Watcher {

@@ -117,6 +117,10 @@ inline constexpr Duration kLatestHandBack = 5s;
 inline constexpr Duration kGrace = 5s;
 inline constexpr Duration kVoteRetry = 1s;
 static_assert(kGrace >= kOldestPicture + kPlayerBuffer + kLongestSilence + kVoteRetry + 2 * kTransit);
+// The grace covers a screen that is behind by all of it but this.
+inline constexpr Duration kLastTap = 1s;
+// By then a client has sent its open votes on a new connection.
+inline constexpr Duration kResent = kVoteRetry + kTransit;
 // The clock of a battle that cannot take votes stops for at most this long in all.
 inline constexpr Duration kLongestStop = 60s;
 // From zero on a stage calls a battle's watchers this often, and one that answers none for the second span is

@@ -108,10 +108,6 @@ void entry(const Call& call) {
       [&edge = call.edge, respond = call.respond, claims = call.claims, layout,
        signature](const BattlePtr& battle) {
         require_playable(*battle, layout);
-        if (claims) {
-          const Grant viewer = claims->as_viewer();
-          edge.note_poll(battle->id, &viewer);
-        }
         // The address is relative, so that it holds behind a proxy that adds a prefix.
         const Media& media = battle->spec.media;
         const h264::Rect bounds = h264::picture_bounds(layout.size);
@@ -124,10 +120,16 @@ void entry(const Call& call) {
             "FRAME-RATE={3}.000,AUDIO=\"mix\"\n{4}/{5}/live.m3u8\n",
             media.rung_bits_per_s[layout.rung()], bounds.width, bounds.height, media.fps, signature,
             to_string(layout));
-        unless_withdrawn(edge, *battle, layout, respond,
-                         [respond, body = Bytes(std::move(text))](Index /*kept_from*/) {
-                           respond({.content_type = kPlaylistType, .body = body});
-                         });
+        const auto serve = [=, &edge, body = Bytes(std::move(text))](bool listed) {
+          if (!listed)
+            return respond(HttpResponse::error({Code::unavailable, "the battle's stage does not answer"}));
+          unless_withdrawn(edge, *battle, layout, respond, [respond, body](Index /*kept_from*/) {
+            respond({.content_type = kPlaylistType, .body = body});
+          });
+        };
+        if (!claims) return serve(true);
+        const Grant viewer = claims->as_viewer();
+        edge.note_poll(battle->id, &viewer, serve);
       },
       Battles::offering(layout));
 }

@@ -11,6 +11,7 @@ class WrappedSession : public Session {
 
   void on_message(std::string_view message) final { session_->on_message(message); }
   void on_part() final { session_->on_part(); }
+  void on_pong(uint16_t payload) final { session_->on_pong(payload); }
   size_t max_message_bytes() const final { return session_->max_message_bytes(); }
 
  private:

@@ -8,33 +8,29 @@ Marks::Marks(Audience& audience)
     : audience_(audience),
       node_(audience.node()),
       post_(node_, [this](const auto& from, const calls::Call& call) { post_.send(from, mark_for(call)); },
-            {}) {
-  audience.voters.set_life(post_.life());
-}
+            {}) {}
 
 calls::Mark Marks::mark_for(const calls::Call& call) {
   const Time now = node_.now();
   const VoteRouter::Progress votes = audience_.voting.progress(call.battle);
   const bool watched = audience_.battles.viewers_here(call.battle) > 0;
   // Their next votes would come here, and need the time to move if this edge is lost.
-  const bool has_voters =
-      watched || audience_.voters.any_connected(call.battle) || audience_.http.voted_lately(call.battle);
+  Crowd* const crowd = audience_.voters.find(call.battle);
+  const bool has_voters = watched || (crowd != nullptr && crowd->has_voters());
   const bool well = !votes.stalled && !audience_.draining();
-  // A full network may hold up too few voters for any sample to show.
+  // A full network may hold up too few voters for the close to miss them.
   const Time jammed = watched ? audience_.pressure().jams().links_jammed_at() : kLongAgo;
-  return {.battle = call.battle,
-          .leader = call.leader,
-          .echo = call.stamp,
-          .settled = call.stamp_of(std::min(votes.oldest, now), now),
-          .lost = call.stamp_of(std::max(votes.returned, jammed), now),
-          .full = call.stamp_of(turned_away_, now),
-          .stake = votes.oldest != kNever || (has_voters && !call.overdue),
-          .well = well,
-          .well_for_ms = static_cast<uint32_t>(extend_streak(call.battle, well) / 1ms),
-          .voters = audience_.voters.sample_for(call),
-          .deaf = audience_.voters.deaf(),
-          .polled = call.stamp_of(audience_.http.polled(call.battle), now),
-          .arrivals = audience_.voters.arrivals_for(call)};
+  calls::Mark mark{.battle = call.battle,
+                   .leader = call.leader,
+                   .echo = call.stamp,
+                   .settled = call.stamp_of(std::min(votes.oldest, now), now),
+                   .lost = call.stamp_of(std::max(votes.returned, jammed), now),
+                   .full = call.stamp_of(turned_away_, now),
+                   .stake = votes.oldest != kNever || (has_voters && !call.overdue),
+                   .well = well,
+                   .well_for_ms = static_cast<uint32_t>(extend_streak(call.battle, well) / 1ms)};
+  if (crowd != nullptr) crowd->answer(call, mark);
+  return mark;
 }
 
 Duration Marks::extend_streak(const BattleId& battle, bool well) {

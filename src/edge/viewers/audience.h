@@ -1,7 +1,6 @@
 #pragma once
 
 #include "common/delivery/subscriber.h"
-#include "edge/close/http_audience.h"
 #include "edge/close/voters.h"
 #include "edge/load/allowance.h"
 #include "edge/load/directions.h"
@@ -46,8 +45,7 @@ class Audience : public Part {
   delivery::Streams& streams;
   Counters counters;
   VoteAllowance allowance{node_};
-  Voters voters{node_, battles};
-  HttpAudience http{node_, battles};
+  Voters voters{node_, battles, voting};
   // The newest of each token, and how many of all are lent.
   absl::flat_hash_map<uint64_t, Place*> places;
   int64_t lent_places = 0;

@@ -78,6 +78,11 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
     outlet_.pacer().resume(joined_at_, joined_at_ - join_.last_segment_age_ms * 1ms);
 }
 
+void Run::withhold(bool withheld) {
+  withheld_ = withheld;
+  wake_.set_soon();
+}
+
 // For a run that resumes. Waiting for the picture's head, and then for the bridge's, would add two trips to
 // the mixer. A head that is slow to come shows how long each takes. Returns when to look again.
 Time Run::ask_for_bridges(Time now) {
@@ -338,7 +343,7 @@ Time Run::advance(Time now) {
     end_in(current_.layout(), code);
     return kNever;
   }
-  if (!next_) return current_.stream()->current() ? try_picture(now, index) : kNever;
+  if (!next_) return current_.stream()->current() && !withheld_ ? try_picture(now, index) : kNever;
   const Time too_old = too_old_at(index);
   if (now >= too_old) return try_bridge(now, index);
   return std::min(try_picture(now, index), too_old);

@@ -21,6 +21,8 @@ class Run {
 
   // The stage's answer about the battle.
   void open(const Result<Battles::Held>& battle, const Grant& grant);
+  // While that holds, no first segment is sent.
+  void withhold(bool withheld);
   void tap(const protocol::Switch& request);
   // The battle is now known well enough to judge that tap's layout, unless the stage has failed with this
   // code.
@@ -41,6 +43,7 @@ class Run {
   // Its viewer seemed gone, and others have taken its place.
   bool displaced() const { return displaced_; }
   bool started() const { return started_; }
+  std::optional<Index> next_index() const { return next_; }
   Time joined_at() const { return joined_at_; }
   // Whether what is queued can wait for the next segment.
   bool sends_soon(Time now) const;
@@ -137,6 +140,7 @@ class Run {
   uint8_t turn_;
   Newcomer newcomer_;
   bool started_ = false;
+  bool withheld_ = false;
   bool over_ = false;
   bool displaced_ = false;
   // It was asked for while no edge nearby had pictures. Refused, it would only go from door to door.

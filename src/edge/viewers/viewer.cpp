@@ -15,6 +15,8 @@ constexpr size_t kMostMessageBytes = 256;
 constexpr Duration kLoneReceipt = 500ms;
 // A ping carries its time in these units, modulo 65536.
 constexpr Duration kPingUnit = 10ms;
+// From the last report of an edge until its voters have moved.
+constexpr Duration kMove = roster::kReportEvery + deadline::kQuietAfterLoss;
 
 int64_t ping_units(Time time) { return (time - kLongAgo) / kPingUnit; }
 
@@ -38,9 +40,8 @@ Viewer::~Viewer() {
   using enum Socket::Ending;
   const Socket::Ending ending = outlet_.socket().ending();
   // A proxy that fails ends its streams in good order.
-  const bool left =
-      !sent_on_ && (ending == close_frame || (ending == end_of_stream && !audience_.node().self().proxied));
-  for (const Voters::Seat& seat : seats_) audience_.voters.remove(seat, *this, left);
+  sent_on_ |= ending == broken || (ending == end_of_stream && audience_.node().self().proxied);
+  for (const Seat& seat : seats_) give_up_seat(seat, ending == going_away);
   audience_.remove(number_);
 }
 
@@ -55,11 +56,11 @@ void Viewer::on_message(std::string_view message) {
   wire::Reader reader(message);
   switch (const auto type = reader.get<uint8_t>()) {
     case protocol::CastVote::kType:
-      return vote(reader.get<protocol::CastVote>());
+      return vote(reader.get<protocol::CastVote>(), false);
     case protocol::CastVotes::kType: {
       const auto [votes, doubled] = reader.get<protocol::CastVotes>();
       if (doubled && !votes.empty()) share_answers(votes.front().battle, votes.size());
-      for (const protocol::CastVote& request : votes) vote(request);
+      for (const protocol::CastVote& request : votes) vote(request, doubled);
       return;
     }
     case protocol::Report::kType:
@@ -74,13 +75,24 @@ void Viewer::on_message(std::string_view message) {
       take_token(reader.get<protocol::NewToken>().token);
       break;
     case protocol::Leave::kType:
-      give_up_seat();
+      for (const Seat& seat : seats_) give_up_seat(seat, true);
+      seats_.clear();
       leave();
       break;
     default:
       throw Refusal(Code::malformed, fmt::format("a viewer cannot send messages of type {}", type));
   }
   step();
+}
+
+void Viewer::await_roster(const Seat& seat, auto then) {
+  audience_.voters.await(seat, [&audience = audience_, number = number_, awaited = seat, then](bool saved) {
+    Viewer* viewer = audience.find(number);
+    if (viewer == nullptr || viewer->closed_) return;
+    Seat* same = viewer->find_seat(awaited.battle);
+    if (same != nullptr && same->name == awaited.name) same->saved |= saved;
+    then(*viewer, saved);
+  });
 }
 
 // Gets the run's battle, on the stage's word if this edge's copy lacks the layout.
@@ -94,7 +106,11 @@ void Viewer::ask_stage(Layout layout, auto then) {
 }
 
 void Viewer::join(const protocol::Join& request) {
-  if (run_ && run_->battle_id() != request.battle) give_up_seat();
+  if (const Seat* seat = run_ ? find_seat(run_->battle_id()) : nullptr;
+      seat != nullptr && seat->battle != request.battle) {
+    give_up_seat(*seat, true);
+    seats_.erase(seat);
+  }
   leave();
   if (!may_tap()) {
     return outlet_.queue(protocol::JoinRefused{request.request, Code::rate_limited});
@@ -103,11 +119,13 @@ void Viewer::join(const protocol::Join& request) {
   reconnect_to_renew_from_ = request.reports ? kNever : Time();
   if (request.reports) outlet_.transit().expect_reports();
   run_.emplace(audience_, outlet_, wake_, request, watched_);
-  ask_stage(request.layout,
-            [resumed = request.next_index.has_value()](Viewer& viewer, const Result<Battles::Held>& battle) {
-              viewer.run_->open(battle, viewer.grant_);
-              viewer.seat_for_run(resumed);
-            });
+  const bool dated = request.last_segment_age_ms != protocol::kNoLastSegment;
+  pictured_.reset();
+  if (request.next_index) pictured_ = last_heard_ - (dated ? request.last_segment_age_ms * 1ms : 0ms);
+  ask_stage(request.layout, [](Viewer& viewer, const Result<Battles::Held>& battle) {
+    viewer.run_->open(battle, viewer.grant_);
+    viewer.seat_for_run();
+  });
 }
 
 void Viewer::take(const protocol::Report& report) {
@@ -126,14 +144,14 @@ void Viewer::tap(const protocol::Switch& request) {
   });
 }
 
-void Viewer::vote(const protocol::CastVote& request) {
+void Viewer::vote(const protocol::CastVote& request, bool doubled) {
   audience_.pressure().jams().count_vote();
   if (!run_ && receipt_at_ == kNever) wake_.set_by(receipt_at_ = last_heard_ + kLoneReceipt);
   // The tag's last vote may have had its answer from another edge. Its answer from here would pass for this
   // one's.
   if (const auto last = tags_.find(request.tag); last != tags_.end() && last->second != request.id)
     tags_.erase(last);
-  if (grant_.only_watches) return answer_vote(request.tag, {Verdict::forbidden});
+  if (grant_.only_watches) return answer_vote(request, {Verdict::forbidden});
   if (token_lapsed()) {
     if (!reconnect_to_renew_from_) reconnect_to_renew_from_ = last_heard_ + deadline::kVoteRetry * 3 / 2;
     if (last_heard_ >= *reconnect_to_renew_from_)
@@ -142,27 +160,37 @@ void Viewer::vote(const protocol::CastVote& request) {
       outlet_.queue(protocol::TokenAnswer{Code::unauthorized});
       ask_for_token_from_ = last_heard_ + deadline::kVoteRetry / 2;
     }
-    return answer_vote(request.tag, {Verdict::retry});
+    return answer_vote(request, {Verdict::retry});
   }
   if (!audience_.allowance.admit(grant_.token, request.battle, request.id)) {
     ++audience_.counters.limited;
-    return answer_vote(request.tag, {Verdict::rate_limited});
+    return answer_vote(request, {Verdict::rate_limited});
   }
-  take_seat(request.battle);
+  voted_ = true;
+  seat_for_vote(request.battle, doubled);
   tags_[request.tag] = request.id;
-  auto answered = [&audience = audience_, number = number_, id = request.id, battle = request.battle,
-                   tag = request.tag](std::span<const VoteAnswer> answers) {
+  auto answered = [&audience = audience_, number = number_, request, doubled,
+                   seated = find_seat(request.battle) != nullptr](std::span<const VoteAnswer> answers) {
     Viewer* viewer = audience.find(number);
     if (viewer == nullptr || viewer->closed_) return;
     // The battle may have come here only for this vote.
-    viewer->take_seat(battle);
-    const auto open = viewer->tags_.find(tag);
-    if (open == viewer->tags_.end() || open->second != id) return;
-    if (is_lasting(answers[0])) viewer->tags_.erase(open);
-    viewer->answer_vote(tag, answers[0]);
+    if (!seated) viewer->seat_for_vote(request.battle, doubled);
+    const Seat* seat = viewer->find_seat(request.battle);
+    if (seat == nullptr || seat->saved || !answers[0].saved())
+      return viewer->take_answer(request, answers[0]);
+    viewer->await_roster(*seat, [request, answer = answers[0]](Viewer& same, bool saved) {
+      same.take_answer(request, saved ? answer : VoteAnswer{Verdict::retry});
+    });
   };
   const VoteRouter::Asker asker{uint64_t{1} << 48U | uint64_t{number_} << 16U | request.tag};
   audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered, asker);
+}
+
+void Viewer::take_answer(const protocol::CastVote& request, VoteAnswer answer) {
+  const auto open = tags_.find(request.tag);
+  if (open == tags_.end() || open->second != request.id) return;
+  if (is_lasting(answer)) tags_.erase(open);
+  answer_vote(request, answer);
 }
 
 void Viewer::take_token(const std::string& token) {
@@ -190,9 +218,10 @@ void Viewer::share_answers(const BattleId& id, size_t votes) {
     outlet_.pacer().keep_beside(battle->spec.media);
 }
 
-void Viewer::answer_vote(uint16_t tag, VoteAnswer answer) {
+void Viewer::answer_vote(const protocol::CastVote& request, VoteAnswer answer) {
   receipt_at_ = kNever;
-  outlet_.queue_answer(tag, answer);
+  is_lasting(answer) ? void(refused_.erase(request.tag)) : void(refused_[request.tag] = request.battle);
+  outlet_.queue_answer(request.tag, answer);
   wake_.set_by(outlet_.beat().wake_at(audience_.node().now(), Beat::kTick));
 }
 
@@ -203,29 +232,61 @@ void Viewer::leave() {
   run_.reset();
 }
 
-void Viewer::take_seat(const BattleId& id) {
-  if (std::ranges::count(seats_, id, &Voters::Seat::battle) > 0) return;
-  const auto over = [this](const Voters::Seat& seat) { return !audience_.voters.follows(seat.battle); };
-  seats_.erase(std::ranges::remove_if(seats_, over).begin(), seats_.end());
-  if (const auto seat = audience_.voters.add(id, grant_, *this)) seats_.push_back(*seat);
+Viewer::Seat* Viewer::find_seat(const BattleId& id) {
+  auto* const seat = std::ranges::find(seats_, id, &Seat::battle);
+  return seat != seats_.end() ? seat : nullptr;
 }
 
-// An open vote may have come ahead of the Join, and taken the seat.
-void Viewer::seat_for_run(bool resumed) {
-  take_seat(run_->battle_id());
-  auto* const seat = std::ranges::find(seats_, run_->battle_id(), &Voters::Seat::battle);
-  if (seat != seats_.end() && std::exchange(seat->newcomer, false) && resumed) audience_.voters.resume(*seat);
+Viewer::Seat* Viewer::take_seat(const BattleId& id, Crowd::Way way) {
+  using enum Crowd::Way;
+  Seat* seat = find_seat(id);
+  if (seat != nullptr && seat->way >= std::min(way, resume)) return seat;
+  const std::optional<Voters::Voter> voter = audience_.voters.admit(id, grant_);
+  if (!voter) return nullptr;
+  if (seat == nullptr) {
+    const auto over = [this](const Seat& old) { return audience_.voters.find(old.battle) == nullptr; };
+    seats_.erase(std::ranges::remove_if(seats_, over).begin(), seats_.end());
+    seat = &seats_.emplace_back();
+  }
+  *seat = {*voter, way, way == second || way == resume};
+  audience_.voters.find(id)->seat(voter->name, *this, way, way == resume ? *pictured_ : last_heard_);
+  return seat;
 }
 
+void Viewer::seat_for_vote(const BattleId& id, bool doubled) {
+  using enum Crowd::Way;
+  if (const Seat* seat = find_seat(id); seat != nullptr && seat->way != idle) return;
+  const bool resuming = run_ && run_->battle_id() == id && pictured_;
+  take_seat(id, resuming ? resume : doubled ? second : Crowd::Way::vote);
+}
+
+// A fresh run gets its first segment only once the roster has it.
+void Viewer::seat_for_run() {
+  if (pictured_) return void(take_seat(run_->battle_id(), Crowd::Way::resume));
+  const Seat* seat = run_->over() ? nullptr : take_seat(run_->battle_id(), Crowd::Way::join);
+  run_->withhold(seat != nullptr && !seat->saved);
+  if (seat == nullptr || seat->saved) return;
+  await_roster(*seat, [run = runs_](Viewer& viewer, bool saved) {
+    if (viewer.run_ && viewer.runs_ == run) saved ? viewer.run_->withhold(false) : viewer.seat_for_run();
+  });
+}
+
+// A run passes from the old name to the new one.
 void Viewer::retake_seats() {
-  const std::vector<Voters::Seat> seats(seats_.begin(), seats_.end());
+  using enum Crowd::Way;
+  const std::vector<Seat> seats(seats_.begin(), seats_.end());
   seats_.clear();
-  for (const Voters::Seat& seat : seats) {
-    audience_.voters.remove(seat, *this, true);
-    take_seat(seat.battle);
+  for (const Seat& seat : seats) {
+    const std::optional<Voters::Voter> voter = audience_.voters.admit(seat.battle, grant_);
+    if (voter && voter->name == seat.name) {
+      seats_.push_back(seat);
+    } else {
+      give_up_seat(seat, true);
+      if (voter) take_seat(seat.battle, seat.way < resume ? seat.way : renewal);
+    }
   }
   // The last token may have been a spectator's, which takes none.
-  if (run_) take_seat(run_->battle_id());
+  if (run_) take_seat(run_->battle_id(), Crowd::Way::vote);
 }
 
 // One that only votes names no battle when it comes from another edge, which misses it.
@@ -237,32 +298,56 @@ void Viewer::seat_if_idle(Time now) {
   audience_.battles.get(*grant_.battle, &grant_, {},
                         [&audience = audience_, number = number_](const Result<Battles::Held>& copy) {
                           if (Viewer* viewer = audience.find(number); viewer != nullptr && copy)
-                            viewer->take_seat((*copy)->battle->id);
+                            viewer->take_seat((*copy)->battle->id, Crowd::Way::idle);
                         });
 }
 
-void Viewer::give_up_seat() {
-  if (!run_) return;
-  const auto* const seat = std::ranges::find(seats_, run_->battle_id(), &Voters::Seat::battle);
-  if (seat == seats_.end()) return;
-  audience_.voters.remove(*seat, *this, true);
-  seats_.erase(seat);
+void Viewer::give_up_seat(const Seat& seat, bool done) {
+  using enum Crowd::Parting;
+  Crowd* crowd = audience_.voters.find(seat.battle);
+  if (crowd == nullptr) return;
+  const bool watched = watched_ || (run_ && run_->started());
+  // A client also closes a connection that it has only tried.
+  const bool tried = seat.way == Crowd::Way::second || (seat.way == Crowd::Way::resume && !watched);
+  Crowd::Parting parting = !done && (sent_on_ || tried) ? dropped : closed;
+  if (seat.way == Crowd::Way::join && !watched && !voted_) parting = unserved;
+  if (done && !has_refused_votes(seat.battle)) parting = left;
+  crowd->unseat(seat.name, *this, parting);
 }
 
-Time Viewer::ping(bool urgent) {
+Viewer::Ping Viewer::ping(bool urgent) {
   const Time now = audience_.node().now();
-  if (closed_) return now;
-  outlet_.queue_ping(static_cast<uint16_t>(ping_units(now)));
-  if (urgent || !run_) wake_.set_by(outlet_.beat().wake_at(now, Beat::kTick));
-  return kLongAgo + ping_units(now) * kPingUnit;
+  const bool rides_along = run_ && (!urgent || audience_.crowded());
+  if (!closed_) {
+    outlet_.queue_ping(static_cast<uint16_t>(ping_units(now)));
+    if (!rides_along) wake_.set_by(outlet_.beat().wake_at(now, Beat::kTick));
+  }
+  return {kLongAgo + ping_units(now) * kPingUnit,
+          now + roster::kPongWait + (rides_along ? run_->hold_after() : 0us)};
 }
 
-Time Viewer::answered_ping() {
-  if (const auto pong = outlet_.socket().take_pong()) {
-    const int64_t now = ping_units(audience_.node().now());
-    answered_ping_ = kLongAgo + (now - static_cast<uint16_t>(now - *pong)) * kPingUnit;
+void Viewer::on_pong(uint16_t payload) {
+  audience_.voters.note_message(last_pong_ = audience_.node().now());
+  const int64_t now = ping_units(last_pong_);
+  const Time ping = kLongAgo + (now - static_cast<uint16_t>(now - payload)) * kPingUnit;
+  for (const Seat& seat : seats_) {
+    if (Crowd* crowd = audience_.voters.find(seat.battle)) crowd->hear(seat.name, *this, ping);
   }
-  return answered_ping_;
+}
+
+bool Viewer::has_been_sent(const BattleId& id, Index index) const {
+  return !run_ || run_->battle_id() != id || run_->next_index().value_or(delivery::kNoIndex) > index;
+}
+
+bool Viewer::has_refused_votes(const BattleId& id) const {
+  return std::ranges::any_of(refused_, [&](const auto& refused) { return refused.second == id; });
+}
+
+Time Viewer::keeps_name_until() const {
+  const WallMs wall = audience_.node().world().wall_ms();
+  const WallMs left_ms = grant_.expires - std::min(grant_.expires, wall);
+  if (grant_.subject != 0 || left_ms > WallMs{48h / 1ms}) return kNever;
+  return audience_.node().now() + 1ms * static_cast<int64_t>(left_ms) - kMove;
 }
 
 bool Viewer::may_tap() {
@@ -332,6 +417,7 @@ void Viewer::close(Code code, const std::string& message) {
   protocol::Goodbye goodbye{code, message};
   if (run_ ? is_transient(code) : code == Code::draining)
     goodbye.edges = audience_.other_edges(run_ ? run_->battle_id() : grant_.battle.value_or(BattleId{}));
+  watched_ |= run_ && run_->started();
   run_.reset();
   wake_.cancel();
   outlet_.say_goodbye(goodbye);

@@ -13,6 +13,7 @@ class Viewer : public Session, private Prefetching {
   ~Viewer() override;
 
   void on_message(std::string_view message) override;
+  void on_pong(uint16_t payload) override;
   size_t max_message_bytes() const override { return protocol::NewToken::kMostBytes; }
 
   // Asks it to go on at another edge, just after its first segment from that time on.
@@ -20,32 +21,58 @@ class Viewer : public Session, private Prefetching {
   const Run* run() const { return run_ ? &*run_ : nullptr; }
   bool leaving() const { return leave_at_ != kNever; }
   void close(Code code, const std::string& message);
-  // Gives the time that the ping stands for. Unless it is `urgent`, it waits for the next segment.
-  Time ping(bool urgent);
-  // That of the newest ping which the client has answered.
-  Time answered_ping();
+
+  // What its Crowd needs of it.
+  struct Ping {
+    // The time that it stands for, and by which its pong should have come.
+    Time sent;
+    Time overdue;
+  };
+  // Unless it is `urgent` and the edge has few viewers, it waits for the next segment.
+  Ping ping(bool urgent);
+  Time opened() const { return opened_; }
+  // Any message or pong.
+  Time last_heard() const { return std::max(last_heard_, last_pong_); }
+  // Whether its screen, if it has one of that battle, has been sent that index.
+  bool has_been_sent(const BattleId& id, Index index) const;
+  bool has_refused_votes(const BattleId& id) const;
+  // A socket that it opens later has another token, and so another name.
+  Time keeps_name_until() const;
   // Whether its client would name that battle on a new socket, by a Join or by its token.
   bool names(const BattleId& id) const { return grant_.battle || (run_ && run_->battle_id() == id); }
 
  private:
+  // Its place among a battle's voters.
+  struct Seat : Voters::Voter {
+    Crowd::Way way = Crowd::Way::idle;
+    // No answer needs to wait for the roster.
+    bool saved = false;
+  };
+
   void ask_stage(Layout layout, auto then);
   void join(const protocol::Join& request);
   void take(const protocol::Report& report);
   void tap(const protocol::Switch& request);
-  void vote(const protocol::CastVote& request);
+  void vote(const protocol::CastVote& request, bool doubled);
+  void take_answer(const protocol::CastVote& request, VoteAnswer answer);
   void take_token(const std::string& token);
   bool token_lapsed() const;
   void leave();
-  void take_seat(const BattleId& id);
-  void seat_for_run(bool resumed);
+  Seat* find_seat(const BattleId& id);
+  // Null if it may not vote in the battle, or that is not here and voting.
+  Seat* take_seat(const BattleId& id, Crowd::Way way);
+  void seat_for_vote(const BattleId& id, bool doubled);
+  void seat_for_run();
+  // Calls then(viewer, saved) if the viewer is still here.
+  void await_roster(const Seat& seat, auto then);
   // Under its new token.
   void retake_seats();
   void seat_if_idle(Time now);
-  // The viewer has chosen to leave its run's battle.
-  void give_up_seat();
+  // `done`: its client has said that it has left the battle.
+  void give_up_seat(const Seat& seat, bool done);
   // So many votes also go through another edge.
   void share_answers(const BattleId& id, size_t votes);
-  void answer_vote(uint16_t tag, VoteAnswer answer);
+  void answer_vote(const protocol::CastVote& request, VoteAnswer answer);
   bool may_tap();
   void step();
   void prefetch_parts(Reach reach) const override;
@@ -57,8 +84,9 @@ class Viewer : public Session, private Prefetching {
   uint16_t runs_ = 0;
   bool spoken_ = false;
   bool watched_ = false;
+  bool voted_ = false;
   bool closed_ = false;
-  // It was told to go on at another edge.
+  // It was told to go on at another edge, or its connection broke.
   bool sent_on_ = false;
   // One that joins without reports may not know TokenAnswer either, and would resend its vote for ever.
   // Without a Join nothing tells, so one that stays silent for a while after it was asked is taken for such.
@@ -75,8 +103,13 @@ class Viewer : public Session, private Prefetching {
   Grant grant_;
   const TokenChecker* keys_;
   Time ask_for_token_from_;
-  Time answered_ping_ = kLongAgo;
-  absl::InlinedVector<Voters::Seat, 1> seats_;
+  Time opened_ = last_heard_;
+  Time last_pong_ = kLongAgo;
+  // If its run is a resumed one: when it last had a picture.
+  std::optional<Time> pictured_;
+  absl::InlinedVector<Seat, 1> seats_;
+  // By tag: the votes that it has been told to send again.
+  absl::btree_map<uint16_t, BattleId> refused_;
   // The vote that each tag stands for, until it has a lasting answer.
   absl::flat_hash_map<uint16_t, VoteId> tags_;
 };

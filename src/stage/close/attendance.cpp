@@ -1,9 +1,6 @@
 #include "stage/close/attendance.h"
 
 #include <algorithm>
-#include <cmath>
-#include <map>
-#include <ranges>
 #include <set>
 
 #include "contracts/model/deadlines.h"
@@ -11,221 +8,267 @@
 namespace duelcast::stage {
 namespace {
 
-using calls::Stamp;
-using calls::Voter;
+using roster::Entry;
+using roster::kFewVoters;
+using roster::kNoStamp;
+using roster::Stamp;
+using roster::stamp_of;
 
-Stamp earlier(Stamp stamp, Duration by) { return stamp - std::min<Stamp>(stamp, by.count()); }
+constexpr Stamp kTogether = stamp_of(roster::kTogether);
+// An HLS audience asks for a playlist at least this often, also through a cache.
+constexpr Stamp kPollEvery = 2500ms;
+// Times are late by their report's way. That must not let a token meet the one that it was renewed into.
+constexpr Stamp kReportDelay = 500ms;
+constexpr Stamp kStillHeard = Stamp::max();
 
-// Passers-by add up on both sides, or on neither.
-bool outnumber(std::span<const Voter> silent, std::span<const Voter> others) {
-  if (silent.size() > others.size()) return true;
-  const size_t at_once = calls::most_at_once(silent, 0s);
-  return at_once >= calls::kFewVoters && at_once > calls::most_at_once(others);
-}
+struct Span {
+  Stamp from;
+  Stamp to;
+};
 
-// If most voters fell silent together, and have not been heard from `before` on: when that began at most.
-std::optional<Stamp> cut_off(std::span<const Voter> sample, const Attendance::Moment& moment, Stamp before) {
-  std::optional<Stamp> began;
-  std::vector<Voter> silent;
-  std::vector<Voter> others;
-  for (const Voter& last : sample) {
-    if (last.left || last.heard >= before) continue;
-    const Stamp from = earlier(last.heard, calls::kTogether);
-    silent.clear();
-    others.clear();
-    for (const Voter& voter : sample) {
-      if (voter.left) {
-        // Only a goodbye from after the silence began shows that the way works.
-        if (earlier(voter.heard, calls::kTogether) > last.heard) others.push_back(voter);
-      } else if (voter.heard > last.heard) {
-        others.push_back(voter);
-      } else if (voter.heard >= from) {
-        silent.push_back(voter);
-      }
-    }
-    // A few may have reasons of their own, so other signs decide.
-    const bool with_hosts =
-        moment.last_fed >= from && earlier(moment.last_fed, 2 * calls::kTogether) < last.heard;
-    const bool telling =
-        silent.size() >= calls::kFewVoters ||
-        (others.empty() && (moment.deaf || (!moment.fed && (silent.size() > 1 || with_hosts))));
-    if (telling && outnumber(silent, others)) began = std::min(began.value_or(from), from);
+// It vanished within the span.
+struct Missing : Span {
+  // Where it was last heard. Null for an HLS player.
+  const Roster::Life* life = nullptr;
+  // It was connected there when that edge was lost.
+  bool stranded = false;
+  bool speaks_for_edge = false;
+};
+
+// If more went missing at one moment than have been heard at once since: the first such moment. A few may
+// have reasons of their own, so they count only if nobody is heard, and there is a `sign` of an outage.
+std::optional<Stamp> cut_off(std::span<const Missing> missing, std::span<const Span> heard,
+                             const auto& sign) {
+  if (std::cmp_less_equal(missing.size(), std::ranges::count(heard, kStillHeard, &Span::to))) return {};
+  // Time runs backwards here.
+  enum Kind : uint8_t { last_heard, vanishing_began, vanishing_ended, came };
+  std::vector<std::pair<Stamp, Kind>> events;
+  for (const Span& span : heard) events.insert(events.end(), {{span.from, came}, {span.to, last_heard}});
+  for (const Span& span : missing)
+    events.insert(events.end(), {{span.from, vanishing_began}, {span.to, vanishing_ended}});
+  std::ranges::sort(events, std::greater());
+  std::optional<Stamp> first;
+  int64_t present = 0;
+  int64_t most = 0;
+  int64_t group = 0;
+  for (const auto& [when, kind] : events) {
+    if (kind == came) --present;
+    if (kind == last_heard) most = std::max(most, ++present);
+    if (kind == vanishing_began) --group;
+    if (kind != vanishing_ended || ++group <= most) continue;
+    if (std::cmp_greater_equal(group, kFewVoters) || (most == 0 && sign(when, group))) first = when;
   }
-  return began;
-}
-
-// The same for the voters of lost edges, once they have had the time to move. No client can bring that about,
-// so they need not be most of the battle's, nor of their edge's: others may know doors that they do not.
-std::optional<Stamp> stranded(std::span<const Voter> sample, std::span<const Attendance::Displaced> displaced,
-                              const Attendance::Moment& moment) {
-  if (!moment.due || sample.empty()) return std::nullopt;
-  Stamp began = moment.hear_from;
-  struct Count {
-    size_t silent = 0;
-    size_t moved = 0;
-    size_t guessed = 0;
-  };
-  // By edge, so that one edge's movers do not speak for another's voters, and of all under `none`.
-  std::map<NodeId, Count> counts;
-  bool unreached = false;
-  for (const Attendance::Displaced& each : displaced) {
-    if (each.rank > sample.back().rank) break;
-    const Voter& voter = *std::ranges::lower_bound(sample, each.rank, {}, &Voter::rank);
-    const bool moved = each.moved || voter.rank != each.rank || voter.left || voter.heard >= moment.hear_from;
-    for (const NodeId edge : {each.edge, NodeId::none}) {
-      counts[edge].moved += moved ? 1 : 0;
-      counts[edge].guessed += each.guessed ? 1 : 0;
-      counts[edge].silent += !moved && each.traceable ? 1 : 0;
-    }
-    if (moved) continue;
-    began = std::min(began, voter.heard);
-    unreached |= each.edge_unreached;
-  }
-  for (const auto& [edge, count] : counts) {
-    // Some always leave when their picture stops. The share is the same as for traced voters.
-    if (count.silent * calls::kTracedVoters < (count.silent + count.moved) * calls::kFewVoters) continue;
-    // Two samples of the same renewals rarely differ by more.
-    const auto by_chance = static_cast<size_t>(3 * std::sqrt(count.guessed));
-    if (count.silent >= calls::kFewVoters + (count.silent > count.moved ? 0 : by_chance)) return began;
-  }
-  Attendance::Moment with_sign = moment;
-  with_sign.deaf = true;
-  return unreached ? cut_off(sample, with_sign, moment.hear_from) : std::nullopt;
-}
-
-// Whether a few of one lost edge's traced voters have got at least that far.
-bool few_of_an_edge(std::span<const Attendance::Displaced> displaced, Attendance::Trace trace) {
-  std::map<NodeId, size_t> counts;
-  return std::ranges::any_of(displaced, [&](const Attendance::Displaced& each) {
-    return each.trace >= trace && ++counts[each.edge] == calls::kFewVoters;
-  });
+  return first;
 }
 
 // HLS viewers answer no pings, so they count as last heard with the last request for a playlist. Anybody can
 // make one, so it speaks only for the voters who have opened HLS themselves.
-bool players_cut_off(const Attendance::Audience& audience, const Attendance::Moment& moment) {
-  if (!moment.due) return false;
-  const std::vector<uint32_t>& players = audience.players;
-  std::set<uint32_t> silent;
+size_t silent_players(const Roster& roster, Stamp polled, const Attendance::Moment& moment) {
   // A player leaves without a word. So those who have not just voted count only if the finale's video is
   // missing too.
-  if (!moment.fed && audience.polled >= earlier(moment.zero, calls::kTogether))
-    silent.insert(players.begin(), players.end());
-  size_t voted_since = 0;
-  std::set<uint32_t> idle(players.begin(), players.end());
-  for (const Voter& voter : audience.sample) idle.erase(voter.rank);
+  const bool idle_too = !moment.fed && polled >= moment.zero - kTogether;
+  size_t silent = 0;
+  size_t idle = 0;
   size_t unknown = 0;
-  for (const Voter& voter : audience.http_voters) {
-    if (voter.heard < earlier(audience.polled, calls::kVotedLately)) continue;
-    idle.erase(voter.rank);
-    const bool beyond_sample = players.size() == calls::kSampledVoters && voter.rank > players.back();
-    if (earlier(voter.heard, calls::kPollEvery) > audience.polled) {
-      ++voted_since;
-      silent.erase(voter.rank);
-    } else if (audience.players_in_doubt || beyond_sample ||
-               std::ranges::binary_search(players, voter.rank)) {
-      silent.insert(voter.rank);
-    } else {
-      ++unknown;
+  size_t voted_since = 0;
+  roster.for_each_name([&](const auto& entries) {
+    Entry all;
+    bool on_socket = false;
+    for (const Entry& entry : std::views::values(entries)) {
+      all.flags |= entry.flags;
+      all.voted.set(std::max(*all.voted, *entry.voted));
+      on_socket |= entry.state != Entry::State::none;
     }
-  }
+    if (all.has(Entry::kHttpSignedOff)) return;
+    if (*all.voted > polled + kPollEvery) {
+      ++voted_since;
+    } else if (*all.voted >= polled - roster::kVotedLately) {
+      ++(all.has(Entry::kPlayer) ? silent : unknown);
+    } else if (all.has(Entry::kPlayer) && !on_socket) {
+      ++idle;
+    }
+  });
   // A player outlasts its token. So each that seems idle stands for one who has voted under an unknown one.
-  for (const uint32_t rank : idle | std::views::take(unknown)) silent.insert(rank);
-  if (silent.size() < calls::kFewVoters || voted_since >= calls::kFewVoters) return false;
-  std::vector<Voter> all;
-  all.reserve(silent.size());
-  for (const uint32_t rank : silent) all.push_back({rank, audience.polled});
-  calls::merge(all, audience.sample);
-  return cut_off(all, moment, earlier(moment.hear_from, calls::kPollEvery)).has_value();
+  silent += idle_too ? idle : std::min(idle, unknown);
+  return silent >= kFewVoters && voted_since < kFewVoters ? silent : 0;
 }
 
 }  // namespace
 
-bool Attendance::most_fell_silent(std::span<const Voter> sample, Stamp before) {
-  return cut_off(sample, {.fed = true}, before).has_value();
-}
-
-bool Attendance::heard(Audience audience, const Moment& moment) {
-  std::vector<Voter>& sample = audience.sample;
-  const bool whole = calls::is_whole(sample);
-  for (const uint32_t rank : audience.renewed) {
-    std::erase_if(sample, [rank](const Voter& voter) { return voter.rank == rank; });
-    if (awaited_.erase(rank) > 0) stirred_ = moment.now;
+// The voters on sockets, each by the edge that heard it last.
+struct Attendance::Audience {
+  Audience(const Roster& roster, const Moment& moment) {
+    roster.for_each_name([&](const auto& entries) { add(roster, entries, moment); });
+    for (const Span& span : heard) oldest = std::max(oldest, std::min(span.to, moment.zero));
+    oldest -= stamp_of(roster::kRecent);
+    std::erase_if(missing, [this](const Missing& voter) { return voter.to < oldest; });
+    match_strangers(roster.halvings > 0);
   }
-  Stamp newest = 0;
-  for (const Voter& voter : sample) newest = std::max(newest, voter.heard);
-  const Stamp oldest = earlier(std::min(newest, moment.zero), calls::kVoterRemembered);
-  std::erase_if(sample, [&](const Voter& voter) { return voter.heard < oldest; });
-  if (audience.polled < oldest) audience.players.clear();
 
-  Stamp silent_before = earlier(moment.now, calls::kClosingPingEvery + calls::kPongWait);
-  if (silent_before < moment.first_call) silent_before = earlier(silent_before, calls::kPingEvery);
-  if (inherited_ > earlier(moment.zero, calls::kTogether)) {
-    for (const Voter& voter : sample) {
-      if (!voter.left && voter.heard < std::min(inherited_, silent_before))
-        awaited_.emplace(voter.rank, voter.heard);
+  void add(const Roster& roster, const auto& entries, const Moment& moment) {
+    const Entry* last = nullptr;
+    const Roster::Life* last_life = nullptr;
+    Stamp last_heard = kNoStamp;
+    Stamp came = kStillHeard;
+    Stamp pictured = kStillHeard;
+    bool began = false;
+    bool through = false;
+    const auto speaks = [&](const Entry& entry) {
+      return entry.has(Entry::kTraceable) && (roster.halvings == 0 || !entry.has(Entry::kRenews));
+    };
+    for (const auto& [key, entry] : entries) {
+      if (entry.state == Entry::State::none) continue;
+      const Roster::Life& life = roster.lives.at(key.second);
+      const bool lost = moment.now > life.lapses();
+      const Stamp when = !entry.connected() ? *entry.heard : lost ? *life.told : kStillHeard;
+      if (entry.connected() && lost && speaks(entry)) ++had[key.second];
+      if (last == nullptr || std::pair(when, entry.state) > std::pair(last_heard, last->state))
+        std::tie(last, last_life, last_heard) = std::tuple(&entry, &life, when);
+      came = std::min(came, *entry.came);
+      if (entry.pictured) pictured = std::min(pictured, *entry.pictured);
+      began |= entry.runs > 0;
+      through |= entry.has(Entry::kThrough);
     }
+    if (last == nullptr) return;
+    if (!began && pictured != kStillHeard) strangers.push_back(pictured);
+    if (last_heard == kStillHeard && last->state == Entry::State::here && !through)
+      return pending.push_back(came);
+    if (last_heard == kStillHeard) return heard.push_back({came, kStillHeard});
+    if (last->state == Entry::State::left || through)
+      return heard.push_back({came, std::max(came, last_heard - kReportDelay)});
+    const bool stranded = last->connected();
+    const Stamp to = std::max(came, stranded ? last_life->lapses() : *last->missed);
+    const Stamp from = std::min(last_heard - stamp_of(stranded ? roster::kQuiet : 0us), to - kTogether);
+    missing.push_back({{std::max(came, from), to}, last_life, stranded, stranded && speaks(*last)});
+    heard.push_back({came, missing.back().from});
   }
-  note_returns(sample, moment, silent_before);
-  const bool edge_missing = moment.due && few_of_an_edge(audience.displaced, Trace::missing);
-  if (edge_missing || missing_) {
-    const size_t missing = std::ranges::count(audience.displaced, Trace::missing, &Displaced::trace);
-    if (edge_missing || missing < *missing_) stirred_ = moment.now;
-    missing_ = missing;
-  }
-  note_absent(audience, moment);
-  const Stamp before = moment.due ? moment.hear_from : std::min(silent_before, moment.hear_from);
-  std::optional<Stamp> began = cut_off(sample, moment, before);
-  if (!began) began = stranded(sample, audience.displaced, moment);
-  if (began) {
-    for (const Voter& voter : sample) {
-      if (!voter.left && voter.heard >= *began && voter.heard < before)
-        awaited_.emplace(voter.rank, voter.heard);
+
+  // A voter who renews its token as it moves comes as a *stranger*. So each of those stands for one who lost
+  // its picture at the same time, and first for a lost edge's. A sample of the names is too rough for that.
+  void match_strangers(bool sampled) {
+    std::multiset<Stamp> left_over(strangers.begin(), strangers.end());
+    std::ranges::stable_sort(
+        missing, {}, [&](const Missing& voter) { return std::pair(voter.stranded == sampled, voter.to); });
+    std::vector<Missing> rest;
+    for (const Missing& voter : missing) {
+      const auto stranger = left_over.lower_bound(voter.from - 2s);
+      const bool renewed =
+          stranger != left_over.end() && *stranger <= voter.to + 2s && !(sampled && voter.speaks_for_edge);
+      renewed ? void(left_over.erase(stranger)) : rest.push_back(voter);
     }
-    stirred_ = moment.now;
-    return false;
+    missing = std::move(rest);
   }
-  if ((moment.due && audience.forgotten) || players_cut_off(audience, moment)) {
-    others_were_cut_off_ = true;
-    stirred_ = moment.now;
-    return false;
-  }
-  if (moment.now < moment.hear_from || (!moment.due && cut_off(sample, moment, moment.hear_from)))
-    return false;
-  if (moment.due && few_of_an_edge(audience.displaced, Trace::asked)) return false;
-  // A client may send its open votes only at their next turn, and voters outside the sample may be slower
-  // than any in it.
-  const Duration quiet = awaited_.empty() && whole && !others_were_cut_off_
-                             ? deadline::kVoteRetry + deadline::kTransit
-                             : deadline::kQuietAfterLoss;
-  return stirred_ <= earlier(moment.now, quiet);
+
+  std::vector<Missing> missing;
+  std::vector<Span> heard;
+  // When those came who are connected, and have yet to answer the last ping.
+  std::vector<Stamp> pending;
+  std::vector<Stamp> strangers;
+  // Of each lost life: its voters whom another edge would report.
+  absl::btree_map<uint64_t, size_t> had;
+  // Those who were missed before this have gone.
+  Stamp oldest = kNoStamp;
+};
+
+bool Attendance::Return::sufficed() const {
+  return to + deadline::kCallEvery >= from + deadline::kQuietAfterLoss;
 }
 
-// One who returns both resumes and adds to the audience. A newcomer only adds, and a reconnect only resumes.
-void Attendance::note_absent(const Audience& audience, const Moment& moment) {
-  for (const Voter& voter : audience.sample) {
-    if (voter.resumed && resumers_.insert(voter.rank).second)
-      resumed_ = std::max(resumed_, earlier(voter.heard, 1ms * voter.stayed_ms));
-  }
-  if (absent_ ? audience.absent < *absent_ : moment.due && audience.forgotten) {
-    absent_ = audience.absent;
-    grown_ = moment.now;
-  }
-  stirred_ = std::max(stirred_, std::min(resumed_, grown_));
+void Attendance::answered(NodeId edge, uint64_t life, Stamp now) {
+  if (!sought_.contains(edge)) return;
+  Return& back = returns_.try_emplace(edge, Return{life, now, now}).first->second;
+  if (back.life == life && back.sufficed()) return;
+  back = {life, back.life == life && now < back.to + deadline::kWatcherLost ? back.from : now, now};
 }
 
-void Attendance::note_returns(std::span<const Voter> sample, const Moment& moment, Stamp silent_before) {
-  absl::btree_map<uint32_t, Stamp> still;
-  for (const Voter& voter : sample) {
-    const auto found = awaited_.find(voter.rank);
-    if (found == awaited_.end()) continue;
-    // The stamp of one pong varies a little with each call's delay.
-    if (found->second < std::min(silent_before, earlier(voter.heard, deadline::kCallEvery)))
-      stirred_ = moment.now;
-    if (!voter.left && voter.heard < moment.hear_from)
-      still[voter.rank] = std::max(found->second, voter.heard);
+bool Attendance::is_back(const Roster& roster, const Roster::Life& lost) const {
+  const auto found = returns_.find(lost.edge);
+  if (found != returns_.end() && found->second.from > *lost.told && found->second.sufficed()) return true;
+  return std::ranges::any_of(std::views::values(roster.lives), [&](const Roster::Life& later) {
+    return later.edge == lost.edge && *later.since > *lost.told &&
+           *later.told >= *later.since + deadline::kQuietAfterLoss;
+  });
+}
+
+// No client can make an edge fail, so its voters need not be most of the battle's, nor of its own: others may
+// know doors that they do not. Some always leave when their picture stops, though.
+std::optional<Stamp> Attendance::stranded(const Roster& roster, const Audience& audience, Stamp zero) const {
+  struct Count {
+    size_t had = 0;
+    size_t missing = 0;
+  };
+  // By edge, so that one edge's movers do not speak for another's voters, and of all under `none`.
+  absl::btree_map<NodeId, Count> counts;
+  Stamp first = kStillHeard;
+  for (const auto& [number, had] : audience.had) {
+    const Roster::Life& life = roster.lives.at(number);
+    if (*life.told < zero - roster::kRecent || is_back(roster, life)) continue;
+    const size_t missing = std::ranges::count_if(
+        audience.missing, [&](const Missing& voter) { return voter.life == &life && voter.speaks_for_edge; });
+    for (const NodeId edge : {life.edge, NodeId::none}) {
+      counts[edge].had += had;
+      counts[edge].missing += missing;
+    }
+    first = std::min(first, *life.told);
   }
-  awaited_ = std::move(still);
+  const bool any = std::ranges::any_of(std::views::values(counts), [](const Count& count) {
+    return count.missing >= kFewVoters && 4 * count.missing >= count.had;
+  });
+  return any ? std::optional(first) : std::nullopt;
+}
+
+bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& moment) {
+  const Audience audience(roster, moment);
+  bool outage = false;
+  for (const Missing& voter : audience.missing) {
+    const NodeId edge = voter.life->edge;
+    if (voter.stranded) sought_.insert(edge);
+    // An edge that no node reaches may be running yet, and hold their votes.
+    const auto unreached = [&] {
+      return fleet.find(edge) != nullptr && !returns_.contains(edge) && !is_back(roster, *voter.life);
+    };
+    outage = outage || (voter.stranded ? moment.due && unreached() : voter.life->summary.deaf);
+  }
+  const auto sign = [&](Stamp when, int64_t group) {
+    const bool with_hosts =
+        moment.last_fed >= when - roster::kQuiet - kTogether && moment.last_fed < when + 2 * kTogether;
+    return outage || (!moment.fed && (group > 1 || with_hosts));
+  };
+
+  std::vector<Missing> missing = audience.missing;
+  std::vector<Span> heard = audience.heard;
+  for (const Stamp came : audience.pending) heard.push_back({came, kStillHeard});
+  std::optional<Stamp> began = cut_off(missing, heard, sign);
+  if (!began && moment.due) began = stranded(roster, audience, moment.zero);
+
+  Stamp polled = kNoStamp;
+  for (const Roster::Life& life : std::views::values(roster.lives))
+    polled = std::max(polled, *life.summary.polled);
+  if (!began && moment.due && polled > std::max(audience.oldest, kNoStamp) &&
+      polled + kPollEvery < moment.deadline - deadline::kLastTap) {
+    missing.resize(missing.size() + silent_players(roster, polled, moment),
+                   {{polled - kTogether, polled + kPollEvery}});
+    began = cut_off(missing, heard, sign);
+    players_were_cut_off_ |= began.has_value();
+  }
+
+  if (began) awaited_from_ = std::min(awaited_from_, *began);
+  const size_t awaited = std::ranges::count_if(
+      audience.missing, [this](const Missing& voter) { return voter.to >= awaited_from_; });
+  const bool returning = moment.now < stirred_ + deadline::kQuietAfterLoss;
+  if (const bool fewer = awaited < std::exchange(awaited_, awaited); began || (fewer && returning))
+    stirred_ = moment.now;
+  // A client may send its open votes only at their next turn.
+  const bool all_back = awaited == 0 && audience.pending.empty() && !players_were_cut_off_;
+  if (moment.now < stirred_ + (all_back ? deadline::kResent : deadline::kQuietAfterLoss)) return false;
+  if (moment.now < moment.zero + deadline::kGrace - deadline::kLastTap) return false;
+
+  // Each of the pending is soon either heard or missing. The close waits to see if that can matter.
+  missing = audience.missing;
+  for (const Stamp came : audience.pending) {
+    missing.push_back({{std::max(came, moment.zero - kTogether), std::max(came, moment.now)}});
+  }
+  return !cut_off(missing, audience.heard, sign);
 }
 
 }  // namespace duelcast::stage

@@ -14,9 +14,10 @@ constexpr Duration kEagerFor = 1s;
 // On a slow way, which may be a full link, they are spaced so that no more are under way than in this time.
 constexpr Duration kEagerAhead = 3 * kEagerCallEvery;
 constexpr Duration kWatchersReturn = 3s;
-// The grace covers a screen that is behind by all of it but this.
-constexpr Duration kLastTap = 1s;
-constexpr size_t kMostMissed = 32 * calls::kTracedVoters;
+// So long after the deadline, the close no longer waits for single voters to be cleared.
+constexpr Duration kLastClearing = 400ms;
+// A large roster is looked at less often, so that this takes a small share of the time.
+constexpr Duration kRestForEntry = 2us;
 
 using calls::stamp_of;
 
@@ -33,25 +34,24 @@ bool is_full(const Staged& staged) {
   return staged.capped && std::ranges::none_of(staged.battle.ballot.lanes, open);
 }
 
-// Strangers who are left over stand for those whose sockets have ended, as at an edge that drains.
-std::vector<uint32_t> match_dropped(Census::Strangers& strangers, std::span<const calls::Voter> sample) {
-  std::vector<std::pair<calls::Stamp, uint32_t>> dropped;
-  for (const calls::Voter& voter : sample) {
-    if (!voter.connected && !voter.left && voter.rank <= strangers.last_rank)
-      dropped.emplace_back(voter.heard, voter.rank);
+// The first that is kept of the cuts whose countdown has run out.
+Index first_at_zero(const Staged& staged) {
+  Index first = staged.battle.newest.value_or(0);
+  for (const auto& [index, cut] : std::views::reverse(staged.timeline.cuts)) {
+    if (cut.header.countdown > 0) break;
+    first = index;
   }
-  std::ranges::sort(dropped, std::greater());
-  std::vector<uint32_t> ranks;
-  for (const auto& [heard, rank] : dropped) {
-    if (strangers.match(time_of(heard))) ranks.push_back(rank);
-  }
-  return ranks;
+  return first;
 }
 
 }  // namespace
 
-Close::Close(Term& term, const Staged& staged, const Watchers& watchers)
-    : term_(term), staged_(staged), watchers_(watchers) {}
+Close::Close(Term& term, const Staged& staged, const Watchers& watchers, const Time& created)
+    : term_(term), staged_(staged), watchers_(watchers), created_(created) {}
+
+roster::Stamp Close::age_at(Time time) const {
+  return time == kLongAgo ? roster::kNoStamp : roster::stamp_of(time - created_);
+}
 
 std::vector<NodeId> Close::fallbacks() const {
   const Homes& homes = term_.node.fleet().homes();
@@ -90,24 +90,24 @@ Time Close::lost() {
   return lost_;
 }
 
-Time Close::unsettled() { return std::max(lost(), time_of(attendance_.stirred())); }
-
-void Close::note_voters(Time created) {
-  turnout_.note(created, roll_.called() != kLongAgo,
-                time_of(attendance_.stirred()) > term_.node.now() - deadline::kQuietAfterLoss);
-}
+Time Close::unsettled() { return std::max<Time>(lost(), created_ + attendance_.stirred()); }
 
 void Close::inherit(std::vector<NodeId> watchers, Time unsettled) {
   inherited_ = std::move(watchers);
   lose(unsettled);
-  attendance_.inherit(stamp_of(unsettled));
+  attendance_.inherit(age_at(unsettled));
+}
+
+void Close::take(const roster::Report& report) {
+  const Time now = term_.node.now();
+  term_.propose_later(step::NoteRoster{report, {age_at(now).count()}, now >= hear_from_});
 }
 
 void Close::take(const CallPost::Address& from, const calls::Mark& mark) {
+  for (const roster::Report& report : mark.reports) take(report);
   if (mark.leader != term_.caller) return;
   roll_.take(from, mark);
-  if (sought_.contains(from.node) && roll_.calls(from.node))
-    term_.services.census.answered(staged_.battle.id, from.node, mark.life);
+  if (roll_.calls(from.node)) attendance_.answered(from.node, mark.life, age_at(term_.node.now()));
   if (!mark.well || std::ranges::count(witnesses(), from.node) == 0) return void(streaks_.erase(from.node));
   const Time echo = time_of(mark.echo);
   const Time now = term_.node.now();
@@ -122,17 +122,21 @@ bool Close::takes_over() const { return term_.node.now() < began_ + deadline::kW
 Time Close::step(const Schedule& schedule) {
   if (proposed_) return kNever;
   const Time now = term_.node.now();
+  hear_from_ = schedule.due - deadline::kLastTap;
   if (now >= next_call()) call(schedule);
   const bool witnessed = move_deadline(schedule.due);
   hear_voters(schedule.due);
   const bool settled = time_of(roll_.sum().settled) >= std::max(deadline_, attended_);
-  const bool ripe = schedule.fixed && ((witnessed && settled) || (now >= schedule.due && is_full(staged_)));
+  const bool signed_off = staged_.battle.signed_off || !staged_.battle.spec.await_sign_off;
+  const bool complete = witnessed && settled && signed_off && !awaits_clearings();
+  const bool ripe = schedule.fixed && (complete || (now >= schedule.due && is_full(staged_)));
   // It waits beyond the longest stop only for a deadline that can still be met.
   const Time latest = schedule.on_time + deadline::kLatestClose;
   const Time forced = deadline_ > latest ? schedule.on_time + deadline::kLongestStop : latest;
   if (!ripe && now < forced) return std::min(next_call(), forced);
   proposed_ = true;
-  term_.propose(step::CloseVoting{.serial = staged_.serial(), .forced = !ripe});
+  const roster::Stamp zero = age_at(std::min(now, schedule.due) - deadline::kGrace);
+  term_.propose(step::CloseVoting{.serial = staged_.serial(), .forced = !ripe, .zero_ms = zero.count()});
   return kNever;
 }
 
@@ -149,19 +153,17 @@ Time Close::next_call() const {
 void Close::call(const Schedule& schedule) {
   const Time now = term_.node.now();
   const BattleId& id = staged_.battle.id;
-  if (roll_.called() == kLongAgo) term_.services.census.recall(id, staged_.age());
   const calls::Stamp first = roll_.called() == kLongAgo ? stamp_of(now) : roll_.last_call().first;
   const calls::Call call{.battle = id,
                          .leader = term_.caller,
                          .stamp = stamp_of(now),
                          .first = first,
                          .overdue = now >= schedule.due,
-                         .hear_from = stamp_of(std::max(deadline_, schedule.due) - kLastTap),
-                         .missed = missed_};
-  for (const uint32_t rank : missed_) asked_.try_emplace(rank, now);
+                         .hear_from = stamp_of(hear_from_),
+                         .zero = first_at_zero(staged_)};
   const std::vector<NodeId> watching = watchers();
   std::vector<NodeId> sought;
-  std::ranges::copy_if(sought_, std::back_inserter(sought),
+  std::ranges::copy_if(attendance_.sought(), std::back_inserter(sought),
                        [this](NodeId edge) { return term_.node.fleet().find(edge) != nullptr; });
   roll_.call(call, watching, lost(), sought);
   move_deadline(schedule.due);
@@ -171,106 +173,30 @@ void Close::call(const Schedule& schedule) {
   }
 }
 
-// A voter who renews its token as it moves has another rank, so each stranger stands for one who is missed.
-// Both are counted within the ranks that every sample covers. Above those, a stranger may be a lost edge's
-// voter under its own token.
-Census::Strangers Close::match_strangers(std::vector<Census::Stranded>& stranded,
-                                         std::span<const calls::Voter> sample) const {
-  uint32_t last_rank = calls::is_whole(sample) ? UINT32_MAX : sample.back().rank;
-  for (const Census::Stranded& voter : stranded) last_rank = std::min(last_rank, voter.last_rank);
-  std::vector<Census::Stranded*> missed;
-  for (Census::Stranded& voter : stranded) {
-    if (voter.was_answering && !voter.moved && voter.rank <= last_rank) missed.push_back(&voter);
-  }
-  std::ranges::sort(missed, std::greater(),
-                    [](const auto* voter) { return std::pair(voter->heard, voter->rank); });
-  Census::Strangers strangers = term_.services.census.strangers(staged_.battle.id, last_rank);
-  for (Census::Stranded* voter : missed) voter->moved = voter->renewed = strangers.match(voter->heard);
-  return strangers;
-}
-
-// The census dates a pong by a message that may have been slow, so it vouches for no timely vote.
-std::vector<Attendance::Displaced> Close::add_stranded(std::vector<calls::Voter>& sample,
-                                                       std::span<const Census::Stranded> stranded) {
-  if (stranded.empty()) return {};
-  const Time settled = time_of(roll_.sum().settled);
-  const bool sampled = !calls::is_whole(sample) || std::ranges::any_of(stranded, [](const auto& voter) {
-    return voter.last_rank != UINT32_MAX;
-  });
-  std::vector<calls::Voter> missed;
-  for (const Census::Stranded& voter : stranded) {
-    if (!voter.moved)
-      missed.push_back({voter.rank, stamp_of(std::min(voter.heard, deadline_ - kLastTap - 1us))});
-  }
-  calls::merge(sample, missed);
-  std::vector<Attendance::Displaced> displaced;
-  for (const Census::Stranded& voter : stranded) {
-    const bool listed = term_.node.fleet().find(voter.edge) != nullptr;
-    if (!voter.moved && voter.rank <= sample.back().rank) sought_.insert(voter.edge);
-    // Once it has had the time to return to its own edge, it is as any other voter who is silent.
-    if (voter.was_answering && !(voter.edge_back && voter.edge_back->sufficed(term_.node.now())))
-      displaced.push_back({voter.rank, voter.moved, listed && !voter.edge_back, voter.traceable, voter.edge,
-                           sampled && voter.renewed,
-                           sampled ? trace(voter, settled) : Attendance::Trace::none});
-  }
-  return displaced;
-}
-
-// In a large battle the sample has few of any one edge's voters, or none.
-Attendance::Trace Close::trace(const Census::Stranded& voter, Time settled) {
-  if (!voter.traced || voter.moved) return Attendance::Trace::none;
-  sought_.insert(voter.edge);
-  const auto asked = asked_.find(voter.rank);
-  return asked != asked_.end() && asked->second <= settled ? Attendance::Trace::missing
-                                                           : Attendance::Trace::asked;
-}
-
-Attendance::Audience Close::audience(Time zero) {
-  Census& census = term_.services.census;
-  const BattleId& id = staged_.battle.id;
-  Attendance::Audience audience{roll_.voters()};
-  for (const auto& [rank, came] : roll_.arrivals()) census.arrived(id, rank, time_of(came));
-  const uint32_t connected = calls::Headcount::of_connected(audience.sample).likely();
-  audience.forgotten = turnout_.misses_most(connected, time_of(roll_.sum().polled) >= began_);
-  audience.absent = turnout_.absent(connected);
-  std::vector<Census::Stranded> stranded = census.stranded(id, zero);
-  missed_.clear();
-  for (const Census::Stranded& voter : stranded) {
-    if (!voter.moved && missed_.size() < kMostMissed) missed_.push_back(voter.rank);
-  }
-  Census::Strangers strangers = match_strangers(stranded, audience.sample);
-  audience.displaced = add_stranded(audience.sample, stranded);
-  for (calls::Voter& voter : audience.sample) {
-    const Time goodbye = census.goodbye_of(id, voter.rank);
-    if (voter.left || goodbye <= calls::recency(time_of(voter.heard), voter.connected)) continue;
-    const int64_t stayed_ms = voter.stayed_ms + (goodbye - time_of(voter.heard)) / 1ms;
-    voter = {.rank = voter.rank,
-             .heard = stamp_of(goodbye),
-             .left = true,
-             .stayed_ms = static_cast<uint32_t>(std::min<int64_t>(stayed_ms, UINT32_MAX))};
-  }
-  audience.renewed = match_dropped(strangers, audience.sample);
-  const OverHttp& http = census.over_http(id);
-  audience.polled = std::max(stamp_of(http.polled), roll_.sum().polled);
-  for (const auto& [rank, voted] : http.votes) audience.http_voters.push_back({rank, stamp_of(voted)});
-  audience.players.assign(http.players.begin(), http.players.end());
-  audience.players_in_doubt = !census.remembers(id, staged_.age());
-  return audience;
-}
-
 // The votes that came with a late pong must be settled too.
 void Close::hear_voters(Time due) {
-  const calls::Mark sum = roll_.sum();
-  const Attendance::Moment moment{.now = stamp_of(term_.node.now()),
-                                  .first_call = roll_.last_call().first,
-                                  .zero = stamp_of(due - deadline::kGrace),
-                                  .hear_from = stamp_of(deadline_ - kLastTap),
-                                  .due = time_of(sum.settled) >= deadline_,
-                                  .deaf = sum.deaf,
-                                  .fed = staged_.battle.on_air.feeding != 0,
-                                  .last_fed = stamp_of(last_fed_)};
-  const bool heard = attendance_.heard(audience(due - deadline::kGrace), moment);
+  const Time now = term_.node.now();
+  const bool settled = time_of(roll_.sum().settled) >= deadline_;
+  if (std::exchange(heard_settled_, settled) == settled && now < next_hearing_) return;
+  next_hearing_ = now + kRestForEntry * static_cast<int64_t>(staged_.roster.entries.size());
+  const bool heard = attendance_.heard(staged_.roster, term_.node.fleet(),
+                                       {.now = age_at(now),
+                                        .zero = age_at(due - deadline::kGrace),
+                                        .deadline = age_at(deadline_),
+                                        .due = settled,
+                                        .fed = staged_.battle.on_air.feeding != 0,
+                                        .last_fed = age_at(last_fed_)});
   attended_ = heard ? std::min(attended_, roll_.called()) : kNever;
+}
+
+// They would be counted as unheard.
+bool Close::awaits_clearings() const {
+  const Time now = term_.node.now();
+  const auto busy = [&](const Roster::Life& life) {
+    return life.summary.busy && age_at(now) <= life.lapses();
+  };
+  return now < deadline_ + kLastClearing &&
+         std::ranges::any_of(std::views::values(staged_.roster.lives), busy);
 }
 
 bool Close::move_deadline(Time due) {

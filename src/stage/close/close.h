@@ -1,10 +1,7 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include "common/votes/roll_call.h"
 #include "stage/close/attendance.h"
-#include "stage/close/turnout.h"
 #include "stage/commands/watchers.h"
 
 namespace duelcast::stage {
@@ -16,7 +13,7 @@ namespace duelcast::stage {
 // was lost, the battle could take no votes, or a change of leader hid such things. Senders then need time to
 // find a way. So the deadline ends a quiet time with no loss and no full door, in which a *witness* was well
 // throughout. Any of the edges that the home's viewers fall back on will do. The battle's voters must also
-// have been heard shortly before the deadline: see Attendance. journal/calls.md has the reasons.
+// have been heard to the end, or have gone: see Attendance. journal/calls.md has the reasons.
 class Close {
  public:
   struct Schedule {
@@ -27,7 +24,8 @@ class Close {
     Time on_time;
   };
 
-  Close(Term& term, const Staged& staged, const Watchers& watchers);
+  // `created` is when the battle's age was 0. Its clock may correct that.
+  Close(Term& term, const Staged& staged, const Watchers& watchers, const Time& created);
 
   void lose(Time when) { lost_ = std::max(lost_, when); }
   // The last leader had these watchers. Each that does not come back to this one is lost.
@@ -38,8 +36,8 @@ class Close {
   // For the next leader: the nodes that may have a stake, and the last loss or wait for voters.
   std::vector<NodeId> staked();
   Time unsettled();
-  // See Turnout.
-  void note_voters(Time created);
+  // Proposes it.
+  void take(const roster::Report& report);
   void take(const CallPost::Address& from, const calls::Mark& mark);
   // Calls or closes, as is due. Gives the time of the next step.
   Time step(const Schedule& schedule);
@@ -61,17 +59,14 @@ class Close {
   bool takes_over() const;
   // Says whether no witness is needed for it, or one has been found.
   bool move_deadline(Time due);
-  Census::Strangers match_strangers(std::vector<Census::Stranded>& stranded,
-                                    std::span<const calls::Voter> sample) const;
-  std::vector<Attendance::Displaced> add_stranded(std::vector<calls::Voter>& sample,
-                                                  std::span<const Census::Stranded> stranded);
-  Attendance::Trace trace(const Census::Stranded& voter, Time settled);
-  Attendance::Audience audience(Time zero);
   void hear_voters(Time due);
+  bool awaits_clearings() const;
+  roster::Stamp age_at(Time time) const;
 
   Term& term_;
   const Staged& staged_;
   const Watchers& watchers_;
+  const Time& created_;
   RollCall roll_{term_.node, term_.services.calls};
   Time began_ = term_.node.now();
   std::vector<NodeId> inherited_;
@@ -82,16 +77,14 @@ class Close {
   Time witnessed_ = kLongAgo;
   Attendance attendance_;
   Time last_fed_ = kLongAgo;
-  // The edges of stranded voters. They are called whether or not they watch.
-  absl::btree_set<NodeId> sought_;
-  // By rank: the first call that asked for it.
-  absl::btree_map<uint32_t, Time> asked_;
-  // The ranks that the next call asks for.
-  std::vector<uint32_t> missed_;
+  // See Call::hear_from. It is known from zero on.
+  Time hear_from_ = kNever;
+  // The voters are looked at again by then, and whenever the marks reach the deadline.
+  Time next_hearing_ = kLongAgo;
+  bool heard_settled_ = false;
   // Of the call since which the voters count as heard.
   Time attended_ = kNever;
   absl::btree_map<NodeId, Streak> streaks_;
-  Turnout turnout_{term_, staged_};
   bool proposed_ = false;
 };
 

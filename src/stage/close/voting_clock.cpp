@@ -40,7 +40,7 @@ VotingClock::VotingClock(Term& term, const Staged& staged, const Watchers& watch
       created_((staged.is_dated(term.node.now()) ? staged.cut_proposed : staged.cut_at) - staged.age()),
       born_by_cuts_(born_by_newest_cut(staged)),
       awaits_tally_(staged.battle.newest == 0 && newest_cut(staged).has(CutHeader::kClockStopped)),
-      close_(term, staged, watchers),
+      close_(term, staged, watchers, created_),
       step_(term.node, [this] { step(); }) {
   const Time now = term.node.now();
   if (!staged.is_dated(term.node.now()))
@@ -62,7 +62,6 @@ Step VotingClock::stamped(step::MakeCut cut) {
   date();
   cut.stopped = look() && staged_.may_stop();
   cut.age_ms = (term_.node.now() - created_) / 1ms;
-  close_.note_voters(created_);
   Roll roll = staged_.roll.value_or(Roll());
   roll.watchers = close_.staked();
   if (const auto wall = term_.services.archive.time().agreed(); wall && !undated_) {

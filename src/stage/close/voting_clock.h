@@ -18,6 +18,8 @@ class VotingClock {
   Step stamped(step::MakeCut cut);
   void on_cut(Time next_slot);
   void take(const CallPost::Address& from, const calls::Mark& mark);
+  void take(const roster::Report& report) { close_.take(report); }
+  void on_report() { step_.set_soon(); }
 
  private:
   // What only wall clocks can put right, after a gap in the cuts that no running member has measured.

@@ -30,10 +30,25 @@ Cutter::Cutter(Term& term, Scorer& scorer, const Watchers& watchers)
       stale_(term.node.metrics().counter("stage_stale_cuts_total", "Cuts whose vote bar was frozen")),
       stopped_(term.node.metrics().counter("stage_stopped_cuts_total", "Cuts whose countdown stood still")) {}
 
-void Cutter::take(const CallPost::Address& from, const calls::Mark& mark) {
-  const Staged* staged = term_.state.find(mark.battle);
+VotingClock* Cutter::voting_clock(const BattleId& id) {
+  const Staged* staged = term_.state.find(id);
   const auto clock = staged != nullptr ? clocks_.find(staged->serial()) : clocks_.end();
-  if (clock != clocks_.end() && clock->second.voting) clock->second.voting->take(from, mark);
+  return clock != clocks_.end() && clock->second.voting ? &*clock->second.voting : nullptr;
+}
+
+void Cutter::take(const CallPost::Address& from, const calls::Mark& mark) {
+  if (VotingClock* clock = voting_clock(mark.battle)) clock->take(from, mark);
+}
+
+// Only the log can say that a battle needs no report, since this leader may have been deposed.
+void Cutter::take(const roster::Report& report) {
+  VotingClock* clock = voting_clock(report.battle);
+  clock != nullptr ? clock->take(report) : term_.propose_later(step::NoteRoster{report, {0}});
+}
+
+void Cutter::on_reported(const roster::Reported& reported) {
+  send_back(term_.services.rosters, reported);
+  if (VotingClock* clock = voting_clock(reported.battle)) clock->on_report();
 }
 
 void Cutter::on_change(const Staged& staged) {

@@ -16,8 +16,10 @@ class Cutter : public Observer {
   Cutter(Term& term, Scorer& scorer, const Watchers& watchers);
 
   void take(const CallPost::Address& from, const calls::Mark& mark);
+  void take(const roster::Report& report);
 
   void on_change(const Staged& staged) override;
+  void on_reported(const roster::Reported& reported) override;
   void on_cut(const Staged& staged) override;
   void on_chunk(const Staged& staged, Seat seat) override;
 
@@ -34,6 +36,8 @@ class Cutter : public Observer {
     std::array<uint8_t, kSeats> spare{};
   };
 
+  // Null unless the battle is voting.
+  VotingClock* voting_clock(const BattleId& id);
   void propose_cut(const Staged& staged, Clock& clock);
   // Drops the lost chunks among those that the next cut could name. False while one is still sought.
   bool secure_chunks(const Staged& staged);

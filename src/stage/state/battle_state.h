@@ -2,6 +2,7 @@
 
 #include "contracts/messages/lane_report.h"
 #include "stage/state/revisions.h"
+#include "stage/state/roster.h"
 #include "stage/state/steps.h"
 
 namespace duelcast::stage {
@@ -45,6 +46,8 @@ struct BattleState {
   // The hosts who could win at the close. See note_contenders.
   std::optional<HostSet> contenders{};
   Revisions revisions{};
+  // Empty once voting has closed.
+  Roster roster{};
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }

@@ -14,12 +14,7 @@ Staged* look_up(const auto& index, const auto& key) {
   return found == index.end() ? nullptr : found->second;
 }
 
-void write(std::string& snapshot, const Staged& staged) {
-  wire::Writer(snapshot).put<BattleState>(staged);
-  wire::Writer(snapshot).put(staged.voters);
-  wire::Writer(snapshot).put(staged.socket_voters);
-  wire::Writer(snapshot).put(staged.counted_ms);
-}
+void write(std::string& snapshot, const BattleState& state) { wire::Writer(snapshot).put(state); }
 
 Format read_format(wire::Reader& reader) {
   const auto format = reader.get<Format>();
@@ -132,21 +127,25 @@ class ShardState::Applier {
     if (staged != nullptr && staged->spill(step.outlets)) changed(*staged);
   }
 
-  void operator()(const step::NoteVoters& step) {
-    if (Staged* staged = find(step.serial)) staged->voters = step.voters;
-  }
+  void operator()(const step::NoteVoters& /*step*/) {}
 
-  void operator()(const step::NoteSocketVoters& step) {
-    Staged* staged = find(step.serial);
-    if (staged == nullptr) return;
-    staged->socket_voters = step.voters;
-    staged->counted_ms = step.counted_ms;
+  void operator()(const step::NoteSocketVoters& /*step*/) {}
+
+  void operator()(const step::NoteRoster& step) {
+    const roster::Report& report = step.report;
+    Staged* staged = look_up(shard_.by_id_, report.battle);
+    if (staged != nullptr && staged->battle.phase == Phase::voting)
+      staged->roster.take(report, *step.now, step.late);
+    const uint8_t halvings = staged != nullptr ? staged->roster.halvings : 0;
+    tell(&Observer::on_reported,
+         roster::Reported{report.battle, report.life, report.number, halvings, report.way});
   }
 
   void operator()(const step::CloseVoting& step) {
     Staged* staged = find(step.serial);
-    if (staged == nullptr) return;
-    staged->forced |= step.forced && staged->battle.phase == Phase::voting;
+    if (staged == nullptr || staged->battle.phase != Phase::voting) return;
+    staged->forced |= step.forced;
+    staged->battle.voter_count = staged->roster.count(roster::Stamp(step.zero_ms));
     run(*staged, command::Close{});
   }
 
@@ -369,6 +368,7 @@ class ShardState::Applier {
     BattleState state{new_battle(step.battle, command->spec, wall_ms_), {step.window}};
     state.battle.ballot = {{step.battle.shard, next_number(books_.last_serial)}, step.lanes, step.key};
     state.battle.ballot.kinds_apart = format_ >= 9;
+    state.roster.whole = format_ >= 9;
     state.rank = books_.created++;
     state.battle.request_hash = command->request_hash;
     state.battle.next = command->next;
@@ -426,6 +426,7 @@ class ShardState::Applier {
       staged.timeline.vacate(seat);
     }
     if (battle.taken_down) staged.timeline = {};
+    if (battle.phase != Phase::voting) staged.roster = {};
     tell(&Observer::on_change, staged);
   }
 
@@ -534,13 +535,11 @@ void ShardState::restore(std::vector<Bytes> pieces, Time now) {
     } else if (format == 3) {
       add(frozen::thaw(reader.get<frozen::format3::BattleState>()), now);
     } else {
-      Staged& staged = add(
-          format == 4 ? frozen::thaw(reader.get<frozen::format4::BattleState>()) : reader.get<BattleState>(),
+      add(format == 4 ? frozen::thaw(reader.get<frozen::format4::BattleState>()) : reader.get<BattleState>(),
           now);
-      if (format >= 7) staged.voters = reader.get<uint32_t>();
-      if (format < 8) continue;
-      staged.socket_voters = reader.get<uint32_t>();
-      staged.counted_ms = reader.get<uint64_t>();
+      // Those formats had estimates of its voters here.
+      if (format == 7 || format == 8) reader.get<uint32_t>();
+      if (format == 8) reader.get<std::pair<uint32_t, uint64_t>>();
     }
   }
 }

@@ -21,11 +21,6 @@ struct Staged : BattleState {
   Time final_at;
   // When the newest cut was proposed, if a running member remembers.
   Time cut_proposed = kLongAgo;
-  // See Turnout. All are replicated. Snapshots have the first since format 7, and the others since 8.
-  uint32_t voters = 0;
-  uint32_t socket_voters = 0;
-  // The age at which that count was last kept up, or 0 if at the newest cut.
-  uint64_t counted_ms = 0;
 
   // Whether a member that has kept running told this one when the newest cut was made.
   bool is_dated(Time now) const { return cut_proposed > now - deadline::kCutsKept; }
@@ -46,6 +41,7 @@ class Observer {
   // After each Count step: what its lane must do before it answers the votes that it reported. Those to
   // expire lack their shard, which the state does not know.
   virtual void on_counted(const LaneOrders& /*orders*/) {}
+  virtual void on_reported(const roster::Reported& /*reported*/) {}
   virtual void on_cut(const Staged& /*staged*/) {}
   // A final that is only in the stores is to be announced.
   virtual void on_unnotified(uint64_t /*serial*/) {}

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "contracts/messages/commands.h"
+#include "contracts/messages/roster.h"
 #include "stage/state/eras.h"
 #include "stage/state/final_name.h"
 #include "stage/state/timeline.h"
@@ -98,6 +99,9 @@ struct CloseVoting {
   uint64_t serial = 0;
   // Time ran out while timely votes could still be on their way.
   bool forced = false;
+  wire::Since<9> since9{};
+  // The battle's age at zero.
+  int32_t zero_ms = 0;
 };
 // Publishes the counts that the close has frozen.
 struct Finalize {
@@ -166,12 +170,11 @@ struct DoubtCounts {};
 struct HearLane {
   LogId lane;
 };
-// See Staged::voters.
+// These two are only from formats 7 and 8, and do nothing.
 struct NoteVoters {
   uint64_t serial = 0;
   uint32_t voters = 0;
 };
-// See Staged::socket_voters.
 struct NoteSocketVoters {
   uint64_t serial = 0;
   uint32_t voters = 0;
@@ -184,14 +187,21 @@ struct DropThrough {
   uint64_t sequence = 0;
   WallMs taken_before = 0;
 };
+struct NoteRoster {
+  static constexpr Format kSince = 9;
+  roster::Report report;
+  // The battle's age, and see Roster::Life::late.
+  roster::When now;
+  bool late = false;
+};
 
 }  // namespace step
 
-using Step =
-    std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
-                 step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
-                 step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes, step::SkipResults,
-                 step::BeginEra, step::SkipSerials, step::DoubtCounts, step::HearLane, step::PostAgain,
-                 step::NoteVoters, step::MakeDatedCut, step::NoteSocketVoters, step::DropThrough>;
+using Step = std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
+                          step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
+                          step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes,
+                          step::SkipResults, step::BeginEra, step::SkipSerials, step::DoubtCounts,
+                          step::HearLane, step::PostAgain, step::NoteVoters, step::MakeDatedCut,
+                          step::NoteSocketVoters, step::DropThrough, step::NoteRoster>;
 
 }  // namespace duelcast::stage

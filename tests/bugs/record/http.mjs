@@ -22,6 +22,11 @@ export function overHttp({ cluster, call }, battle) {
         if (status === 200) return json.verdict;
       }
     },
+    signOff: (n) =>
+      until(async () => {
+        const options = { method: "POST", token: tokenOf(n), ms: 1000, from: VIEWERS };
+        return (await request(urlOf(n, "sign-off"), options)).status === 200;
+      }, 30000),
     // Viewer n's player reloads its media playlist each second.
     async play(n, from = VIEWERS) {
       const token = tokenOf(n),
@@ -37,8 +42,8 @@ export function overHttp({ cluster, call }, battle) {
       ).href;
       for (; ; await sleep(1000)) if ((await get(media)).status === 200) polls++;
     },
-    // Gives a story's result, for these timely votes.
-    async judge(votes, zero) {
+    // Gives a story's result, for these timely votes. If so many voters are `unheard`, it must state just those.
+    async judge(votes, zero, unheard) {
       const refused = (await Promise.all(votes)).filter((verdict) => verdict === "closed").length;
       const final = await until(
         async () => {
@@ -49,8 +54,8 @@ export function overHttp({ cluster, call }, battle) {
         500,
       );
       return [
-        refused === 0 || final.outcome !== "exact",
-        `closed ${(final.closed_ms - zero) / 1000} s after zero; ${refused} of ${votes.length} timely votes were answered closed, and the final is ${final.outcome} (${polls} playlists)`,
+        unheard === undefined ? refused === 0 || final.outcome !== "exact" : final.unheard_voters === unheard,
+        `closed ${(final.closed_ms - zero) / 1000} s after zero; ${refused} of ${votes.length} timely votes were answered closed, and the final is ${final.outcome} with ${final.unheard_voters} unheard (${polls} playlists)`,
       ];
     },
   };

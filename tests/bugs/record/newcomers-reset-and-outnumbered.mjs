@@ -1,7 +1,6 @@
 #!/usr/bin/env node
 // 12 viewers join one by one. 3 s before zero their sockets are reset at the edge, and they are cut off for 30 s. They tap 1 s
 // before zero. Two others stay, and from then on passers-by come, two or so at a time. CONTROL=1: nobody passes by.
-// KNOWN BUG: timely votes were answered closed, and the final is exact
 import("./lab.mjs").then(({ main, client, now, range, sleep, Socket }) =>
   main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),

@@ -1,7 +1,6 @@
 #!/usr/bin/env node
 // Six battles have 70 viewers each at edge0. Their tokens have a fresh `jti`, and expire while they watch. 14 s before zero edge0's
 // client port goes dark, and the edge keeps running. All renew, move and vote. CONTROL=1: their tokens have not expired.
-// KNOWN BUG: the results are .*forced
 import("./lab.mjs").then(({ main, client, newId, now, range, sleep, until }) =>
   main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, call, control }) => {
     const { Viewer } = await client(),

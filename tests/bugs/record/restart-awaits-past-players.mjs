@@ -1,7 +1,6 @@
 #!/usr/bin/env node
 // 12 viewers watch over WebSockets. 24 others each look in by HLS once, one after another, and never vote. 8 s after the last, the fleet restarts.
 // All 12 come back and vote. CONTROL=1 leaves out the 24.
-// KNOWN BUG: as forced; 12 of 12 votes counted
 import("./lab.mjs").then(({ main, client, now, range, request, sleep }) =>
   main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),

@@ -1,7 +1,6 @@
 #!/usr/bin/env node
 // 45 viewers watch at edge0, and 130 at edge1, which lets nobody in from 12 s before zero until 20 s after. The edges restart, and then
 // the stage members one by one. Eight cut-off viewers tap 1 s before zero. CONTROL=1 restarts only the edges.
-// KNOWN BUG: timely votes were answered closed, and the final is exact
 import("./lab.mjs").then(({ main, client, now, range, sleep, until }) =>
   main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client(),

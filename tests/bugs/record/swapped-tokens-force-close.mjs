@@ -1,7 +1,6 @@
 #!/usr/bin/env node
 // 200 viewers watch at edge1 and twelve at edge0, under tokens with a `jti`. edge0 is killed for good 8 s before zero. The
 // twelve swap their valid tokens just then, resume at another edge and vote. CONTROL=1: they keep their tokens.
-// KNOWN BUG: 12 of 12 movers voted; the result is forced
 import("./lab.mjs").then(({ main, client, newId, now, range, sleep, until }) =>
   main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
     const { Viewer } = await client(),

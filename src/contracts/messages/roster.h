@@ -1,0 +1,132 @@
+// What an edge tells a battle's shard of its voters. See stage/state/roster.h.
+#pragma once
+
+#include <limits>
+#include <vector>
+
+#include "base/time.h"
+#include "contracts/model/ids.h"
+#include "contracts/placement/fleet.h"
+
+namespace duelcast::roster {
+
+// An edge pings a voter that has said nothing for this long, and takes it for silent after the second span.
+inline constexpr Duration kQuiet = 9s;
+inline constexpr Duration kPongWait = 1500ms;
+// It reports at least this often while it has voters.
+inline constexpr Duration kReportEvery = 2500ms;
+// Voters whose sockets end within this time may have been cut off together.
+inline constexpr Duration kTogether = 6500ms;
+// Fewer could all be on bad links of their own.
+inline constexpr size_t kFewVoters = 4;
+// One who was last heard this long before zero has gone for reasons of its own.
+inline constexpr Duration kRecent = 60s;
+// One who votes over HTTP counts as watching for this long.
+inline constexpr Duration kVotedLately = 15s;
+
+// A keyed hash of a token's `sub`, or else of the token. Nobody can aim for one.
+using Name = uint64_t;
+
+// A roster that has been halved so often keeps only the lowest names.
+inline bool is_kept(Name name, uint8_t halvings) { return name <= UINT64_MAX >> halvings; }
+
+// In a report, times are on the clock of its edge. In the roster they are ages of the battle.
+using Stamp = std::chrono::duration<int32_t, std::milli>;
+inline constexpr Stamp kNoStamp{std::numeric_limits<int32_t>::min() / 2};
+constexpr Stamp stamp_of(Duration age) { return std::chrono::floor<Stamp>(age); }
+
+// A Stamp in a message or on disk.
+struct When {
+  int32_t ms = kNoStamp.count();
+
+  Stamp operator*() const { return Stamp(ms); }
+  explicit operator bool() const { return **this != kNoStamp; }
+  void set(Stamp stamp) { ms = stamp.count(); }
+  void shift(Stamp by) { ms += *this ? by.count() : 0; }
+};
+
+// All that one edge knows of one name.
+struct Entry {
+  // Of its sockets there. `answered` is `here`, after a pong to the last ping of the close.
+  enum class State : uint8_t { none, here, answered, silent, left };
+  enum Flag : uint16_t {
+    // It has answered the last ping, and its votes until then are decided.
+    kThrough = 1,
+    // A socket that resumed its run was cleared.
+    kLeftAfterMove = 2,
+    kSignedOffAfterMove = 4,
+    // It has voted over HTTP or opened HLS, it has opened HLS, and it has signed off over HTTP.
+    kHttp = 8,
+    kPlayer = 16,
+    kHttpSignedOff = 32,
+    // At another edge, its client would name the battle even with no vote to send.
+    kTraceable = 64,
+    // It needs a new token to move, and would then have another name.
+    kRenews = 128,
+  };
+
+  State state = State::none;
+  uint16_t flags = 0;
+  // The runs that it began there, and how many of those are cleared.
+  uint32_t runs = 0;
+  uint32_t cleared = 0;
+  When came;
+  // If it is silent, it vanished between these two. If it has left, it did so at the first.
+  When heard;
+  When missed;
+  // If it came from another connection: when it last had a picture there.
+  When pictured;
+  // Over HTTP.
+  When voted;
+
+  bool has(Flag flag) const { return (flags & flag) != 0; }
+  bool connected() const { return state == State::here || state == State::answered; }
+};
+
+// Of one life. The counts are of all its runs, whether or not their names are kept.
+struct Summary {
+  uint64_t began = 0;
+  // Those that were no further voter: a renewed token, or a Join that was never answered.
+  uint64_t repeats = 0;
+  // The two kinds of clearing. More voting time would void only the second.
+  uint64_t left = 0;
+  uint64_t signed_off = 0;
+  // When an HLS player last asked for a playlist.
+  When polled;
+  // Most voters of the edge, of all its battles, are silent.
+  bool deaf = false;
+  // A voter who is answering has yet to be heard to the end.
+  bool busy = false;
+};
+
+// A *life* is a time in which one process of an edge keeps a battle's voters. Each of its reports has all
+// that no answered one had, so any may be lost, late or repeated.
+struct Report {
+  BattleId battle;
+  NodeId edge = NodeId::none;
+  uint64_t life = 0;
+  uint64_t number = 0;
+  When now;
+  Summary summary;
+  std::vector<std::pair<Name, Entry>> entries{};
+  // Each node that gets it adds its sender, and the answer goes back that way.
+  std::vector<NodeId> way{};
+};
+
+// The log has that report.
+struct Reported {
+  BattleId battle;
+  uint64_t life = 0;
+  uint64_t number = 0;
+  uint8_t halvings = 0;
+  std::vector<NodeId> way{};
+};
+
+void send_back(auto& outbox, Reported reported) {
+  if (reported.way.empty()) return;
+  const NodeId to = reported.way.back();
+  reported.way.pop_back();
+  outbox.send(to, std::move(reported));
+}
+
+}  // namespace duelcast::roster

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <ranges>
+
+#include "contracts/messages/roster.h"
+#include "contracts/model/battle.h"
+
+namespace duelcast::stage {
+
+// Who may vote in a battle, and who has been heard to the end.
+//
+// A *run* begins with a fresh Join, a vote without one, or a token's first use over HTTP, and an edge answers
+// none of these before the log has it. A run is *cleared* once its viewer can have no timely vote left. The
+// rest are unheard, so whatever gets lost can only raise their number. spec/roster.pml models that.
+//
+// An edge counts the runs that it clears itself. Names serve to clear one at another edge, and for the wait.
+struct Roster {
+  // Beyond this many, it keeps half as many names. Movers among the others stay unheard.
+  static constexpr size_t kMostEntries = 65'536;
+
+  struct Life {
+    NodeId edge = NodeId::none;
+    uint64_t number = 0;
+    // Its reports have come without a break from the first of these to the second.
+    roster::When since;
+    roster::When told;
+    roster::Summary summary;
+    // It began when no screen showed time any more, so its runs do not count.
+    bool late = false;
+
+    // Its edge is lost if it has not reported again by then.
+    roster::Stamp lapses() const { return *told + roster::stamp_of(roster::kReportEvery + 1s); }
+  };
+
+  // `now` is the battle's age.
+  void take(const roster::Report& report, roster::Stamp now, bool late);
+  // Empty unless it is `whole`.
+  std::optional<VoterCount> count(roster::Stamp zero) const;
+
+  // Calls visit with each name's part of `entries`, from that name on.
+  void for_each_name(const auto& visit, roster::Name from = 0) const {
+    for (auto first = entries.lower_bound({from, 0}), end = first; first != entries.end(); first = end) {
+      while (end != entries.end() && end->first.first == first->first.first) ++end;
+      visit(std::ranges::subrange(first, end));
+    }
+  }
+
+  // It has been kept since the battle's creation.
+  bool whole = false;
+  absl::btree_map<uint64_t, Life> lives;
+  // By name and life.
+  absl::btree_map<std::pair<roster::Name, uint64_t>, roster::Entry> entries;
+  uint8_t halvings = 0;
+  // Runs that only a name stood for, which is no longer kept.
+  uint64_t nameless = 0;
+};
+
+}  // namespace duelcast::stage

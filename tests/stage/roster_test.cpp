@@ -1,0 +1,81 @@
+// The count of a battle's roster, from its reports.
+#include "stage/state/roster.h"
+
+#include <gtest/gtest.h>
+
+#include "base/hash.h"
+
+namespace duelcast::stage {
+namespace {
+
+using roster::Entry;
+
+class RosterCount : public testing::Test {
+ protected:
+  void report(uint64_t life, roster::Summary summary, std::vector<std::pair<roster::Name, Entry>> entries,
+              bool late = false) {
+    for (auto& [name, entry] : entries) entry.came = {0};
+    list.take(
+        {.life = life, .number = ++number, .now = {0}, .summary = summary, .entries = std::move(entries)},
+        0ms, late);
+  }
+  uint64_t unheard() const { return list.count(0ms).value().unheard; }
+
+  static constexpr Entry kJoined{.state = Entry::State::here, .runs = 1};
+  static constexpr Entry kMoved{.state = Entry::State::here, .pictured = {0}};
+  static constexpr Entry kMovedAndHeard{
+      .state = Entry::State::answered, .flags = Entry::kSignedOffAfterMove, .pictured = {0}};
+
+  Roster list{.whole = true};
+  uint64_t number = 0;
+};
+
+TEST_F(RosterCount, ClearsAMoverOnce) {
+  report(1, {.began = 2}, {{7, kJoined}, {8, kJoined}});
+  report(2, {}, {{7, kMovedAndHeard}});
+  report(3, {}, {{7, kMovedAndHeard}});
+  EXPECT_EQ(unheard(), 1);
+  report(1, {.began = 2, .signed_off = 1}, {{7, {.runs = 1, .cleared = 1}}});
+  EXPECT_EQ(list.count(0ms), (VoterCount{2, 1, 1}));
+}
+
+TEST_F(RosterCount, ClearsNoMoverWhoSharesItsName) {
+  report(1, {.began = 1}, {{7, kJoined}});
+  report(2, {.began = 1}, {{7, kJoined}});
+  report(3, {}, {{7, kMovedAndHeard}});
+  EXPECT_EQ(unheard(), 2);
+}
+
+TEST_F(RosterCount, TakesAnUnknownMoverForAVoter) {
+  report(1, {}, {{7, kMoved}});
+  EXPECT_EQ(unheard(), 1);
+  report(1, {}, {{7, kMovedAndHeard}});
+  EXPECT_EQ(list.count(0ms), (VoterCount{1, 0, 0}));
+}
+
+TEST_F(RosterCount, IgnoresAReportThatWasOvertakenAndTheRunsOfALateLife) {
+  number = 1;
+  report(1, {.began = 2}, {{7, kJoined}, {8, kJoined}});
+  number = 0;
+  report(1, {.began = 1}, {{7, kJoined}});
+  report(2, {.began = 1}, {{9, kJoined}}, true);
+  EXPECT_EQ(list.count(0ms), (VoterCount{2, 2, 2}));
+}
+
+TEST_F(RosterCount, StaysWholeBeyondTheNamesThatItKeeps) {
+  constexpr uint64_t kEach = 1000;
+  constexpr uint64_t kLives = 300;
+  for (uint64_t life = 1; life <= kLives; ++life) {
+    std::vector<std::pair<roster::Name, Entry>> entries;
+    for (uint64_t voter = 0; voter < kEach; ++voter)
+      entries.emplace_back(mix64(life, voter), life % 2 == 0 ? kJoined : Entry{.flags = Entry::kHttp});
+    report(life, {.began = life % 2 == 0 ? kEach : 0}, std::move(entries));
+  }
+  EXPECT_LE(list.entries.size(), Roster::kMostEntries);
+  EXPECT_EQ(list.count(0ms), (VoterCount{kLives * kEach, kLives * kEach, kLives * kEach}));
+}
+
+TEST_F(RosterCount, IsNotStatedForABattleFromBeforeRosters) { EXPECT_EQ(Roster().count(0ms), std::nullopt); }
+
+}  // namespace
+}  // namespace duelcast::stage
