@@ -79,8 +79,6 @@ class Network {
   void pass_over(Address& address, uint32_t failed_turn, bool reached);
   // Says that the edge is on this machine.
   void set_own(EdgeNumber edge) { addresses_[edge].own = true; }
-  // While this is on, clients pass over the other machines' edges that an edge sends them to.
-  void set_confined(bool confined) { confined_ = confined; }
   // Whether an attempt to connect has ever failed for want of a descriptor.
   bool lacked_descriptors() const { return lacked_descriptors_; }
 
@@ -125,7 +123,6 @@ class Network {
   std::array<absl::btree_map<Time, std::unique_ptr<Alarms>>, 2> alarms_;
   std::vector<char> buffer_;
   uint64_t random_;
-  bool confined_ = false;
   bool lacked_descriptors_ = false;
 };
 
