@@ -167,42 +167,6 @@ TEST_F(Capacity, ADeadEdgesViewersComeBeforeTheOthersLoneVotes) {
   cluster->run_for(10ms);
 }
 
-class AllEdgesLate : public Capacity {
- protected:
-  void SetUp() override {
-    start({.edges = 1, .relays = 1, .mixers = 1, .stage_cells = 1, .tally_cells = 1});
-    viewer = crowd(300).front();
-    run_late(1500ms);
-    viewer->go_offline(true);
-    viewer->go_offline(false);
-  }
-
-  void run_late(Duration span) {
-    for (const Time end = cluster->now() + span; cluster->now() < end; cluster->run_for(10ms)) {
-      cluster->sim().pause(node_id("edge0"), true);
-      cluster->run_for(110ms);
-      cluster->sim().pause(node_id("edge0"), false);
-    }
-  }
-
-  SimViewer* viewer = nullptr;
-};
-
-TEST_F(AllEdgesLate, OneWhoResumesWaitsForRoomOnOneConnection) {
-  run_late(700ms);
-  EXPECT_GT(cluster->now() - viewer->last_picture, 700ms);
-  cluster->run_for(400ms);
-  EXPECT_LT(cluster->now() - viewer->last_picture, 400ms);
-  EXPECT_EQ(cluster->total(Role::edge, kRefused), 0);
-}
-
-TEST_F(AllEdgesLate, TheEdgeRefusesTheTapOfOneWhoResumesInTime) {
-  viewer->vote(0);
-  viewer->switch_to({seat_focus(1), 0});
-  run_late(1700ms);
-  EXPECT_THAT(viewer->switches, testing::ElementsAre(Code::timeout));
-}
-
 class ASlowMixer : public Capacity {
  protected:
   static constexpr Focus kLayouts = 30;

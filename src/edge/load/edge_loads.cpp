@@ -101,10 +101,6 @@ double EdgeLoads::room() const {
   return sum;
 }
 
-bool EdgeLoads::others_full() const {
-  return std::ranges::all_of(peers_, [this](NodeId peer) { return of(peer) >= 1; });
-}
-
 void EdgeLoads::post_if_changed() {
   if (node_.now() < posted_at_ + kLeastPostGap) return;
   const double load = own_();

@@ -24,8 +24,6 @@ class EdgeLoads : public Part {
   std::vector<std::pair<NodeId, double>> with_room() const;
   // The sum of those shares.
   double room() const;
-  // No other is known to be below its limits.
-  bool others_full() const;
   // Call it every few tens of milliseconds while the edge has many viewers.
   void post_if_changed();
   // Another edge is heard, and takes clients.

@@ -161,10 +161,6 @@ bool Audience::admit(uint32_t bits_per_s, Newcomer who) {
   return room;
 }
 
-bool Audience::worth_waiting_for() const {
-  return pressure_.step() == Pressure::refuse_resuming && !draining_ && directions_.loads().others_full();
-}
-
 double Audience::load() const {
   return std::max({static_cast<double>(runs_) / node_.settings().edge_viewers,
                    static_cast<double>(bits_per_s_) / (node_.settings().edge_mbit_per_s * 1e6),

@@ -65,9 +65,6 @@ class Audience : public Part {
   bool has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const;
   // The same for one Join. A refusal tells the door that a crowd may be outside.
   bool admit(uint32_t bits_per_s, Newcomer who);
-  // Whether one who resumes had better wait here until the edge has caught up. If all nearby are full, it
-  // would only go from door to door, at the cost of a connection each, and nobody would answer its tap.
-  bool worth_waiting_for() const;
   // The share in use of the nearest limit: viewers, bitrate, connections or CPU.
   double load() const;
   // Whether one more late viewer may be asked for a report of each segment.

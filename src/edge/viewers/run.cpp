@@ -63,10 +63,6 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
   if (over_) return;
   wake_.set_soon();
   if (!battle) return end(battle.error().code);
-  if (newcomer_ == Newcomer::resuming && audience_.worth_waiting_for()) {
-    put_off_ = std::make_unique<PutOff>(PutOff{*battle, grant});
-    return;
-  }
   battle_ = *battle;
   if (!grant.host.empty()) host_ = std::make_unique<const std::string>(grant.host);
   Layout layout = choose(Occasion::join, join_.layout);
@@ -302,11 +298,7 @@ void Run::prefetch_parts(Prefetching::Reach reach) const {
 
 Time Run::step(Time now) {
   next_send_ = kNever;
-  if (put_off_ && !audience_.worth_waiting_for()) {
-    const auto put_off = std::move(put_off_);
-    open(put_off->battle, put_off->grant);
-  }
-  Time wake = put_off_ ? now + Beat::kMoment : kNever;
+  Time wake = kNever;
   if (battle_ && !over_) {
     if (!waits_out_trouble()) in_outage_ = audience_.starved_like_the_others();
     if (started_ && held_up_since_ != kNever && size_.automatic() != nullptr) heed_path(now);

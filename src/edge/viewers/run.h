@@ -73,12 +73,6 @@ class Run {
     bool smallest = false;
   };
 
-  // What `open` was given.
-  struct PutOff {
-    Battles::Held battle;
-    Grant grant;
-  };
-
   const Battle& battle() const { return *battle_->battle; }
   const Media& media() const { return battle().spec.media; }
   uint32_t bits_per_s(Layout layout) const { return media().rung_bits_per_s[layout.rung()]; }
@@ -123,8 +117,6 @@ class Run {
   Battles::Held battle_;
   // Whose token has opened it, or null. That host may not even be in the battle yet.
   std::unique_ptr<const std::string> host_;
-  // While it waits for the edge to catch up.
-  std::unique_ptr<PutOff> put_off_;
   // The layout of an open tap, or of a step of the automatic size.
   Feed target_{*this};
   std::optional<Tap> tap_;
