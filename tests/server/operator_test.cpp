@@ -1,7 +1,10 @@
 // What `duelcast status` tells an operator whose machines differ.
 #include <sys/resource.h>
 
+#include <thread>
+
 #include "base/files.h"
+#include "fleet/admin_client.h"
 #include "server/cluster.h"
 
 namespace duelcast::test {
@@ -45,6 +48,35 @@ class Operator : public ClusterTest {
     cluster->start(name);
   }
 };
+
+TEST_F(Operator, StatusAndAMetricNameANodeThatANeighbourLeavesNoCpu) {
+  start();
+  const pid_t mixer = cluster->pid("mixer0");
+  cpu_set_t core{};
+  CPU_SET(sched_getcpu(), &core);
+  ASSERT_EQ(sched_setaffinity(mixer, sizeof core, &core), 0);
+  const auto metrics = [&](size_t times) {
+    const auto answer =
+        ask_nodes(cluster->file(), std::vector<std::string>(times, "mixer0"), "/metrics").front();
+    return answer ? answer->body : "";
+  };
+  const auto spin = [&](const std::stop_token& stop) {
+    sched_setaffinity(0, sizeof core, &core);
+    while (!stop.stop_requested()) {
+    }
+  };
+  // Being asked is its only work.
+  const auto ask = [&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) metrics(32);
+  };
+  const std::string machine = cluster->file().node("mixer0").address;
+  {
+    const std::array load = {std::jthread(spin), std::jthread(ask), std::jthread(ask), std::jthread(ask)};
+    const std::string series = fmt::format(R"(cpu_short{{machine="{}"}} 1)", machine);
+    ASSERT_TRUE(eventually([&] { return testing::Value(metrics(1), HasSubstr(series)); }, 20s)) << metrics(1);
+  }
+  expect_status("", 0, ContainsRegex(machine + R"( is short of CPU \([a-z0-9, ]*mixer0)"));
+}
 
 TEST_F(Operator, StatusNamesOnlyTheMemberWhoseEpochIsNotTheLeaders) {
   start();
