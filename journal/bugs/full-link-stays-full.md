@@ -1,6 +1,6 @@
 # A link that is nearly full can stay full after a hiccup
 
-**Still open** from three quarters.
+Closed. What seemed to be left was the test: see the last section.
 
 ## The first loop
 
@@ -61,3 +61,14 @@
 The use is measured over 5 s, and a machine that later leads a battle can need half as much again. So the fleets that stay full at 75% may have no room even without a hiccup. They were not traced.
 
 `FullLinks.*ThoughNearlyAllWasInUse` takes a wait that runs out for the known bug only if a link has filled again meanwhile. Any other exception fails it.
+
+## The fleets that stayed full had no room
+
+That guess was right. With no limit and no hiccup, the busiest link of ten seeds reached up to 1.39 times the 5 s that the test took as its level, and "85%" gave it a budget of 1.18.
+Of those ten seeds, three stayed full for a minute after the hiccup. Their calm levels reached 1.24 to 1.31.
+
+With the use taken from the busiest 5 s of 30, none of 32 seeds stayed full at 85%. Six had a long queue at one look in the minute after the hiccup, and none at two.
+The two tests that were expected to fail are now one that measures so. It demands 5 s of rest from within 20 s, progress, and no more than 1.1 times the packets over its 16 seeds together.
+A crowd that drifts can fill a link for a moment at any time, so it no longer demands that the rest falls in one fixed span.
+
+On real TCP a link did stay full, for another cause: [a queue that loses nothing](../load-follows-capacity.md#a-standing-queue-is-a-jam).

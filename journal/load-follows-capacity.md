@@ -1,0 +1,68 @@
+# Load follows capacity
+
+## The problem
+
+At a quarter of the peak on 62 machines, three were short of CPU while the fleet was half idle, and the run failed. Two had lost 3 of their 8 cores to other tenants, and one had a slow processor.
+Only edges reacted at all. They did so once their timers were 50 ms late, sent everybody to the same two neighbours, and took viewers again at once. A hypervisor's steal between two turns of the loop was not counted.
+
+The runs here had four cores of a shared host, of which about a sixth was stolen. The generator was often over its 50 ms, so only large differences mean much.
+
+## The choice
+
+One figure for every role: the share of its time that the loop needs, with waits for a core and the time by which it overslept its timers. A node is short from 85%, sheds down to 70%, and gives work only to nodes well below that.
+
+- **Nobody reads a quota or `/proc/stat`.** Those know only some causes, and say nothing of what is left for one process.
+- **A limit shows only once it is reached.** A throttled edge that has shed enough falls from 100% busy to 15%. So each role remembers a shortage for a while, and an edge grows back by 3% a second.
+- **A rendition moves only once another node has admitted it.** A plain refusal would have been less code, but where all mixers are full it would have ended running views.
+- **The largest battles' viewers go first.** Their renditions are on the other edges already, so a move adds no stream and no peer.
+
+## How fast an edge sheds
+
+In the simulator, one of four edges with 600 viewers each gets 1.1 or 0.7 times the CPU that it needs.
+
+| Rule | At 1.1: shed, where 140 would do | At 0.7: the longest wait for a picture |
+|---|---|---|
+| Follow the measure all the time, at 40% a second at most | 214 | 3.7 s, with bridges |
+| **Rounds.** 25% a second while timers are on time, and a whole round at once when they are late | Under 200 | 0.84 s, with 354 shed |
+
+We guessed that a little at a time would suit both. But a viewer that leaves costs more for a moment than one that stays, so the measure rose while the edge shed, and it overshot. And once an edge is behind, its turns grow to half a second:
+its links fall silent, its viewers report and race, and it looks at its own load only twice a second. Every moment of that is dearer than a needless move.
+
+## Those who resume come first
+
+`first-fault.toml` is the top battle's finale, in which one of three machines loses power. At scale 0.009, all edges shared one core, so the whole fleet was short.
+
+| Build | Runs | Stall share | Vote answers, p99 | Taps of those hit, p99 | Back to live, too late by |
+|---|---|---|---|---|---|
+| 0.8.0 | 3 | 4.0 to 8.6% | 2.1 to 4.1 s | Over 1% refused | 0.7 to 5.3 s |
+| **All changes** | 3 | 0.01 to 0.27% | 1.0 s | 0.8 to 1.2 s | 0 |
+| Without pooling for resumes | 1 | 0.03% | 1.0 s | 1.0 s | 0 |
+| Without pooling for unread taps | 1 | 0.02% | 1.0 s | 1.2 s | 0 |
+| Without both | 1 | 0.96% | 1.0 s | 1.0 s | 0 |
+| Without the door's rule | 1 | 0.13% | 1.0 s | 1.7 s | 0 |
+
+Either reason to pool does here. The first acts before anything is late, and the second needs no fault. Pooling for resumes at first went by the loop's share alone, but a dead edge's viewers all come before that has risen, so it is scaled to the runs.
+
+All these runs fail, since newcomers wait 3 to 9 s. They also break `switch` 5 to 64 times, and more often with the changes than without. **We guessed** that those were resumes which a late edge had refused, and let such a resume
+wait at the edge while all nearby were full (the commit "Let a resume wait where every edge is late"). That left 54 and 65. They were newcomers who tapped while they were being refused, and whose clients then refused the tap.
+With `--picture-first` at scale 0.012 no promise broke in four runs, and stalls were 0.95 and 1.35% with the wait, against 0.01 and 0.29%. So it was taken out.
+
+## A standing queue is a jam
+
+An edge saw a jam only by the onset of resends, and a link with a deep queue loses nothing until it is too late. It now is jammed for as long as TCP's round trips to three machines exceed their least by 120 ms.
+The top battle's finale at scale 0.005, on five namespaces whose links carry 16,000 packets a second behind a queue of 1 s:
+
+| | Vote answers, p99 | Stall share | Taps refused, of 5,382 | `gapless` broken |
+|---|---|---|---|---|
+| Without | 12.4 and 4.5 s | 29 and 3.9% | 163 and 297 | 9,860 and 818 |
+| **With** | 1.6 and 1.0 s | 0.7 and 0.05% | 0 | 0 |
+
+A lag of 60 ms each way or more looks the same. Votes are then pooled and the door is rationed until it ends, or until TCP forgets its least round trip after 5 minutes.
+
+## Refusals after 2 s
+
+On 62 machines, 203 of 1.2 million taps broke `switch`, and the five that were listed were answered at 2.02 to 2.09 s. A client refuses a tap itself at 1.9 s, so its timer must have been late.
+The C++ client rang no alarm until it had read all its thread's sockets once more, lest it blame an edge whose answer lay unread. With thousands of busy sockets that can outlast the 100 ms that are left.
+A client whose deadline has come now reads only its own. A test shows the old order and the new. That this was the cause on those machines is reasoned, and was not run there.
+
+An edge also dates a tap by when its bytes reached the machine, which TCP knows. Before, it went by its timers, which stay on time while input queues up.
