@@ -1,18 +1,18 @@
 """The manual's proxy recipes in front of a cluster's first two edges, and cuts between them and their callers."""
-import re
-
-from cluster import *
+import os, re, socket, subprocess, tempfile
+from rig import CONTROL, drop, nft, wait
 
 PROXY = ("127.0.0.1", 8080)
 
 
-def nft(rules):
-    if not CONTROL:
-        subprocess.run(["nft", "-f", "-"], check=True, input=rules.encode())
-
-
 def cut(port, which=""):
-    nft(f"table ip faults {{ chain input {{ type filter hook input priority 0; tcp sport {port} {which} drop; }}\n}}")
+    if not CONTROL:
+        drop(f"tcp sport {port} {which}")
+
+
+def heal():
+    if not CONTROL:
+        nft("delete table ip faults")
 
 
 def recipe_of(kind, word):
@@ -32,7 +32,7 @@ def certificate(cluster):
 def launch(command, path, text, address):
     open(path, "w").write(text)
     proxy = subprocess.Popen([*command, path])
-    if not until(lambda: socket.socket().connect_ex(address) == 0, 10):
+    if not wait(lambda: socket.socket().connect_ex(address) == 0, 10):
         raise RuntimeError(f"{command[0]} does not listen")
     return proxy
 

@@ -3,7 +3,6 @@
 // nginx still reaches its edges. The battle goes on, and is then taken down. No playlist may pass for live with an old newest segment,
 // or outlast the take-down. CONTROL=1 leaves one of its machines connected. ADDED gives that zone more machines.
 import fs from "node:fs";
-import os from "node:os";
 import { parse } from "smol-toml";
 import { Cluster, control, main, program, run, sleep } from "./lab.mjs";
 import { PROXY, startRecipe } from "./nginx.mjs";
@@ -13,10 +12,6 @@ const MACHINES = 6 + ADDED;
 
 main(async () => {
   const cluster = new Cluster();
-  cluster.folder = fs.mkdtempSync(`${os.tmpdir()}/duelcast-find-`);
-  process.on("exit", () => fs.rmSync(cluster.folder, { recursive: true, force: true, maxRetries: 5 }));
-  cluster.fleet = `${cluster.folder}/fleet.toml`;
-  await run("ip", ["link", "set", "lo", "up"]);
   const plan = (zones, from, count) => {
     const machines = [...zones].map((zone, i) => `${zone}/m${from + i}=127.3.0.${from + i}`).join();
     const options = `--machines ${machines} --edges ${count} --mixers ${count} --proxy ${PROXY}`;

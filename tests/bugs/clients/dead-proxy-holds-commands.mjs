@@ -40,7 +40,7 @@ main(async () => {
   const voted = took(vote.done);
   await sleep(300);
   const seen = watch.text.length;
-  const alive = cluster.all("edge").find(({ address }) => address !== dead).url;
+  const alive = cluster.edges.find((edge) => new URL(edge).hostname !== dead);
   let offAir = 0;
   const timer = setInterval(async () => {
     if (!(await cluster.call("GET", `battles/${battle}`, undefined, alive)).feeding.includes("ana")) offAir += 0.1;

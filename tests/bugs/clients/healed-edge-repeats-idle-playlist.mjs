@@ -5,7 +5,7 @@ import { Cluster, control, main, run, sleep } from "./lab.mjs";
 
 await main(async () => {
   const cluster = await Cluster.up();
-  const { address, url } = cluster.all("edge")[1];
+  const [{ address }, url] = [cluster.all("edge")[1], cluster.edges[1]];
   const settings = { sizes: ["portrait0"], media: { codec: "h264", fps: 10 } };
   const battles = await Promise.all([...Array(8)].map(() => cluster.create(settings)));
   const open = async (battle, layout) => {

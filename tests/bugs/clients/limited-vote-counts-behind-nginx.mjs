@@ -5,7 +5,7 @@ import { Cluster, control, hex, main, sleep } from "./lab.mjs";
 import { PROXY, startRecipe } from "./nginx.mjs";
 
 main(async () => {
-  const cluster = await Cluster.up({ settings: "viewer_votes_per_s = 1", url: ({ name }) => `${PROXY}/${name}` });
+  const cluster = await Cluster.up({ settings: { viewer_votes_per_s: 1 }, url: ({ name }) => `${PROXY}/${name}` });
   await startRecipe(cluster);
   const battle = await cluster.create();
   const token = cluster.token({ role: "viewer", battle });

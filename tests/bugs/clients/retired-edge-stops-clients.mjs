@@ -46,7 +46,7 @@ await main(async () => {
     await edge.child.done;
     await sleep(1000);
     cluster.start([edge]);
-    await cluster.ready([edge]);
+    await cluster.awaitReady([edge]);
     await sleep(2000);
   }
   clearInterval(reading);

@@ -16,7 +16,7 @@ main(async () => {
   };
   const args = ["node", leader.name, "--fleet", cluster.fleet, "--data", `${cluster.folder}/data`];
   leader.child = start(program, args, { env: { ...process.env, ...clock } });
-  await cluster.ready([leader]);
+  await cluster.awaitReady([leader]);
   await sleep(6000);
   const battle = await until(async () => {
     const id = await cluster.create({ voting_s: 40 });

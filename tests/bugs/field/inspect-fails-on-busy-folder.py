@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`duelcast inspect` describes a busy tally node's folder. Does it always work, and call the sound folder sound?"""
-import collections, os, subprocess, threading, time
-from rig import CONTROL, Bulk, main, say
+import collections, os, threading, time
+from rig import CONTROL, Bulk, fresh, main, say
 
 
 def case(fleet):
@@ -15,8 +15,7 @@ def case(fleet):
         while time.monotonic() < end:
             battle = fleet.battle()
             for _ in range(10):
-                ids = os.urandom(16 * 40000)
-                bulk.cast(battle, [(ids[at : at + 16], 0, 0) for at in range(0, len(ids), 16)])
+                bulk.cast(battle, fresh(40000))
                 sent[0] += 40000
             fleet.api("POST", f"battles/{battle}/end")
 
@@ -28,7 +27,7 @@ def case(fleet):
         end = time.monotonic() + 10
     seen = collections.Counter()
     while time.monotonic() < end:
-        done = subprocess.run([fleet.program, "inspect", fleet.tallies[0].folder], text=True, capture_output=True)
+        done = fleet.tool("inspect", fleet.tallies[0].folder, check=False)
         seen[
             "failed"
             if done.returncode

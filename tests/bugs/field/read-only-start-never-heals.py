@@ -9,7 +9,7 @@ SIZE = int(os.environ.get("SIZE", 1))
 def case(fleet):
     fleet.plan(size=SIZE, cut_window_s=3, keep_vote_ids_s=1)
     for node in fleet.stages:
-        fleet.own_disk(node, 128)
+        node.own_disk(128)
     fleet.up()
     old = fleet.battle()
     ids = fleet.gifts(old, 20000)
@@ -37,7 +37,7 @@ def case(fleet):
     aside = [node.name for node in fleet.stages if os.path.exists(node.store + ".damaged")]
     for node in fleet.stages:
         say(node.name, node.admin("/readyz")[1].strip().replace(fleet.folder, ""))
-    code = fleet.status()[0]
+    code = fleet.status().returncode
     return code == 0 and not aside and all(status == 200 for status, _ in reads), (
         f"25 s after the disks became writable, `status` exits {code}; the old result, an old gift and the new gift list give "
         f"{[status for status, _ in reads]}; sound stores set aside: {aside or 'none'}"

@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
 """The name servers are silent while a webhook is due. Does a stage node still exit within 10 s of SIGTERM?"""
-import os, time
-from rig import CONTROL, main, need, say, sh, wait
-import socket
-from rig import back_end
+import socket, time
+from rig import CONTROL, Receiver, main, need, say, sh, wait
 
 
 def case(fleet):
@@ -17,9 +15,8 @@ def case(fleet):
     ):
         open(f"{fleet.folder}/{name}", "w").write(text)
         sh("mount", "--bind", f"{fleet.folder}/{name}", f"/etc/{name}")
-    back_end(lambda *_: 200)
     fleet.plan(size=3)
-    fleet.append(f'[webhook]\nurl = "http://platform.test:8080/"\nsecret = "{os.urandom(32).hex()}"')
+    fleet.rewrite(fleet.text() + Receiver("platform.test").section)
     fleet.up()
     time.sleep(3)
     leader = need(lambda: next((node for node in fleet.stages if node.metric("log_leading")), None), "a member leads")

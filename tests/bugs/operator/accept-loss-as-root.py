@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The nodes run as an ordinary user, as under the package's unit. Root runs `duelcast inspect --accept-loss`. Needs root."""
 import glob, os, shutil
-from machines import CONTROL, main, need, note, wait
+from rig import CONTROL, MachineFleet, main, need, say, wait
 
 SERVICE = {"user": 65534, "group": 65534, "extra_groups": []}
 
@@ -26,7 +26,7 @@ def case(fleet):
     need(lambda: "most members' disks have lost entries" in fleet.status().stdout, "status to name the loss")
     machine.stop()
 
-    note(fleet.tool("inspect", "--accept-loss", folder, **(SERVICE if CONTROL else {})).stdout.splitlines()[0])
+    say(fleet.tool("inspect", "--accept-loss", folder, **(SERVICE if CONTROL else {})).stdout.splitlines()[0])
     machine.start(**SERVICE)
     ready = wait(lambda: fleet.status().returncode == 0, 15)
     causes = [line for line in open(machine.log) if "cannot" in line and "wal-" in line]
@@ -38,4 +38,4 @@ def case(fleet):
     )
 
 
-main(case)
+main(case, MachineFleet)

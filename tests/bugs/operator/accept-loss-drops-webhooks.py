@@ -4,7 +4,7 @@
 CONTROL=1: the battles were created before the lost part.
 """
 import glob, os, time
-from machines import CONTROL, Receiver, main, need, wait
+from rig import CONTROL, MachineFleet, Receiver, main, need, wait
 
 
 def case(fleet):
@@ -21,7 +21,7 @@ def case(fleet):
     battles = battles or create()
     for battle in battles:
         fleet.gift(battle, 7)
-        fleet.final(battle, "end")
+        fleet.final(battle)
     need(lambda: not machine.metric("stage", "stage_battles"), "the results are stored")
     time.sleep(2)
     fleet.stop(number=9)
@@ -36,4 +36,4 @@ def case(fleet):
     return len(hook.taken) == 3, f"the results are {outcomes}, {len(hook.taken)} were posted, and {waiting:.0f} wait"
 
 
-main(case)
+main(case, MachineFleet)

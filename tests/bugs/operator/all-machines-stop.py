@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """All machines get SIGTERM together, as for an upgrade, while gifts are sent."""
 import secrets, threading, time
-from machines import CONTROL, main, request
+from rig import CONTROL, MachineFleet, main, request
 
 
 def case(fleet):
@@ -12,11 +12,11 @@ def case(fleet):
     def send(edge):
         for _ in range(20000):
             request(
-                *edge,
+                edge,
                 "POST",
                 f"/v1/battles/{battle}/votes",
                 {"id": secrets.token_hex(16), "host": "a", "points": 1},
-                fleet.key,
+                {"Authorization": f"Bearer {fleet.key}"},
                 15,
             )
             time.sleep(0.005)
@@ -35,4 +35,4 @@ def case(fleet):
     return True, "5 stops took under 8 s each"
 
 
-main(case)
+main(case, MachineFleet)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Follows "Backups" in docs/operations.md: backs up each machine in turn between battles, restores one, then all."""
 import os, re, subprocess, time
-from machines import CONTROL, main, points
+from rig import CONTROL, MachineFleet, main, points
 
 MANUAL = open("docs/operations.md").read().split("### Backups")[1]
 BACK_UP, RESTORE = (block.splitlines() for block in re.findall(r"```sh\n(.*?)```", MANUAL, re.S)[:2])
@@ -25,7 +25,7 @@ def case(fleet):
     def play():
         battle = fleet.battle()
         fleet.gift(battle, 7, "b")
-        fleet.final(battle, "end")
+        fleet.final(battle)
         return battle
 
     def results(battles):
@@ -55,4 +55,4 @@ def case(fleet):
     return held, f"after one machine {after_one}; after all, old battles {old} and new ones {new}"
 
 
-main(case)
+main(case, MachineFleet)

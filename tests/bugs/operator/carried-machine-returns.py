@@ -4,7 +4,7 @@
 SIZE=3: three machines and cells of three, not one. CONTROL=1: they stay off.
 """
 import os, shutil
-from machines import CONTROL, Machine, Receiver, main, need, note, points, wait
+from rig import CONTROL, Machine, MachineFleet, Receiver, main, need, points, say, wait
 
 
 def case(fleet):
@@ -27,7 +27,7 @@ def case(fleet):
             shutil.move(old.data, f"{old.data}.moved")
         new.start()
     fleet.settle()
-    note("a gift on the new machine is", fleet.gift(battle, 500, "b")[1])
+    say("a gift on the new machine is", fleet.gift(battle, 500, "b"))
     need(lambda: hook.taken.get(battle), "the final is posted")
     for old in [] if CONTROL else olds:
         old.start()
@@ -36,4 +36,4 @@ def case(fleet):
     return all(post == posts[0] for post in posts), f"the webhook got {posts}"
 
 
-main(case)
+main(case, MachineFleet)

@@ -4,7 +4,7 @@
 CONTROL=1: they boot after it has.
 """
 import os, shutil, time
-from machines import CONTROL, Machine, Receiver, main, need, note, points, wait
+from rig import CONTROL, Machine, MachineFleet, Receiver, main, need, points, say, wait
 
 
 def case(fleet):
@@ -34,7 +34,7 @@ def case(fleet):
     for new in news:
         new.start()
     fleet.settle()
-    note("status exits 0, and a gift on the new fleet is", fleet.gift(battle, 500, "b")[1])
+    say("status exits 0, and a gift on the new fleet is", fleet.gift(battle, 500, "b"))
     need(lambda: hook.taken.get(battle), "the final is posted", 100)
     wait(
         lambda: len(hook.taken[battle]) > 1,
@@ -44,4 +44,4 @@ def case(fleet):
     return all(post[1] == [10, 500] for post in posts), f"[10, 500] were acknowledged, and the webhook got {posts}"
 
 
-main(case)
+main(case, MachineFleet)

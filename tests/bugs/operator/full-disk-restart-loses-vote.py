@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """m3 is dead and m1's disk fills. m1 is stopped cleanly, given room and started. CONTROL=1 gives it room just before the stop."""
 import os, signal, subprocess, time
-from machines import CONTROL, CannotRun, main, need
+from rig import CONTROL, CannotRun, MachineFleet, main, need
 
 
 def case(fleet):
@@ -11,7 +11,7 @@ def case(fleet):
     battles = [fleet.battle() for _ in range(6)]
 
     def gifts_count(seconds):
-        return all(fleet.gift(b, seconds=seconds)[1] in ("counted", "already_counted") for b in battles)
+        return all(fleet.gift(b, seconds=seconds) in ("counted", "already_counted") for b in battles)
 
     m3.stop(signal.SIGKILL)
     time.sleep(3)
@@ -32,4 +32,4 @@ def case(fleet):
     return False, f"30 s after m1's clean restart, with room on its disk, no gift is acknowledged: {cells}"
 
 
-main(case)
+main(case, MachineFleet)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A tally cell is exchanged for a new one, and removed once it is idle by the rule in operations.md."""
 import time
-from machines import CONTROL, main, need, note, points
+from rig import CONTROL, MachineFleet, main, need, points, say
 
 
 def case(fleet):
@@ -14,26 +14,25 @@ def case(fleet):
     battle = None if CONTROL else fleet.insist("POST", "battle-ids")["id"]
     spec = {"hosts": [{"id": "a"}, {"id": "b"}], "voting_s": 600}
     if battle and fleet.lasting("PUT", f"battles/{battle}", spec, 3)[0] != 200:
-        note("the create is refused for now")
+        say("the create is refused for now")
         battle = None
-    fleet.tool("found", 3, "--fleet", fleet.file)
-    fleet.settle()
+    fleet.found(3)
     time.sleep(1)
     battle = battle or fleet.battle()
 
     need(lambda: not any(m.metric("tally", "tally_vote_ids") for m in machines), "the cell to be idle")
-    note("duelcast_tally_vote_ids is 0, and no battle is from before the drain")
+    say("duelcast_tally_vote_ids is 0, and no battle is from before the drain")
     fleet.edit("--remove", 2)
     fleet.tell()
     time.sleep(2)
     fleet.settle()
-    verdict = fleet.gift(battle, 500, seconds=15)[1]
+    verdict = fleet.gift(battle, 500, seconds=15)
     stopped = fleet.insist("GET", f"battles/{battle}")["clock_stopped"]
-    final = fleet.final(battle)
+    final = fleet.final(battle, "close")
     return verdict == "counted", (
         f"a gift that is resent for 15 s gets {verdict}; clock_stopped is {stopped}; status exits {fleet.status().returncode}; "
         f"after `close` the final is {final['outcome']} {points(final)}"
     )
 
 
-main(case)
+main(case, MachineFleet)

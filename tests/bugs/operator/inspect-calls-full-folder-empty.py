@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """`inspect` on a machine's data folder, the /var/lib/duelcast of the manual. CONTROL=1 names the node's folder in it."""
-from machines import CONTROL, main
+from rig import CONTROL, MachineFleet, main
 
 
 def case(fleet):
@@ -8,7 +8,7 @@ def case(fleet):
     fleet.up()
     battle = fleet.battle()
     fleet.gift(battle)
-    fleet.final(battle, "end")
+    fleet.final(battle)
     machine.stop()
     folder = machine.data + "/stage0" * CONTROL
     runs = [fleet.tool("inspect", *words, folder, check=False) for words in ([], ["--accept-loss"])]
@@ -18,4 +18,4 @@ def case(fleet):
     )
 
 
-main(case)
+main(case, MachineFleet)

@@ -4,7 +4,7 @@
 RESTORE=1: the cell is restored from a backup instead. CONTROL=1: it is only restarted.
 """
 import os, secrets, shutil, time
-from machines import CONTROL, main
+from rig import CONTROL, MachineFleet, main
 
 
 def case(fleet):
@@ -25,11 +25,10 @@ def case(fleet):
             if os.environ.get("RESTORE"):
                 shutil.copytree(f"{folder}.backup", folder)
         machine.start()
-    fleet.tool("found", "--fleet", fleet.file)
-    fleet.settle()
+    fleet.found()
     time.sleep(3)
     free = fleet.lasting("POST", f"battles/{battle}/votes", {"id": secrets.token_hex(16), "host": "a"})[1]
-    gift = fleet.gift(battle, 7, seconds=30)[1]
+    gift = fleet.gift(battle, 7, seconds=30)
     read = fleet.insist("GET", f"battles/{battle}")
     return gift == ("counted" if CONTROL else "expired"), (
         f"a free vote is {free.get('verdict')}, and a gift is {gift} after up to 30 s of retries. The battle is "
@@ -37,4 +36,4 @@ def case(fleet):
     )
 
 
-main(case)
+main(case, MachineFleet)

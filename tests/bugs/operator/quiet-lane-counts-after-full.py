@@ -4,13 +4,13 @@
 CONTROL=1: the first cell is drained, so the battle is capped without a spill.
 """
 import itertools, time
-from machines import CONTROL, main, note
+from rig import CONTROL, MachineFleet, main, say
 
 
 def fill(fleet, battle):
     verdicts = []
     while verdicts.count("full") < 15:
-        verdicts.append(fleet.gift(battle)[1])
+        verdicts.append(fleet.gift(battle))
     return verdicts
 
 
@@ -26,8 +26,7 @@ def case(fleet):
         others = ",".join(map(str, range(2, cell)))
         fleet.edit("--drain", others)
         fleet.tell()
-        fleet.tool("found", "--fleet", fleet.file)
-        fleet.settle()
+        fleet.found()
         time.sleep(1)
         battles = [fleet.battle() for _ in range(5)]
         fleet.edit("--undrain", others)
@@ -37,10 +36,10 @@ def case(fleet):
         for battle in battles:
             verdicts = fill(fleet, battle)
             runs = [(verdict, len(list(run))) for verdict, run in itertools.groupby(verdicts)]
-            note(runs)
+            say(runs)
             if "counted" in verdicts[verdicts.index("full") :]:
                 return False, f"new gifts, each sent after the answer to the last, got {runs}"
     return True, "no capped battle counted a gift after `full`"
 
 
-main(case)
+main(case, MachineFleet)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """m2 and m3 cannot reach each other, and m1 restarts cleanly. CONTROL=1 cuts m3 from m1 as well, so that it is plainly missing."""
 import subprocess, time
-from machines import CONTROL, CannotRun, main, note
+from rig import CONTROL, CannotRun, MachineFleet, main, say
 
 
 def case(fleet):
@@ -10,7 +10,7 @@ def case(fleet):
     battles = [fleet.battle() for _ in range(6)]
 
     def gifts_count(seconds):
-        return all(fleet.gift(b, seconds=seconds)[1] in ("counted", "already_counted") for b in battles)
+        return all(fleet.gift(b, seconds=seconds) in ("counted", "already_counted") for b in battles)
 
     def rule(words):
         subprocess.run(["ip", "rule", *words.split()], check=True)
@@ -34,8 +34,8 @@ def case(fleet):
                 False,
                 f"30 s after clean restart {restart} of m1 all members run, and no gift is acknowledged: {cells}",
             )
-        note("gifts count after restart", restart)
+        say("gifts count after restart", restart)
     return True, "gifts count after three clean restarts of m1"
 
 
-main(case)
+main(case, MachineFleet)

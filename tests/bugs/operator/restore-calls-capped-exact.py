@@ -4,7 +4,7 @@
 CONTROL=1: it is capped before the first backup.
 """
 import shutil, time
-from machines import CONTROL, main, points
+from rig import CONTROL, MachineFleet, main, points
 
 
 def case(fleet):
@@ -15,11 +15,11 @@ def case(fleet):
     order = sorted(machines, key=lambda machine: not machine.nodes("stage"))
     for machine in order:
         if machine is order[0 if CONTROL else 1]:
-            fleet.bulk_gifts(battle, 13000, 1000)
-            while fleet.gift(battle)[1] != "full":
+            fleet.gifts(battle, 13000, points=1, batch=1000)
+            while fleet.gift(battle) != "full":
                 pass
         if machine is order[1]:
-            first = fleet.final(battle)
+            first = fleet.final(battle, "close")
         machine.stop()
         shutil.copytree(machine.data, machine.data + ".backup")
         machine.start()
@@ -31,11 +31,11 @@ def case(fleet):
         machine.start()
     fleet.settle()
     time.sleep(3)
-    final = fleet.final(battle)
+    final = fleet.final(battle, "close")
     return (
         final["outcome"] != "exact",
         f"{first['outcome']} {points(first)} comes back as {final['outcome']} {points(final)}",
     )
 
 
-main(case)
+main(case, MachineFleet)

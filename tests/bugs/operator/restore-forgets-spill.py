@@ -4,7 +4,7 @@
 WAY=open: it is still voting at the restore. CONTROL=1: it spills before the first backup.
 """
 import os, shutil, time
-from machines import CONTROL, main, note, points
+from rig import CONTROL, MachineFleet, main, points, say
 
 OPEN = os.environ.get("WAY") == "open"
 
@@ -18,11 +18,11 @@ def case(fleet):
     order = sorted(machines, key=lambda machine: not machine.nodes("stage"))
     for machine in order:
         if machine is order[0 if CONTROL else 1]:
-            fleet.bulk_gifts(battle, 20000, 1000)
+            fleet.gifts(battle, 20000, points=1, batch=1000)
             fleet.gift(battle, 50000, "b")
         if machine is order[1] and not OPEN:
-            first = fleet.final(battle)
-            note("the first final is", first["outcome"], points(first))
+            first = fleet.final(battle, "close")
+            say("the first final is", first["outcome"], points(first))
         machine.stop()
         shutil.copytree(machine.data, machine.data + ".backup")
         machine.start()
@@ -36,8 +36,8 @@ def case(fleet):
         machine.start()
     fleet.settle()
     time.sleep(3)
-    verdict = fleet.gift(battle, 1, "a", seconds=10)[1] if OPEN else "not sent"
-    final = fleet.final(battle)
+    verdict = fleet.gift(battle, 1, "a", seconds=10) if OPEN else "not sent"
+    final = fleet.final(battle, "close")
     held = final["outcome"] == "lost" or points(final) == [20000 + (verdict in ("counted", "already_counted")), 50007]
     return (
         held,
@@ -45,4 +45,4 @@ def case(fleet):
     )
 
 
-main(case)
+main(case, MachineFleet)

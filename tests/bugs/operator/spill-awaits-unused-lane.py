@@ -3,9 +3,9 @@
 
 CONTROL=1 damages nothing.
 """
-import glob
+import glob, secrets, time
 from concurrent.futures import ThreadPoolExecutor
-from machines import *
+from rig import CONTROL, MachineFleet, main
 
 
 def case(fleet):
@@ -18,7 +18,7 @@ def case(fleet):
         battle, id = fleet.battle(), secrets.token_hex(16)
         for _ in range(90):
             fleet.gift(battle, id=id)
-        fleet.final(battle, "end")
+        fleet.final(battle)
 
     def ids():
         return [m.metric("tally", "tally_vote_ids") for m in tallies]
@@ -40,10 +40,10 @@ def case(fleet):
         machine.start()
     time.sleep(5)
     for count in range(90):
-        verdict = fleet.gift(battle, seconds=20)[1]
+        verdict = fleet.gift(battle, seconds=20)
         if verdict not in ("counted", "already_counted"):
             return False, f"gift {count + 11} is {verdict} for 20 s; the cells hold {ids()} IDs of 100"
     return True, f"the battle spilled; the cells hold {ids()} IDs"
 
 
-main(case)
+main(case, MachineFleet)

@@ -5,14 +5,14 @@ WAY=history: two members of three are restored from a time that the cell gave up
 WAY=damage: a cell of one has lost entries. CONTROL=1: its battles had no gifts.
 """
 import glob, os, shutil, time
-from machines import CONTROL, main, need, wait
+from rig import CONTROL, MachineFleet, main, need, wait
 
 
 def play(fleet, gifts=True):
     battle = fleet.battle(result_s=1)
     if gifts:
         fleet.gift(battle, 7)
-    fleet.final(battle, "end")
+    fleet.final(battle)
 
 
 def history(fleet):
@@ -73,4 +73,4 @@ def case(fleet):
     return shown, f"`status` {'says' if shown else 'never says'} \"{words}\": {lines()}"
 
 
-main(case)
+main(case, MachineFleet)

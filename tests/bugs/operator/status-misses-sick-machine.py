@@ -1,13 +1,12 @@
 #!/usr/bin/env python3
 """One machine drops 5% of its packets, then one link is cut, and then every edge drains. Does `status` exit 1 each time?"""
-import subprocess
-from machines import CONTROL, main, wait
+from rig import CONTROL, MachineFleet, main, nft, wait
 
 
 def fault(rule):
     rules = f"flush ruleset\ntable ip faults {{ chain input {{ type filter hook input priority 0; {rule}\n}}\n}}"
     if not CONTROL:
-        subprocess.run(["nft", "-f", "-"], check=True, input=rules.encode())
+        nft(rules)
 
 
 def case(fleet):
@@ -41,4 +40,4 @@ def case(fleet):
     return not missed, f"status missed {missed or 'nothing'}"
 
 
-main(case)
+main(case, MachineFleet)

@@ -1,42 +1,37 @@
-// Shared by the scripts here: a real cluster and real Chromium, in network and PID namespaces of their own.
-// Needs `npm ci` in the checkout (for playwright-core), chromium, unshare, ip and nft.
-import { execFileSync, spawn, spawnSync } from "node:child_process";
-import { createHmac, randomUUID } from "node:crypto";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { request } from "node:http";
-import { createRequire } from "node:module";
+// For the cases of this folder: `duelcast up`, and real Chromium as a phone.
+import { execFileSync, spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { connect, createServer } from "node:net";
 import { tmpdir } from "node:os";
-import { join, resolve } from "node:path";
+import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { setTimeout as sleep } from "node:timers/promises";
+import { chromium } from "playwright-core";
+import { parse } from "smol-toml";
+import { control, play, until as poll, program, sleep } from "../lab/case.mjs";
+import { insist, request, sign } from "../lab/platform.mjs";
 
-export { sleep };
-export const CONTROL = process.env.CONTROL === "1";
-export const PROGRAM = resolve(process.argv[2] ?? "build/duelcast");
+export { control as CONTROL, sleep };
+
+/** The platform's address, which works while the phone is offline. */
+const PLATFORM = "127.0.0.9";
 /** Cheap to mix, so that a busy machine does not matter. */
 export const LIGHT = { media: { codec: "h264", fps: 10 }, sizes: ["portrait0", "landscape0"] };
 
+export const happens = async (look, limitMs = 20_000) => Boolean(await poll(look, limitMs, 25));
+
 export async function until(what, look, limitMs = 20_000) {
-  for (const end = Date.now() + limitMs; Date.now() < end; await sleep(25)) {
-    const value = await look();
-    if (value) return value;
-  }
-  throw new Error(`gave up waiting for ${what}`);
+  const value = await poll(look, limitMs, 25);
+  if (!value) throw new Error(`gave up waiting for ${what}`);
+  return value;
 }
-export const happens = (look, limitMs) =>
-  until("", look, limitMs).then(
-    () => true,
-    () => false,
-  );
 
 class Lab {
-  folder = mkdtempSync(join(tmpdir(), "pages-"));
+  folder = tmpdir();
   errors = [];
 
   async start(options) {
-    execFileSync("ip", ["link", "set", "lo", "up"]);
-    const up = spawn(PROGRAM, ["up", "--data", join(this.folder, "data"), ...options], {
+    const up = spawn(program, ["up", "--data", join(this.folder, "data"), ...options], {
       stdio: ["ignore", "pipe", "ignore"],
     });
     this.edges = [];
@@ -47,39 +42,11 @@ class Lab {
     up.stdout.resume();
     if (!this.edges.length) throw new Error("the cluster did not start");
     this.fleetPath = join(this.folder, "data", "fleet.toml");
-    this.require = createRequire(join(process.cwd(), "package.json"));
-    this.fleet = this.require("smol-toml").parse(readFileSync(this.fleetPath, "utf8"));
+    this.fleet = parse(readFileSync(this.fleetPath, "utf8"));
   }
 
-  /** The platform's call. It comes from an address of its own, so it works while the phone is offline. */
-  async call(method, path, body) {
-    let turn = 0;
-    const headers = { Authorization: `Bearer ${this.fleet.secrets.platform_keys[0]}` };
-    const once = () =>
-      new Promise((done) => {
-        const url = `${this.edges[turn++ % this.edges.length]}/v1/${path}`;
-        const sent = request(
-          url,
-          { method, headers, localAddress: "127.0.0.9", agent: false, timeout: 4000 },
-          async (answer) => {
-            let text = "";
-            answer.setEncoding("utf8");
-            try {
-              for await (const part of answer) text += part;
-            } catch {
-              return done();
-            }
-            const outdated = [412, 428].includes(answer.statusCode);
-            if (outdated) headers["If-Match"] = answer.headers.etag;
-            done(answer.statusCode < 500 && !outdated && { status: answer.statusCode, text });
-          },
-        );
-        sent.on("error", () => done()).on("timeout", () => sent.destroy());
-        sent.end(body && JSON.stringify(body));
-      });
-    const { status, text } = await until(`${method} ${path}`, once);
-    if (status !== 200) throw new Error(`${method} ${path}: ${text}`);
-    return JSON.parse(text);
+  call(method, path, body) {
+    return insist(this.edges, method, path, { body, token: this.fleet.secrets.platform_keys[0], from: PLATFORM });
   }
 
   /** A host's ID is its name in lower case, and host N has the room "roomN". */
@@ -93,43 +60,18 @@ class Lab {
   points = async (id) => (await this.read(id)).hosts.map((host) => host.points);
   gift = (id, host, points) => this.call("POST", `battles/${id}/votes`, { id: randomUUID(), host, points });
   feed = (id, host, ...more) =>
-    spawn(PROGRAM, ["host", "--fleet", this.fleetPath, id, "--as", host, ...more], { stdio: "ignore" });
+    spawn(program, ["host", "--fleet", this.fleetPath, id, "--as", host, ...more], { stdio: "ignore" });
 
-  token(claims, { id, secret } = this.fleet.secrets.token_keys[0]) {
-    const { seconds = 3600, ...rest } = claims;
-    const part = (value) => Buffer.from(JSON.stringify(value)).toString("base64url");
-    const body = {
-      role: "viewer",
-      room: "room0",
-      jti: randomUUID(),
-      exp: Math.floor(Date.now() / 1000) + seconds,
-      ...rest,
-    };
-    const signed = `${part({ alg: "HS256", typ: "JWT", kid: id })}.${part(body)}`;
-    return `${signed}.${createHmac("sha256", secret).update(signed).digest("base64url")}`;
-  }
-
-  async status(node, query = "") {
-    return new Promise((done, fail) => {
-      request(
-        `http://${node.address}:${node.admin_port}/status${query}`,
-        { localAddress: "127.0.0.9", agent: false },
-        async (answer) => {
-          let text = "";
-          for await (const part of answer) text += part;
-          done(JSON.parse(text));
-        },
-      )
-        .on("error", fail)
-        .end();
-    });
+  token({ seconds, ...claims }, key = this.fleet.secrets.token_keys[0]) {
+    return sign(key, { role: "viewer", room: "room0", jti: randomUUID(), ...claims }, seconds);
   }
 
   /** Kills the edge that a page last dialled. `duelcast up` starts it again. */
   async killEdgeOf(page, path = "watch") {
     const { hostname } = new URL(page.sockets.findLast((url) => url.includes(`/v1/${path}`)));
     const node = this.fleet.node.find((each) => each.role === "edge" && each.address === hostname);
-    process.kill((await this.status(node)).pid, "SIGKILL");
+    const { json } = await request(`http://${node.address}:${node.admin_port}/status`, { from: PLATFORM });
+    process.kill(json.pid, "SIGKILL");
   }
 
   /** Drops every packet between the browser and the edges. `duelcast host` goes on, as it has another address. */
@@ -174,7 +116,7 @@ class Lab {
   browser(flags = [], more = {}) {
     const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
     const args = ["--disable-gpu", "--use-fake-device-for-media-stream", ...flags];
-    return this.require("playwright-core").chromium.launch({ executablePath, args, ...more });
+    return chromium.launch({ executablePath, args, ...more });
   }
 
   /** Opens /player/ or /host/ on a phone. `page.said` lists every text that the page has shown, with the time. */
@@ -225,32 +167,12 @@ class Lab {
 }
 
 /** Runs `story`, which gives [whether the promise held, what it saw]. */
-export async function main(story, options = ["--cell-size", "1"]) {
-  if (process.pid !== 1) {
-    const own = [
-      "--map-root-user",
-      "--net",
-      "--pid",
-      "--kill-child",
-      "--mount-proc",
-      process.execPath,
-      ...process.argv.slice(1),
-    ];
-    process.exit(spawnSync("unshare", own, { stdio: "inherit" }).status ?? 2);
-  }
-  const lab = new Lab();
-  let code = 2;
-  const limit = sleep(Number(process.env.LIMIT_S ?? 175) * 1000).then(() => Promise.reject(new Error("out of time")));
-  try {
-    const [held, saw] = await Promise.race([lab.start(options).then(() => story(lab)), limit]);
+export function main(story, options = ["--cell-size", "1"]) {
+  return play(async () => {
+    const lab = new Lab();
+    await lab.start(options);
+    const verdict = await story(lab);
     if (lab.errors.length) console.log("errors in the page:", lab.errors);
-    console.log(`${held ? "HELD" : "BUG"}: ${saw}`);
-    code = held ? 0 : 1;
-  } catch (error) {
-    console.log(error.stack, `\nCOULD NOT RUN: ${error.message.split("\n")[0]}`);
-  }
-  try {
-    rmSync(lab.folder, { recursive: true, force: true, maxRetries: 5 });
-  } catch {}
-  process.exit(code);
+    return verdict;
+  });
 }

@@ -36,8 +36,11 @@ def restore(nodes, name, restarted=()):
 def choose(fleet, latest, unwanted):
     """Follows the runbook if the cell waits and names the latest folder."""
     named = f"the folder of {latest.name} is of another history"
-    need(lambda: (status := fleet.status())[0] == 0 or named in status[1], "the cell is ready, or says why not")
-    if named in fleet.status()[1]:
+    need(
+        lambda: (status := fleet.status()).returncode == 0 or named in status.stdout,
+        "the cell is ready, or says why not",
+    )
+    if named in fleet.status().stdout:
         for node in unwanted:
             node.stop()
         for node in unwanted:
@@ -52,7 +55,7 @@ def story(fleet, last_restore, ahead_s=None):
     back_up(fleet, members, "early")
     if ahead_s is not None:
         for node in members:
-            fleet.wrong_clock(node, ahead_s)
+            node.wrong_clock(ahead_s)
         restore([], "", members)
         fleet.settle()
     play(fleet, int(os.environ.get("BEFORE", 6)))
@@ -68,14 +71,14 @@ def story(fleet, last_restore, ahead_s=None):
     fleet.settle()
     time.sleep(5)
     if (status := fleet.api("GET", f"battles/{voting}")[0]) == 404:
-        return False, f"the running battle is answered {status}, and status exits {fleet.status()[0]}"
+        return False, f"the running battle is answered {status}, and status exits {fleet.status().returncode}"
     final = fleet.final(voting)
     seen = collections.Counter(
         (fleet.api("GET", f"battles/{b}")[0], fleet.api("GET", f"battles/{b}/gifts")[0]) for b in ended
     )
     return (
         final["outcome"] == "exact" and set(seen) == {(200, 200)},
-        f"the running battle ends {final['outcome']}, ended ones and their lists give {dict(seen)}, and status exits {fleet.status()[0]}",
+        f"the running battle ends {final['outcome']}, ended ones and their lists give {dict(seen)}, and status exits {fleet.status().returncode}",
     )
 
 

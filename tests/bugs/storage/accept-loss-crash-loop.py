@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One bit flips in the entry that follows a stage's snapshot, in a cell of one. Does the runbook bring the node back?"""
 import glob, re, struct
-from rig import CONTROL, main, need, say, sh, wait
+from rig import CONTROL, main, need, say, wait
 
 
 def entries(file):
@@ -30,7 +30,7 @@ def case(fleet):
     base, last = map(
         int,
         re.search(
-            r"at index (\d+), then \d+ entries up to index (\d+)", sh(fleet.program, "inspect", stage.folder)
+            r"at index (\d+), then \d+ entries up to index (\d+)", fleet.tool("inspect", stage.folder).stdout
         ).groups(),
     )
     wanted = last - 1 if CONTROL else base + 1
@@ -47,9 +47,9 @@ def case(fleet):
         damaged.write(bytes([byte ^ 1]))
     say(f"the snapshot is at {base}, the log ends at {last}, and entry {wanted} is damaged")
     stage.start()
-    need(lambda: "have lost entries" in fleet.status()[1], "`status` says that the disks have lost entries")
+    need(lambda: "have lost entries" in fleet.status().stdout, "`status` says that the disks have lost entries")
     stage.stop()
-    say(sh(fleet.program, "inspect", "--accept-loss", stage.folder).splitlines()[0])
+    say(fleet.tool("inspect", "--accept-loss", stage.folder).stdout.splitlines()[0])
     codes = []
     for _ in range(3):
         stage.start()

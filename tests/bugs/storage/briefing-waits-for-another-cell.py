@@ -5,7 +5,7 @@ CONTROL=1: no host is removed.
 """
 import os, subprocess, threading, time
 from collections import Counter
-from rig import CONTROL, main, need, sh
+from rig import CONTROL, main, need
 
 
 def case(fleet):
@@ -23,12 +23,10 @@ def case(fleet):
     fleet.edit("--tally-cells", 3, "--cell-size", 3, "--lanes", 1)
     for node in fleet.tallies:
         node.process or node.start()
-    sh(fleet.program, "found", "--fleet", fleet.file)
-    fleet.settle()
+    fleet.found()
     watch = [fleet.program, "watch", large, "--fleet", fleet.file]
     for _ in range(4):
-        viewer = subprocess.Popen(watch, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        fleet.undo.append(viewer.kill)
+        subprocess.Popen(watch, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     need(lambda: sum(node.metric("stage_spills_total") for node in fleet.stages), "the battle spills")
     for node in fleet.tallies[-3:]:
         node.kill()

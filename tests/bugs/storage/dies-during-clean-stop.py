@@ -19,7 +19,7 @@ def case(fleet):
     for cell in cells:
         cell[0].start()
     ready = wait(lambda: all(node.ready() for cell in cells for node in cell[:2]), 30)
-    waits = [line for line in fleet.status()[1].splitlines() if "WAITS" in line]
+    waits = [line for line in fleet.status().stdout.splitlines() if "WAITS" in line]
     return (
         ready,
         f"two of three members run and neither has crashed; a read gives {fleet.api('GET', f'battles/{battle}')[0]}; {waits}",

@@ -9,7 +9,7 @@ FREE = int(os.environ.get("FREE_MB", 100 if CONTROL else 20))
 def case(fleet):
     fleet.plan(size=3, cut_window_s=3, keep_vote_ids_s=1)
     for node in fleet.stages:
-        fleet.own_disk(node, 256)
+        node.own_disk(256)
     fleet.up()
     for _ in range(8):
         battle = fleet.battle()
@@ -18,7 +18,7 @@ def case(fleet):
     fleet.await_retired(90)
     for node in fleet.stages:  # Two days pass.
         node.stop()
-        fleet.wrong_clock(node, 2 * 86400)
+        node.wrong_clock(2 * 86400)
         node.start()
         fleet.settle()
     for node in fleet.stages:
@@ -33,10 +33,10 @@ def case(fleet):
     before = size()
     fleet.set(keep_results_days=1)
     shrunk = wait(lambda: size() < before / 2, 40)
-    say("the member's last log line:", open(member.log).read().splitlines()[-1].split(": ", 1)[-1])
+    say("the member's last log line:", member.said().splitlines()[-1].split(": ", 1)[-1])
     return (
         shrunk,
-        f"with {FREE} MiB free and every result due, the store went from {before} to {size()} MiB, and `status` exits {fleet.status()[0]}",
+        f"with {FREE} MiB free and every result due, the store went from {before} to {size()} MiB, and `status` exits {fleet.status().returncode}",
     )
 
 

@@ -22,7 +22,7 @@ def case(fleet):
     fleet.edit("--tally-cells", 2, "--cell-size", 3, "--lanes", 1)
     for node in fleet.tallies:
         node.process or node.start()
-    sh(fleet.program, "found", "--fleet", fleet.file)
+    fleet.tool("found", "--fleet", fleet.file)
     fleet.edit("--drain", "cell:2")
     fleet.settle()
     if RESTORE:

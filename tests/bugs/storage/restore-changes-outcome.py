@@ -21,7 +21,7 @@ def case(fleet):
     if not CONTROL:
         shutil.rmtree(stage.folder)
         sh("cp", "-a", f"{stage.data}.backup", stage.folder)
-    fleet.wrong_clock(stage, 600)
+    stage.wrong_clock(600)
     stage.start()
     need(lambda: fleet.insist("GET", f"battles/{battle}")["phase"] != "voting", "the battle closes by itself")
     tally.start()

@@ -3,8 +3,6 @@
 import os, shutil, threading, time
 from rig import CONTROL, Bulk, main, need, sh
 
-COUNTED, ALREADY_COUNTED, CLOSED = range(3)
-
 
 def case(fleet):
     fleet.plan(size=3)
@@ -34,7 +32,7 @@ def case(fleet):
 
     def send_late():
         bulk, vote = Bulk(fleet), (os.urandom(16), 0, 1000)
-        while (verdict := bulk.cast(taken_down, [vote])[0][0]) not in (COUNTED, ALREADY_COUNTED, CLOSED):
+        while (verdict := bulk.cast(taken_down, [vote])[0]) not in ("counted", "already_counted", "closed"):
             time.sleep(0.01)
         verdicts.append(verdict)
 
@@ -50,7 +48,7 @@ def case(fleet):
     need(lambda: len(verdicts) == 4, "the late gifts are answered")
     seen = [(final["outcome"], final["hosts"][0].get("points")) for final in finals]
     return (
-        seen == [("exact", 40)] * 2 and set(verdicts) == {CLOSED},
+        seen == [("exact", 40)] * 2 and set(verdicts) == {"closed"},
         f"40 points were acknowledged in each, the finals are {seen}, and late gifts got the verdicts {verdicts}",
     )
 

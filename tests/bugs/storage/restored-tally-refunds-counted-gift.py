@@ -20,15 +20,11 @@ def case(fleet):
     fleet.edit("--tally-cells", 3, "--cell-size", 3, "--lanes", 1)
     for node in fleet.tallies:
         node.process or node.start()
-    sh(fleet.program, "found", "--fleet", fleet.file)
-    fleet.settle()
+    fleet.found()
     if os.environ.get("SPILL") != "0":
         watch = [fleet.program, "watch", battle, "--fleet", fleet.file]
         for _ in range(4):
-            viewer = subprocess.Popen(
-                watch, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
-            )
-            fleet.undo.append(viewer.kill)
+            subprocess.Popen(watch, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         need(lambda: sum(node.metric("stage_spills_total") for node in fleet.stages), "the battle spills")
     for node in first:  # A new leader of the lane is told of the spill at once, and otherwise only after a vote.
         node.stop()

@@ -7,7 +7,7 @@ from rig import CONTROL, main
 def last_restore(fleet):
     *restored, live = fleet.stages
     for node in fleet.stages:
-        fleet.wrong_clock(node, 0 if CONTROL else -600)
+        node.wrong_clock(0 if CONTROL else -600)
     restore(restored, "late", fleet.stages)
     choose(fleet, live, restored)
 

@@ -1,14 +1,17 @@
 #!/usr/bin/env python3
 """A gift has the ID of a free vote. It counts beside that, and a late one is `closed` only if the final lacks it."""
 
-from rig import *
+from rig import CONTROL, main, need
+from voters import start
 
 
 def case(fleet):
     # With CONTROL the gifts have IDs of their own.
-    fleet.plan(1, "--cell-size", 1, keep_vote_ids_s=2)
-    fleet.up()
-    battle, votes = fleet.battle(), [{"id": digits * 16, "host": "a"} for digits in ("12", "34")]
+    fleet.plan_on(1, "--cell-size", 1, keep_vote_ids_s=2)
+    start(fleet)
+    battle, votes = fleet.battle(voting_s=600, result_s=10), [
+        {"id": digits * 16, "host": "a"} for digits in ("12", "34")
+    ]
     timely, late = [{**vote, "id": vote["id"][::-1] if CONTROL else vote["id"], "points": 100} for vote in votes]
 
     def send(vote):
@@ -16,9 +19,8 @@ def case(fleet):
 
     for vote in [*votes, timely]:
         send(vote)
-    fleet.insist("POST", f"battles/{battle}/close")
-    points = fleet.final(battle)["hosts"][0]["points"]
-    need(lambda: fleet.metric("tally0", "tally_vote_ids") == 0, "the IDs did not expire")
+    points = fleet.final(battle, "close")["hosts"][0]["points"]
+    need(lambda: fleet.tallies[0].metric("tally_vote_ids") == 0, "the IDs expire", 20)
     verdicts = [send(timely), send(late)]
     return (
         points == 102 and verdicts == ["already_counted", "closed"],
