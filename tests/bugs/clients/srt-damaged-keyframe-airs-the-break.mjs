@@ -35,7 +35,8 @@ function film(url) {
 /** A path with a round trip of 160 ms, which is more than SRT's default latency. It loses what `loses` says. */
 const path = { loses: (_packet) => false };
 function farFrom(url) {
-  const [near, far] = [dgram.createSocket("udp4"), dgram.createSocket("udp4")];
+  // With room for a whole keyframe, which comes in one burst.
+  const [near, far] = [dgram.createSocket({ type: "udp4", recvBufferSize: 4 << 20 }), dgram.createSocket("udp4")];
   let from;
   near.bind(9001, "127.0.0.1").on("message", (packet, sender) => {
     from = sender;
