@@ -35,7 +35,7 @@ const LaneReport& LaneState::Box::report(LaneReport& report) const {
 }
 
 uint16_t LaneState::Box::quota_left(const Vote& vote, uint32_t round) const {
-  const auto found = spent.find(vote.id.low + round);
+  const auto found = spent.find(key_of(vote.id, round));
   return found == spent.end() ? vote.quota : vote.quota - std::min(vote.quota, found->second);
 }
 
@@ -85,7 +85,8 @@ struct LaneState::Step {
       if (i < count && steps[i].box != nullptr) steps[i].hash = steps[i].box->ids.prepare(steps[i].vote.id);
       if (i < kAhead) continue;
       const Step& step = steps[i - kAhead];
-      answers.push_back(step.vote.limited() ? decide_limited(step, head) : decide<false>(step, head));
+      answers.push_back(step.vote.limited() ? decide_limited(step, steps[std::min(i, count - 1)], head)
+                                            : decide<false>(step, head));
     }
   }
 }
@@ -131,7 +132,9 @@ inline VoteAnswer LaneState::decide(const Step& step, const tally::EntryHead& he
 }
 
 // Out of line, so that the loop of `count` stays small for all other votes.
-[[gnu::noinline]] VoteAnswer LaneState::decide_limited(const Step& step, const tally::EntryHead& head) {
+[[gnu::noinline, gnu::flatten]] VoteAnswer LaneState::decide_limited(const Step& step, const Step& later,
+                                                                     const tally::EntryHead& head) {
+  if (later.box != nullptr) later.box->spent.prefetch(Box::key_of(later.vote.id, head.round));
   return decide<true>(step, head);
 }
 

@@ -105,7 +105,8 @@ class LaneState {
     uint64_t position() const { return position_of({points.data(), points.size()}); }
     // Of a limited vote's quota, what its viewer's votes of that round have left.
     uint16_t quota_left(const Vote& vote, uint32_t round) const;
-    void spend(const VoteId& id, uint32_t round) { ++spent[id.low + round]; }
+    void spend(const VoteId& id, uint32_t round) { ++spent[key_of(id, round)]; }
+    static uint64_t key_of(const VoteId& id, uint32_t round) { return id.low + round; }
 
     Status status = Status::open;
     bool changed = false;
@@ -148,7 +149,7 @@ class LaneState {
   void begin_reign(uint32_t reign);
   template <bool kLimited>
   VoteAnswer decide(const Step& step, const tally::EntryHead& head);
-  VoteAnswer decide_limited(const Step& step, const tally::EntryHead& head);
+  VoteAnswer decide_limited(const Step& step, const Step& later, const tally::EntryHead& head);
   Verdict refuse(Box& box, uint32_t share, bool capped);
   void finish_restoring();
   void note_change(Box& box);
