@@ -9,19 +9,18 @@ extern "C" {
 #include "base/error.h"
 #include "base/wire.h"
 #include "common/media/feed_size.h"
+#include "common/media/h264/rate_control.h"
 #include "common/media/sound/host_track.h"
 
 namespace duelcast::ingest {
 namespace {
 
 constexpr int kBt709 = 1;
-// The picture will be encoded a second time, so it is as fine as the bitrate allows, up to this.
-constexpr float kFinest = 18;
 
 }  // namespace
 
-void ChunkEncoder::prepare(h264::Rect bounds, uint32_t bits_per_s) {
-  if (bounds == bounds_ && bits_per_s == bits_per_s_) return;
+void ChunkEncoder::prepare(h264::Rect bounds) {
+  if (std::exchange(bounds_, bounds) == bounds) return;
   x264_param_t settings;
   x264_param_default_preset(&settings, "superfast", "zerolatency");
   settings.i_threads = 1;
@@ -32,24 +31,23 @@ void ChunkEncoder::prepare(h264::Rect bounds, uint32_t bits_per_s) {
   settings.i_fps_den = 1;
   settings.i_keyint_max = X264_KEYINT_MAX_INFINITE;
   settings.i_scenecut_threshold = 0;
-  settings.rc.f_rf_constant = kFinest;
-  settings.rc.i_vbv_max_bitrate = static_cast<int>(bits_per_s / 1000 * 95 / 100);
-  settings.rc.i_vbv_buffer_size = settings.rc.i_vbv_max_bitrate * media_.segment_ms / 1000;
+  // x264's own rate control would analyse each frame twice. In this mode the two factors only set the range
+  // of quantisers that it lets a caller choose, here 12 to 51.
+  settings.rc.i_rc_method = X264_RC_CQP;
+  settings.rc.i_qp_constant = 32;
+  settings.rc.f_ip_factor = settings.rc.f_pb_factor = 10;
   settings.vui.i_colorprim = settings.vui.i_transfer = settings.vui.i_colmatrix = kBt709;
-  if (bounds != bounds_ || x264_encoder_reconfig(encoder_.get(), &settings) < 0) {
-    x264_t* opened = x264_encoder_open(&settings);
-    if (opened == nullptr) throw std::bad_alloc();
-    encoder_.reset(opened, x264_encoder_close);
-  }
-  bounds_ = bounds;
-  bits_per_s_ = bits_per_s;
+  x264_t* opened = x264_encoder_open(&settings);
+  if (opened == nullptr) throw std::bad_alloc();
+  encoder_.reset(opened, x264_encoder_close);
 }
 
-std::string ChunkEncoder::encode_frame(const h264::Picture& picture, bool first) {
+std::string ChunkEncoder::encode_frame(const h264::Picture& picture, bool first, int quantiser) {
   x264_picture_t input;
   x264_picture_init(&input);
   input.i_pts = frames_++;
   input.i_type = first ? X264_TYPE_IDR : X264_TYPE_P;
+  input.i_qpplus1 = quantiser + 1;
   input.img.i_csp = X264_CSP_I420;
   input.img.i_plane = 3;
   for (size_t i = 0; i < picture.planes.size(); ++i) {
@@ -68,14 +66,29 @@ std::string ChunkEncoder::encode_frame(const h264::Picture& picture, bool first)
 }
 
 Bytes ChunkEncoder::encode(const Take& take, protocol::FeedSize size) {
-  prepare(take.pictures.at(0).bounds(),
-          std::clamp(size.bits_per_s, media_.rung_bits_per_s.front(), media_.rung_bits_per_s.back()));
-  std::vector<std::string> frames;
-  frames.reserve(take.pictures.size());
-  for (const h264::Picture& picture : take.pictures) frames.push_back(encode_frame(picture, frames.empty()));
-  Bytes chunk(wire::encode(std::vector<Track>{{TrackKind::video, Bytes(wire::encode(frames))},
-                                              {TrackKind::sound, sound::make_host_track(take.sound)}}));
-  // x264 only aims at its bitrate. The mixers' way holds to one, by freezing the picture if it must.
+  prepare(take.pictures.at(0).bounds());
+  Media media = media_;
+  media.rung_bits_per_s.back() =
+      std::clamp(size.bits_per_s, media.rung_bits_per_s.front(), media.rung_bits_per_s.back());
+  const size_t budget = media.segment_budget(kRungs - 1);
+  h264::RateControl rate(take.pictures.size(), budget, finest_);
+  std::vector<std::string> frames(take.pictures.size());
+  do {
+    finest_ = rate.quantiser();
+    frames[0] = encode_frame(take.pictures[0], true, finest_);
+  } while (!rate.take_keyframe(frames[0].size()));
+  for (size_t k = 1, shown = 0; k < frames.size(); ++k) {
+    if (!rate.freezes()) shown = k;
+    frames[k] = encode_frame(take.pictures[shown], false, rate.quantiser());
+    rate.take_frame(frames[k].size());
+  }
+  Bytes video(wire::encode(frames));
+  // The next chunk is likely to be alike, and a step of the quantiser is about a tenth of the bytes.
+  for (size_t bytes = video.size(); bytes < budget * 3 / 4 && finest_ > kFinest; bytes += bytes / 8 + 1)
+    --finest_;
+  Bytes chunk(wire::encode(
+      std::vector<Track>{{TrackKind::video, video}, {TrackKind::sound, sound::make_host_track(take.sound)}}));
+  // That tries coarser and coarser quantisers.
   return chunk.size() <= media_.max_chunk_bytes() ? chunk
                                                   : chunk_within(media_, size, take.pictures, take.sound);
 }

@@ -17,13 +17,17 @@ class ChunkEncoder {
   Bytes encode(const Take& take, protocol::FeedSize size);
 
  private:
-  void prepare(h264::Rect bounds, uint32_t bits_per_s);
-  std::string encode_frame(const h264::Picture& picture, bool first);
+  // The picture will be encoded a second time, so it is as fine as the bitrate allows, up to this.
+  static constexpr int kFinest = 18;
+
+  void prepare(h264::Rect bounds);
+  std::string encode_frame(const h264::Picture& picture, bool first, int quantiser);
 
   Media media_;
   std::shared_ptr<x264_t> encoder_;
   h264::Rect bounds_;
-  uint32_t bits_per_s_ = 0;
+  // The quantiser with which the next chunk starts.
+  int finest_ = kFinest;
   int64_t frames_ = 0;
 };
 
