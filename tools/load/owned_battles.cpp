@@ -82,6 +82,11 @@ void OwnedBattles::read_final(BattleNumber battle) {
       if ((read.winners() >> host & 1U) != 0) winners.push_back(read.hosts[host].spec.id);
     }
     context_.recorder.read_winners(platform.id(battle), std::move(winners));
+    if (context_.plan[battle].timed && !read.voter_count) {
+      context_.recorder.record().scores.violate(
+          check::Promise::votes, to_string(read.id) + " closed by its clock, and states no unheard_voters", 1,
+          {read.id});
+    }
     if (read.voter_count)
       context_.recorder.read_unheard_voters(platform.id(battle), read.voter_count->unheard);
   });

@@ -63,7 +63,10 @@ void Throttle::run(const std::stop_token& stop) {
   for (Clock::time_point end = Clock::now() + kPeriod; !stop.stop_requested(); end += kPeriod) {
     left_s = std::min(left_s - spent_s(), 0.0) + cores_ * to_seconds(kPeriod);
     if (left_s > 0) signal_all(SIGCONT);
-    for (; left_s > 0 && Clock::now() < end; left_s -= spent_s()) std::this_thread::sleep_for(kLookEvery);
+    while (left_s > 0 && Clock::now() < end) {
+      std::this_thread::sleep_for(kLookEvery);
+      left_s -= spent_s();
+    }
     if (Clock::now() < end) signal_all(SIGSTOP);
     std::this_thread::sleep_until(end);
   }
