@@ -74,4 +74,5 @@ Directly, the gain is the fence's round trip and the probe. Behind nginx it is a
 
 - The recipes' tests first asked a new proxy for `/`, to see that it was up. With a recipe that remembers failures, that request marked the silent edge, and the gifts never met it. They now only connect.
 - The checker's case `held-calls` found no undone call in 0.8.0 behind HAProxy, where we expected some. Its callers' closes are never lost, and the fences saw them. It does find them in a build without the check of the tag: 7 reads of 57,842.
+- The checker twice blamed `feeds_url` wrongly. It took a retry to come within 2.5 s, which holds only for 500 ms segments. And it took `feeding` for unchanged when a host had fed only between two reads.
 - The new timing made one of the simulator's 120 seeds close 4 ms beyond its allowance, just after a partition. It passed again a few commits later with no fix, so that rare wait remains.

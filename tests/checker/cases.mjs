@@ -1,6 +1,6 @@
 // The fleets, loads and faults of each case.
-import { run } from "./cluster.mjs";
-import { now, range, sleep, until } from "./util.mjs";
+import { firewall } from "../bugs/lab/faults.mjs";
+import { now, range, run, sleep, until } from "./util.mjs";
 
 const UNEVEN = [
   { viewers: 60, votesPerS: 1200, voting: [12, 22] },
@@ -261,7 +261,7 @@ export const CASES = {
     seconds: 20,
     faults: atZero(async ({ cluster }) => {
       const span = { kind: "clients-cut", on: cluster.all("edge").map((edge) => edge.name), from: now(), whole: true };
-      const heal = await cluster.firewall(["ip saddr 127.3.0.0/16 drop", "ip daddr 127.3.0.0/16 drop"]);
+      const heal = await firewall(["ip saddr 127.3.0.0/16 drop", "ip daddr 127.3.0.0/16 drop"]);
       await sleep(10000);
       await heal();
       cluster.spans.push({ ...span, to: now() });

@@ -1,14 +1,14 @@
 // Real nodes, each a process with a loopback address of its own, inside private network and process namespaces.
-import { execFile, spawn, spawnSync } from "node:child_process";
-import { createHmac, randomBytes } from "node:crypto";
+import { spawn, spawnSync } from "node:child_process";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
 import os from "node:os";
 import path from "node:path";
-import { promisify } from "node:util";
-import { now, range, request, sleep, until } from "./util.mjs";
+import { fail } from "../bugs/lab/faults.mjs";
+import { sign } from "../bugs/lab/platform.mjs";
+import { now, range, request, run, sleep, until } from "./util.mjs";
 
-export const run = promisify(execFile);
 export const PROXY = "127.5.0.1";
 
 // Starts this script again in namespaces of its own, so that no packet can leave and no process can outlive it.
@@ -30,7 +30,6 @@ export class Cluster {
   nodes = [];
   spans = [];
   crashes = [];
-  #rule = 0;
 
   constructor(
     program,
@@ -248,6 +247,10 @@ while True:
     });
   }
 
+  signal(nodes, signal) {
+    for (const node of nodes) node.child.kill(signal);
+  }
+
   async stop(nodes, signal = "SIGKILL") {
     for (const node of nodes) {
       node.stopping = true;
@@ -290,19 +293,6 @@ while True:
     return `${this.folder}/data/${node.name}`;
   }
 
-  // Rules on input, so that a sender gets no error. Gives the function that takes them away.
-  async firewall(rules) {
-    const table = `f${this.#rule++}`,
-      file = `${this.folder}/${table}.nft`;
-    fs.writeFileSync(
-      file,
-      `table ip ${table} { chain input { type filter hook input priority 0;\n${rules.join("\n")}\n}\n}\n`,
-    );
-    await run("nft", ["-f", file]);
-    fs.rmSync(file);
-    return () => run("nft", ["delete", "table", "ip", table]);
-  }
-
   // Starts a fault, and gives the function that ends it. A target has a name and an address, and is a node or a client.
   async fail(kind, targets, more = {}) {
     const span = {
@@ -322,57 +312,13 @@ while True:
     };
   }
 
-  async #fail(kind, targets, { others, rate = 300, percent = 20 }) {
-    const set = (some) => `{ ${[...new Set(some.flatMap((t) => [t.address, t.near ?? t.address]))]} }`,
-      own = set(targets),
-      within = `ip saddr ${own} ip daddr ${own} accept`;
-    const both = (what) => [within, `ip saddr ${own} ${what}`, `ip daddr ${own} ${what}`];
-    if (kind === "dark") return this.firewall(both("drop"));
-    if (kind === "lossy") return this.firewall(both(`numgen random mod 100 < ${percent} drop`));
-    if (kind === "limit") return this.firewall(both(`limit rate over ${rate}/second burst 50 packets drop`));
-    if (kind === "deaf") return this.firewall([within, `ip daddr ${own} drop`]);
-    if (kind === "mute") return this.firewall([within, `ip saddr ${own} drop`]);
-    if (kind === "door")
-      return this.firewall([`ip daddr ${own} tcp dport 7000 drop`, `ip saddr ${own} tcp sport 7000 drop`]);
-    if (kind === "door-in") return this.firewall([`ip daddr ${own} tcp dport 7000 drop`]);
-    if (kind === "door-lossy")
-      return this.firewall([`ip daddr ${own} tcp dport 7000 numgen random mod 100 < ${percent} drop`]);
-    if (kind === "stutter") {
-      // stopped for seven tenths of each second, as by a CPU quota
-      let on = true;
-      const loop = (async () => {
-        while (on)
-          for (const [signal, ms] of [
-            ["SIGSTOP", 700],
-            ["SIGCONT", 300],
-          ]) {
-            for (const node of targets) node.child.kill(signal);
-            await sleep(ms);
-          }
-      })();
-      return () => {
-        on = false;
-        return loop;
-      };
-    }
-    if (kind === "split")
-      return this.firewall([
-        `ip saddr ${own} ip daddr ${set(others)} drop`,
-        `ip daddr ${own} ip saddr ${set(others)} drop`,
-      ]);
-    if (kind === "blackout")
-      return this.firewall([
-        ...range(this.machines).map((m) => `ip saddr 127.2.${m}.0/24 ip daddr 127.2.${m}.0/24 accept`),
-        "drop",
-      ]);
-    if (kind === "pause") {
-      for (const node of targets) node.child.kill("SIGSTOP");
-      return async () => {
-        for (const node of targets) node.child.kill("SIGCONT");
-      };
-    }
+  async #fail(kind, targets, more) {
+    const reach = (some) => some.flatMap((target) => (target.near ? [target, { address: target.near }] : target));
+    const cut = (how) => fail(this, how, reach(targets), { ...more, others: reach(more.others ?? []) });
+    if (["pause", "stutter"].includes(kind)) return fail(this, kind, targets);
+    if (!["kill", "term", "old", "empty", "power"].includes(kind)) return cut(kind);
     // "kill" and "term" keep the disk, "old" and "empty" do not, and "power" sends no resets.
-    const light = kind === "power" && (await this.firewall(both("drop")));
+    const light = kind === "power" && (await cut("dark"));
     await this.stop(targets, kind === "term" ? "SIGTERM" : "SIGKILL");
     return async () => {
       if (light) await light();
@@ -399,12 +345,6 @@ while True:
   }
 
   token(claims) {
-    const body = [
-      { alg: "HS256", typ: "JWT", kid: "key1" },
-      { exp: Math.floor(now() / 1000) + 3600, ...claims },
-    ]
-      .map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"))
-      .join(".");
-    return `${body}.${createHmac("sha256", this.tokenKey).update(body).digest("base64url")}`;
+    return sign({ id: "key1", secret: this.tokenKey }, claims);
   }
 }

@@ -1,12 +1,13 @@
 // The load: chains of battles, each with a platform, hosts and viewers. Everything sent and received goes into `rec`.
 // Viewers and hosts are the checkout's own JavaScript client, over a socket that records each message.
-import { createHash, createHmac, randomBytes } from "node:crypto";
+import { createHash, createHmac } from "node:crypto";
 import http from "node:http";
 import { pathToFileURL } from "node:url";
 import { crc32 } from "node:zlib";
 import {
   cat,
   list,
+  newId,
   now,
   pair,
   Reader,
@@ -25,7 +26,6 @@ import {
 globalThis.WebSocket = Socket;
 const client = (name) => import(pathToFileURL(`${process.cwd()}/web/client/${name}.js`));
 const [{ Viewer }, { Feed }, { Edges }] = await Promise.all(["viewer", "feed", "edges"].map(client));
-const newId = () => randomBytes(16).toString("hex");
 // After a 412 the platform insists, with the tag that it has brought.
 const lasting = (reply) => reply.status > 0 && ![412, 429].includes(reply.status) && reply.status < 500;
 const open = (verdict) => verdict === "retry" || verdict === "rate_limited";

@@ -140,7 +140,10 @@ export function checkBattle(world, battle) {
       lately.length > 15 &&
       lately[0].t1 < c.t1 - 5000 &&
       !during(c.t1 - 6000, c.t1, 0, (span) => span.whole).length &&
-      lately.every((d) => same(d.v.feeding, c.v.feeding))
+      // A change can be over before the next read, so a post of that time is a witness too.
+      [...lately.map((d) => d.v), ...(post?.body.newest_index > lately[0].v.newest_index ? [post.body] : [])].every(
+        (v) => same(v.feeding, c.v.feeding),
+      )
     )
       judge(
         "~feeds_url has heard who feeds",
