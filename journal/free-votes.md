@@ -33,3 +33,15 @@ Over HTTP its message names the setting.
 ## Cost
 
 A battle without a limit has the same bytes in its batches, log and records. A limited vote takes 23 bytes in the log in place of 17, its record 21, and each viewer 20 to 40 more in memory.
+
+These are nanoseconds for each vote that a lane applies, in three runs on a busy machine. The first column has few enough IDs to stay in the cache, and the second 30 million from 500,000 viewers in each of six lanes.
+
+| | No limit, 50 battles | Limited |
+|---|---|---|
+| 0.8.0 | 28 to 30 | |
+| One function decides both kinds | 32 to 34 | |
+| Limited votes are decided out of line | 29 to 32, and once 53 | 410 to 550 |
+| The common loop loads their counts ahead | 30 to 31, and once 51 | 160 to 200 |
+| They load a later vote's count themselves (chosen) | 28 to 31 | 200 to 250 |
+
+Without a limit those 30 million take about 70. So one core of a tally member applies four million limited votes a second, and a battle spills at one million.

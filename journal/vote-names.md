@@ -16,3 +16,15 @@ The first lane is still picked by the ID as it was sent, so `lane_of` and every 
 
 `Door.AGiftAndAFreeVoteWithOneIdAreTwoVotes` was seen to fail with the old rule. The fixtures' spilled battle of 0.4.0 shows that rule surviving the upgrade, and `VoteNames.NeverChange` pins the names.
 The auditor still resends IDs as the other kind, and now expects two votes. `tools/check` adds up points by host and keeps no IDs, so it needed no change.
+
+## Cost
+
+`bench/run votes throughput` ran on four cores of a busy machine, with 0.8.0 and this build in turns. This build also has [the limit on free votes](free-votes.md), which the battle does not use.
+
+| Millions of votes a second | | | | | | Median |
+|---|---|---|---|---|---|---|
+| 0.8.0 | 4.47 | 5.21 | 5.56 | 5.49 | 5.26 | 5.26 |
+| This build | 4.50 | 5.16 | 5.47 | 5.04 | 5.55 | 5.16 |
+
+The 2% between the medians is within the spread of either. A profile puts the edge's extra work at about 1% of all CPU: the XOR, and a vote of 32 bytes in memory where it had 24.
+Two earlier series had medians 6% lower and 1% higher. Their builds had compiled the lane apart from its ID set, which then was not inlined.
