@@ -26,7 +26,7 @@ class Tally : public Part {
 
   void on_drain() override;
   bool drained() const override;
-  // 3 for each of the battle's lanes that this node leads, and 1 for each that it follows.
+  // 1 if this node holds any of the battle's lanes, and 1 more for each that it leads.
   uint64_t load_of(const BattleId& battle) const override;
 
  private:

@@ -111,7 +111,7 @@ TEST(Lanes, ALeaderCarriesMoreOfABattlesLoadThanAFollower) {
   for (const NodeId id : rig.members()) {
     uint64_t load = 0;
     for (const Part* part : rig.sim.node(id).parts()) load += part->load_of({VoteRig::kShard, 1});
-    EXPECT_EQ(load, id == rig.lane_leader() ? 3 : 1);
+    EXPECT_EQ(load, id == rig.lane_leader() ? 2 : 1);
   }
 }
 
