@@ -38,6 +38,7 @@ A self-signed certificate cannot be made twice, as ECDSA signatures differ and O
 and a certificate under it.
 
 A machine that will fail keeps one edge. Removing edges moves battles, so the plan tries each edge and keeps one with which the real placement still dooms the same machines.
+That has a price: the machine has a quarter of the usual viewers, so they weigh less in the percentiles than a real one's would. The promises are still checked for each.
 
 The packed folder has 97 MB. The stubs for FFmpeg's unused libraries leave libssh2 and GnuTLS alone, since libcurl now starts them.
 
@@ -66,6 +67,7 @@ A model read the judge against the measures, and found these. Each is gone.
 
 - A second try at the setup failed with "a battle with other settings has this ID". Each machine emptied its disks and started its nodes in one step, so a fresh member copied the old data from a machine that had not stopped yet.
 - Players read the first node's clock before it listened, in one start of 35. They now read it after all machines have said that their nodes are ready.
+- Gifts take the IDs of free votes, to check that both count. At first a vote that had been held offered its ID twice, so two gifts shared one, and the run blamed the system.
 - 16,000 viewers with TLS on 8 namespaces and 4 cores never got seated. The cores were full, links fell silent, and the handshakes kept them so.
 
 ## Runs
@@ -80,3 +82,7 @@ Each is one run on 4 cores of a busy host, which stole 0.2 to 1.2 of them. Media
 | `peak-faults.toml` | 0.001 | Local | Only the final failed, at 3.98 s: the close waits for a lost edge's voters |
 | `peak-slow.toml` | 0.001 | Local | Failed only the first rule for new work |
 | `top-battle-machines.toml` | 0.005 | Local | The final took 6.65 s. The one part was 0.21 s late at 0.67 cores, so parts are now planned for 0.45 |
+| The same, with two parts and the roster | 0.005 | Local | Only the final failed, at 6.42 s |
+| `top-battle-machines.toml` | 0.0005, TLS | 30 + 2 namespaces | Its 148 nodes started in 4 s. The cores were full, the generator was 0.09 s late, 17 of 537 hit taps were refused, and the final took 6.91 s |
+| `peak-slow.toml`, once work followed capacity | 0.0015 | Local | Passed |
+| `peak-machines.toml`, with the roster | 0.0015 | Local | Passed, 1.49 s |

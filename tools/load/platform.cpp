@@ -47,7 +47,7 @@ Platform::Platform(client::Network& network, const FleetFile& fleet, const Scena
   viewers_api_.on_trouble = [this](const Error& error) { api_.on_trouble(error); };
   std::vector<client::EdgeNumber> own;
   for (const client::EdgeNumber edge : *near_edges_) {
-    if (!far_edges[edge]) own.push_back(edge);
+    if (!far_edges[edge]) network.set_own(own.emplace_back(edge));
   }
   own_edges_ = std::make_shared<const std::vector<client::EdgeNumber>>(std::move(own));
 }
