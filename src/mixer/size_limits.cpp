@@ -60,8 +60,11 @@ void SizeLimits::note_shortage() {
   tick_.set_by(node_.now() + kMove / 10);
 }
 
+void SizeLimits::note_backlog() { behind_until_ = node_.now() + kMove; }
+
 bool SizeLimits::alone_in_shortage() const {
-  return node_.now() >= short_until_ && budget_.total().share_of(limits_()) > kFullShare;
+  return node_.now() >= short_until_ &&
+         (node_.now() < behind_until_ || budget_.total().share_of(limits_()) > kFullShare);
 }
 
 void SizeLimits::note_too_large(const Rendition& rendition) {

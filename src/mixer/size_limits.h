@@ -16,6 +16,8 @@ class SizeLimits {
 
   // A rendition has insisted here.
   void note_shortage();
+  // A picture has waited too long for a thread. That shows a slowdown sooner than the cost of jobs does.
+  void note_backlog();
   // This mixer has more than it should, as when it has slowed down, and has no sign that the others are full.
   bool alone_in_shortage() const;
   // A larger automatic size has insisted in vain, so its battle waits for a raise.
@@ -38,6 +40,7 @@ class SizeLimits {
   MixBudget& budget_;
   std::function<MixLimits()> limits_;
   Time short_until_;
+  Time behind_until_;
   Time next_raise_;
   uint64_t& lowerings_;
   Timer tick_{node_, [this] { on_tick(); }};

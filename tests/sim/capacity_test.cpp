@@ -213,6 +213,25 @@ TEST_F(ASlowMixer, KeepsItsRenditionsAndIsSoonLeftAloneIfAllAreBusy) {
   EXPECT_EQ(cluster->switch_to(*people.front(), {0, 1}), Code::ok);
 }
 
+TEST_F(Capacity, AMixerWhoseThreadsSlowDownHandsOnRenditionsBeforeAnyPictureIsLost) {
+  BattleSpec spec = thin_battle(6);
+  // Too costly to share a trip to a worker.
+  spec.media.rung_bits_per_s = {40'000, 40'000, 40'000, 40'000};
+  spec.media.mix_cpu_us = 4'100;
+  start({.edges = 2, .relays = 0, .mixers = 3, .stage_cells = 1, .tally_cells = 1}, spec);
+  std::vector<SimViewer*> people;
+  for (Focus focus = 0; focus < 20; ++focus) people.push_back(&cluster->join(battle, {focus, 0}, focus % 2));
+  const NodeId victim = cluster->busiest(Role::mixer, battle);
+  // It has time for six pictures in ten.
+  const auto work = Duration(500ms) * 10 / 6 / static_cast<int>(metric(victim, "subscriptions"));
+  cluster->sim().work_time = [=](NodeId id, Workers workers) {
+    return id == victim && workers == Workers::mixing ? work : 1ms;
+  };
+  EXPECT_LT(longest_wait(people, 4s), 1500ms);
+  EXPECT_LT(longest_wait(people, 5s), 800ms);
+  EXPECT_EQ(cluster->total(Role::edge, "bridges_sent_total"), 0);
+}
+
 TEST_F(Capacity, ASlowRelayHandsOnRenditions) {
   start({.edges = 8, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
   std::vector<SimViewer*> people;
