@@ -28,6 +28,26 @@ In the simulator, one of four edges with 600 viewers each gets 1.1 or 0.7 times 
 We guessed that a little at a time would suit both. But a viewer that leaves costs more for a moment than one that stays, so the measure rose while the edge shed, and it overshot. And once an edge is behind, its turns grow to half a second:
 its links fall silent, its viewers report and race, and it looks at its own load only twice a second. Every moment of that is dearer than a needless move.
 
+## A slow mixer
+
+5,000 viewers of 150 battles, on three mixers, one of which gets 0.6 times the CPU that it used. One run each, and each row adds to those above.
+
+| Rule | Stall share | Taps refused, of about 2,050 hit | Back to live, too late by |
+|---|---|---|---|
+| No rendition is handed on | 6.6% | 68 | 4.3 s |
+| A tenth in each period | 3.7% | 57 | 1.1 s |
+| A picture that waits 0.3 s for a thread counts as a shortage, and a third of the late ones go | 0.67% | 23 | 0 |
+| **All that the mixer makes late go** | 0.41% | 0 | 0 |
+
+Only the last passed. A mixer's threads leave its loop idle, and the measured cost of its jobs takes seconds to rise, so neither was a sign in time.
+In the simulator, a mixer whose threads drop to 0.7 of what they need loses no picture. At 0.6 it drops the end of its first burst, which costs 3 to 6 bridges for 20 renditions: an offer goes only with a picture.
+
+## The whole scenario
+
+`peak-slow.toml` at scale 0.0012 passed three times of three, before that last rule. Taps of those hit were shown in 1.1 to 1.4 s, votes were answered in 0.16 s at most, and stalls were 0.14% at most.
+At 0.002 the generator fell behind on four cores. Calm `peak.toml` at 0.001 passed before and after, once each, with taps at 0.79 s and votes at 0.09 s.
+The slow machine's stage and tally members need little CPU, and its tally member kept its lanes. Handing on logs has been seen only in the simulator.
+
 ## Those who resume come first
 
 `first-fault.toml` is the top battle's finale, in which one of three machines loses power. At scale 0.009, all edges shared one core, so the whole fleet was short.

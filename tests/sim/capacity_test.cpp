@@ -222,8 +222,8 @@ TEST_F(Capacity, AMixerWhoseThreadsSlowDownHandsOnRenditionsBeforeAnyPictureIsLo
   std::vector<SimViewer*> people;
   for (Focus focus = 0; focus < 20; ++focus) people.push_back(&cluster->join(battle, {focus, 0}, focus % 2));
   const NodeId victim = cluster->busiest(Role::mixer, battle);
-  // It has time for six pictures in ten.
-  const auto work = Duration(500ms) * 10 / 6 / static_cast<int>(metric(victim, "subscriptions"));
+  // It has time for seven pictures in ten.
+  const auto work = Duration(500ms) * 10 / 7 / static_cast<int>(metric(victim, "subscriptions"));
   cluster->sim().work_time = [=](NodeId id, Workers workers) {
     return id == victim && workers == Workers::mixing ? work : 1ms;
   };
