@@ -13,6 +13,7 @@ class Capacity : public Delivery {
   // From now on, the work that these nodes did in the next 2 s takes that share of their time.
   void make_busy(const std::vector<NodeId>& nodes, double share) {
     std::vector<double> before;
+    before.reserve(nodes.size());
     for (const NodeId id : nodes) before.push_back(hardware(id).work_s);
     cluster->run_for(2s);
     for (size_t i = 0; i < nodes.size(); ++i)
@@ -219,8 +220,9 @@ TEST_F(Capacity, AMixerWhoseThreadsSlowDownHandsOnRenditionsBeforeAnyPictureIsLo
   spec.media.rung_bits_per_s = {40'000, 40'000, 40'000, 40'000};
   spec.media.mix_cpu_us = 4'100;
   start({.edges = 2, .relays = 0, .mixers = 3, .stage_cells = 1, .tally_cells = 1}, spec);
-  std::vector<SimViewer*> people;
-  for (Focus focus = 0; focus < 20; ++focus) people.push_back(&cluster->join(battle, {focus, 0}, focus % 2));
+  std::vector<SimViewer*> people(20);
+  for (size_t i = 0; i < people.size(); ++i)
+    people[i] = &cluster->join(battle, {static_cast<Focus>(i), 0}, i % 2);
   const NodeId victim = cluster->busiest(Role::mixer, battle);
   // It has time for seven pictures in ten.
   const auto work = Duration(500ms) * 10 / 7 / static_cast<int>(metric(victim, "subscriptions"));
@@ -234,9 +236,9 @@ TEST_F(Capacity, AMixerWhoseThreadsSlowDownHandsOnRenditionsBeforeAnyPictureIsLo
 
 TEST_F(Capacity, ASlowRelayHandsOnRenditions) {
   start({.edges = 8, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
-  std::vector<SimViewer*> people;
-  for (size_t i = 0; i < 160; ++i)
-    people.push_back(&cluster->join(battle, {static_cast<Focus>(i / 8), 0}, i % 8));
+  std::vector<SimViewer*> people(160);
+  for (size_t i = 0; i < people.size(); ++i)
+    people[i] = &cluster->join(battle, {static_cast<Focus>(i / 8), 0}, i % 8);
   const NodeId victim = cluster->busiest(Role::relay, battle);
   const double before = metric(victim, "subscriptions");
   slow({victim}, 1.05);
