@@ -47,7 +47,7 @@ The packed folder has 97 MB. The stubs for FFmpeg's unused libraries leave libss
 ## The survey
 
 A prototype kept the question and answered it in one pass: 24 to 37 ms for an edge, where 20 are allowed. Most of that was reading 40,000 IDs. So the question went instead. An edge, relay or mixer lists its own battles,
-and a cell's member is asked about one battle of each shard.
+and a cell's member is asked about one battle of each shard. An edge of 8,000 viewers and 160 battles then answered in 1.4 to 4.9 ms, and its mixer in 0.6 to 9.4 ms, waits for a core included.
 
 ## Who may leave a machine
 
@@ -86,3 +86,6 @@ Each is one run on 4 cores of a busy host, which stole 0.2 to 1.2 of them. Media
 | `top-battle-machines.toml` | 0.0005, TLS | 30 + 2 namespaces | Its 148 nodes started in 4 s. The cores were full, the generator was 0.09 s late, 17 of 537 hit taps were refused, and the final took 6.91 s |
 | `peak-slow.toml`, once work followed capacity | 0.0015 | Local | Passed |
 | `peak-machines.toml`, with the roster | 0.0015 | Local | Passed, 1.49 s |
+| `peak-machines.toml` | 0.0005, TLS | 6 + 2 namespaces | Passed, 1.16 s |
+| `peak-faults.toml`, with the roster and cells of five | 0.001 | Local | Passed, with the final at 2.11 s |
+| `top-battle-machines.toml` | 0.006 | Local | Only the final failed, at 6.42 s. Every final showed within 1.60 s of the close as it came |

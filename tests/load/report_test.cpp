@@ -206,6 +206,14 @@ TEST_F(Report, AFailedRelayMakesASpellOnlyForTheBattlesThatItWatched) {
   EXPECT_EQ(at_number("/close_delay_excess_s"), 0.5);
 }
 
+TEST_F(Report, ALateCloseCountsInTheFinalsWaitWhichIsAlsoGivenWithoutIt) {
+  check::BattleRecord& battle = second().record.battles[{}];
+  battle.close = {.timed = 20'000, .stated = 25'000};
+  battle.finals_shown.add(25'995, 0, 1);
+  EXPECT_NEAR(at_number("/waits/final/max_s"), 6, 0.05);
+  EXPECT_NEAR(at_number("/waits/final_after_close/max_s"), 1, 0.05);
+}
+
 TEST_F(Report, AHiccupWhosePacketsNothingMeasuredFails) {
   scenario_.events.push_back({.kind = Event::Kind::lag, .at = 10s});
   EXPECT_EQ(at("/failures/0"), "nothing measured settled_packet_ratio");

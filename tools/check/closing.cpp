@@ -286,6 +286,7 @@ void Closing::time(Timings& timings, Scores& scores) const {
   const WallMs close = final_counts_from();
   for (const auto& [key, viewers] : battle_.finals_shown.amounts) {
     const WallMs shown = (key / 256 + 1) * Series::kStepMs;
+    timings.final_after_close.add(between(std::max(scheduled_, came_), shown), viewers);
     const WallMs from = timed_from(faults_, id_, std::min(close, shown), shown);
     from <= shown ? timings.final_on_screen.add(between(from, shown), viewers)
                   : scores.leave_out(Excuse::outage, viewers);

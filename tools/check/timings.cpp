@@ -43,8 +43,9 @@ void Timings::merge(const Timings& other) {
     (this->*group).merge(other.*group);
   }
   for (const auto& [fault, group] : other.fault_hit) fault_hit[fault].merge(group);
-  for (const auto waits : {&Timings::join, &Timings::join_after_end, &Timings::camera_to_screen,
-                           &Timings::vote_ack, &Timings::final_on_screen, &Timings::close_delay}) {
+  for (const auto waits :
+       {&Timings::join, &Timings::join_after_end, &Timings::camera_to_screen, &Timings::vote_ack,
+        &Timings::final_on_screen, &Timings::final_after_close, &Timings::close_delay}) {
     (this->*waits).merge(other.*waits);
   }
   for (const auto count : {&Timings::watched_us, &Timings::stalled_us, &Timings::broken_runs,

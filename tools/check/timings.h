@@ -59,8 +59,10 @@ struct Timings {
   Histogram join_after_end;
   Histogram camera_to_screen;
   Histogram vote_ack;
-  // These two are filled in by judge(). The second is how late each close came.
+  // These three are filled in by judge(). The second counts from when each close came, and the third is how
+  // late that was.
   Histogram final_on_screen;
+  Histogram final_after_close;
   Histogram close_delay;
 
   uint64_t watched_us = 0;

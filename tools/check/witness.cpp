@@ -91,6 +91,7 @@ void Witness::begin_dip(Time now, uint32_t bytes_per_s) {
 void Witness::give_up_on_final(Time now) {
   if (std::exchange(awaits_final_, false) && timed(now - 5s, now) == 5s) {
     ++recorder_.record().timings.final_on_screen.infinite;
+    ++recorder_.record().timings.final_after_close.infinite;
   }
 }
 

@@ -359,6 +359,7 @@ class Reporter {
                         {"camera_to_screen", to_json(timings.camera_to_screen)},
                         {"vote_ack", to_json(timings.vote_ack)},
                         {"final", to_json(timings.final_on_screen)},
+                        {"final_after_close", to_json(timings.final_after_close)},
                         {"close_delay", to_json(timings.close_delay)}};
     report_["limits"] = limits_;
     report_["duration_s"] = to_seconds(scenario_.duration);

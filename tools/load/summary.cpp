@@ -97,6 +97,8 @@ std::string summarize(const json::object& report) {
        {"auto_bitrate_share", "bridged_share", "close_delay_s", "recovery_packet_ratio"}) {
     if (report.contains(key)) fmt::format_to(out, "{:<32}{:>10}\n", key, show(report.at(key)));
   }
+  fmt::format_to(out, "From the close as it came to the final: p99 {} s, at most {} s.\n",
+                 at("/waits/final_after_close/p99_s"), at("/waits/final_after_close/max_s"));
   fmt::format_to(out, "\n{:<32}{:>10}{:>10}{:>10}\n", "Promise", "checked", "broken", "excused");
   for (const auto& [key, score] : report.at("promises").as_object()) {
     fmt::format_to(out, "{:<32}{:>10}{:>10}{:>10}\n", std::string(key), show(score.at("checked")),
