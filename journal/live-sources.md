@@ -1,5 +1,7 @@
 # Live sources
 
+[The playout](playout.md) and [the ingest role](ingest.md) have since replaced the first part.
+
 **Problem.** `duelcast host` read a stream only as fast as it sent, so a stall stayed as delay for good, and a silent sender locked out the next.
 
 - A thread now takes packets as they arrive, so the backlog can be measured. It queues packets, since 10 s of decoded 1080p would take 900 MB.

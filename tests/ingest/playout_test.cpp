@@ -199,6 +199,8 @@ TEST_F(PlayoutTest, ASecondOneMayBeginWhileFramesWaitToBeDecoded) {
   Playout first(stream, kLongAgo);
   stream->start();
   ASSERT_TRUE(first.take({{}, 15}, {}));
+  // The burst has been read by then.
+  std::this_thread::sleep_for(400ms);
   Playout second(stream, kLongAgo);
   EXPECT_GE(second.take({{}, 15}, {}).value().pictures.back().planes[0].row(8)[8], 20 + 170);
 }

@@ -71,9 +71,10 @@ const std::string kMedia = message(9, kFrame, 0x1000000) + message(1, number(409
                            kSound + "\xc4" + kSound + "\1\x10\x20" + message(9, kFrame, 7, 4096).substr(1);
 
 TEST(RtmpSession, GivesTheKeyAndTheSameFlvHoweverTheBytesAreCut) {
+  const std::string whole = kHandshake + kOpening + kMedia;
   for (const size_t piece : {size_t{1}, size_t{7}, size_t{1500}, SIZE_MAX}) {
     Server server;
-    ASSERT_EQ(server.take(kHandshake + kOpening + kMedia, piece), "");
+    ASSERT_EQ(server.take(whole, piece), "");
     EXPECT_EQ(server.key, std::string(200, 'k'));
     EXPECT_EQ(server.flv.substr(13), tag(9, kFrame, 0x1000000) + tag(8, kSound, 5) + tag(8, kSound, 26) +
                                          tag(8, kSound, 48) + tag(8, kSound, 70) + tag(9, kFrame, 7));

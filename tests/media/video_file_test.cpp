@@ -263,7 +263,7 @@ std::string free_address() {
 }
 
 TEST(LiveSource, OverSrtOnlyTheKeyOpensAndTheNewestSenderWins) {
-  const auto senders = std::make_shared<ingest::LiveSource>();
+  auto senders = std::make_shared<ingest::LiveSource>();
   const ingest::SrtPort port(
       {boost::asio::ip::address_v4::loopback(), 0}, [](std::string_view /*id*/) { return "the right key"; },
       [&](const std::string& /*id*/, std::shared_ptr<ingest::Pipe> pipe) {

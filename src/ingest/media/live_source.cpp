@@ -35,6 +35,7 @@ void LiveSource::add(std::unique_ptr<Demuxer> demuxer) {
   std::erase_if(senders_,
                 [](const Sender& old) { return old.stream->ended() || !old.stream->has_picture(); });
   std::vector<std::weak_ptr<LiveStream>> older;
+  older.reserve(senders_.size());
   for (const Sender& old : senders_) older.push_back(old.stream);
   const auto displace = [older] {
     for (const auto& old : older) {

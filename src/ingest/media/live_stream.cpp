@@ -67,8 +67,8 @@ class LiveStream::Reader {
     if (lost.value_or(false)) ++stream_.options_.troubles->losses;
     if (lost.value_or(false) && sound_) sound_->note_loss();
     const AVStream& track = *demuxer_.format().streams[packet->stream_index];
-    if (&track == choose(video_track_, AVMEDIA_TYPE_VIDEO)) take_video(track, std::move(packet), now);
-    if (packet && &track == choose(sound_track_, AVMEDIA_TYPE_AUDIO)) take_sound(track, *packet, now);
+    if (&track == choose(video_track_, AVMEDIA_TYPE_VIDEO)) return take_video(track, std::move(packet), now);
+    if (&track == choose(sound_track_, AVMEDIA_TYPE_AUDIO)) take_sound(track, *packet, now);
   }
 
  private:

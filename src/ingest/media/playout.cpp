@@ -103,12 +103,9 @@ bool Playout::has_run_dry(Time now) const {
 
 // The first take comes as soon as there is a picture, and is filled up with it.
 Time Playout::starts_at() const {
-  if (frames_.empty()) {
-    if (tape_.empty()) return kNever;
-    return shown_ ? kLongAgo : first_heard_ + kFirstPictureWait;
-  }
-  const auto [delay, skew] = timing();
-  return Time(frames_.front().place + skew + delay);
+  if (!frames_.empty()) return kLongAgo;
+  if (tape_.empty()) return kNever;
+  return shown_ ? kLongAgo : first_heard_ + kFirstPictureWait;
 }
 
 std::optional<Time> Playout::await_beat(Lock& lock, const Order& order, const std::stop_token& stop) {

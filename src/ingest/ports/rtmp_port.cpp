@@ -105,7 +105,6 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
   void drop() {
     ErrorCode ignored;
     socket_.close(ignored);
-    timer_.cancel();
     if (pipe_) pipe_->finish();
   }
 
@@ -125,8 +124,9 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
 
   void expire_in(Duration time) {
     timer_.expires_after(time);
-    timer_.async_wait([self = shared_from_this()](ErrorCode cancelled) {
-      if (cancelled) return;
+    timer_.async_wait([weak = weak_from_this()](ErrorCode cancelled) {
+      const auto self = weak.lock();
+      if (cancelled || !self) return;
       const Duration left = self->heard_ + kSenderSilence - steady_now();
       self->pipe_ && !self->refused_ && left > 0us ? self->expire_in(left) : self->drop();
     });

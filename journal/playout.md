@@ -1,0 +1,40 @@
+# One rule for a live sender's timing
+
+**Problem.** A take read frames until it had a segment's worth, and read sound along with them. Fixed waits and thresholds patched that, and each broke somewhere.
+
+| Sender | Before | Now |
+|---|---|---|
+| Steady, with segments of 1 s | 8 s of 30 frozen and silent, since a take waited 750 ms at most | No hole |
+| Frames pause for 8 s | 8 s of silence | No hole |
+| Sound stamped up to 60 ms late, once a second | 29 holes in 20 s | No hole |
+| 1080p60 | Skips, and a silent half second about every 6 s | No hole and no skip, on 0.6 cores |
+
+The figures before are those of the model-made reports of these bugs.
+
+## The rule
+
+Picture and sound are decoded apart, onto the sender's own clock. A take is due at a beat, and ends at the sender's time that lies a delay before it. The delay is the worst lateness of recent packets, plus 80 ms.
+Nothing in that depends on the segment duration, and the caller chooses the beats and the picture's size, so chunks can later start in step with the cuts.
+
+- **Sound leads.** While it flows, the delay moves only by playing 0.2% faster or slower. It jumps where there is a gap anyway, or to skip a backlog of over 400 ms. Late frames can only slow the sound.
+- **Recent** means the last six half-seconds in which packets came. One rule then covers a stall, which is forgotten in 3 s, and a source that comes in bursts, which had a rule of its own.
+- **A timestamp counts once the next agrees.** Otherwise one stray would hold the delay up for 3 s.
+- **Sound's pieces are joined without a seam.** A difference from the timestamps counts only if it lasts for 500 ms or is over 400 ms. Up to 70 ms of it are made up for by the resampler.
+- **Chunks leave at a steady time after their beat,** that of the slowest lately. The stage drops a chunk's slack when it has had 125 ms to spare, and a slower chunk would then miss its cut.
+- **A node that is short of CPU gives up frames, not sound.** With 12 senders on cores that carried about 10, it left out 4,676 of 10,800 frames, and had no gap in the sound and 3 missed cuts in 720.
+
+## Options that lost on paper
+
+- Keeping the delay in the stream, and not in each feed: a new battle would have inherited the backlog of the break.
+- Moving the sound onto the air's clock when it is decoded: every change of the delay would have had to cut what was stored.
+- Stepping the delay for late frames too: that makes holes in the sound.
+
+## Remains of a break
+
+A damaged picture used to go on air after 10 s, whatever it held. Now it never does while it may hold a pixel from before the battle. The sound starts without it, under a black picture.
+If it has not healed after 10 s, the decoder is replaced, so a stream that keeps losing packets comes on at its next recovery point.
+What a stalled connection delivers late counts as sent at its own time, so it is not aired either.
+
+## Channels
+
+FFmpeg scales a mix down so that it cannot clip, which by its coefficients makes a voice in 5.1's front channels 8 dB quieter than in stereo. The weights are now our own, and work for any number of channels.
