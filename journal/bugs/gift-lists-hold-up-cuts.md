@@ -20,5 +20,6 @@ Three runs each, in turn, on four cores of a shared machine:
 
 **What remains.** Votes still miss their 0.25 s on that disk, where they take 0.13 s if no battle ends. With free votes in place of the gifts it was 0.68 s, in one run.
 A trace of the syncs shows why: even the smallest transaction has a journal of 17 to 29 kB, which takes this disk 0.1 to 0.2 s, and then as much again for its pages.
+`tests/bugs/storage/gift-lists-hold-up-votes.py` is expected to fail for that.
 
 **Not tried:** having the members write in turns, so that a majority's logs are always free. Lists would then take three to five times as long on such disks.
