@@ -46,3 +46,26 @@ It holds while most members have that date, and holds up later drops until its t
 
 `KeptLongerByOne.AResultThatMostKeptSurvivesTheLossOfOneOfTheirDisks` gave two members a later date by hand, and replaced the disk of one. The new disk now copies the third's date, and the result is dropped, after its own time and for good.
 A later date alone is no promise any more. The test now has the webhook take the result late, which is one.
+
+## What a model-made review found
+
+It ran 0.8.0 on real processes with results that were due, taken late and unposted. It then upgraded, replaced disks in turn, restored one, and stepped all clocks, in cells of three and five.
+Nothing came back, and nothing went early if every member had seen the late take.
+
+**A late take that one member had missed under 0.8.0 went early,** after one new disk in a cell of three, and after two in a cell of five. So the test above had guarded a real promise, for old data. The log now notes which sequences are inherited.
+
+| Cause | Fix |
+|---|---|
+| A new disk copied the date of the member that had missed the take | The comparison at each start also takes over later dates of inherited results. It ignores up to 10 s, or it would write most rows again |
+| Until that has come so far, those two are a majority | Any member in reach can hold an inherited result |
+| A new disk found later rows due before it had filled the gap below them, and never looked back | A filled gap starts its scan again |
+| That member had deleted the result, and nobody asks a peer for rows below its floor | Inherited rows are asked for from the log's own mark on |
+
+The second and third alone still lost the result once every member with the late date was down or replaced. Waiting for all members was rejected, as a lower `keep_results_days` could then free no disk while one is down.
+What is left takes the loss of every disk with the late date before the member that missed it has made its first comparison. The result is then kept from its end, as if it had been taken at once.
+
+A late row of 0.8.0 still holds up later drops, and has a test that is expected to fail. Moving those dates into the log would end that, but every member would have to tell such rows from the rest and report them, for a case that is over after `keep_results_days`.
+
+**A final that waited under another serial was not spared.** `PostAgain` renumbers one whose row is damaged or whose serial is taken, and the exceptions went by serial. The log now keeps that other number. By its code, 0.8.0 had the same hole.
+
+The tests are `TakenLateBeforeTheUpgrade.*` and `Webhooks.AForgottenFinal*`.

@@ -18,3 +18,14 @@ The battle has `winners`, and everything else reads it.
 
 - `watch` printed no winner at first if the result lasted for one segment, since the run ended before the read. It now waits for that read.
 - A cut from before the close first carried the winners when it was fetched after it. The picture ignored them, but one index no longer named one cut. `Cuts.OfAnEndedBattleOutliveItsStateAndARestartOfTheCell` caught that.
+
+## A restore could still change them
+
+A model-made review restored a stage to before a close, with the tally away, and repeated the platform's removal of the host in front. The battle closed again as `exact`, with other winners.
+It went wrong both ways: a removal from after the first close now came before the second, or one from before the first came after it.
+
+The lanes know the answer, since a removal is answered only once they refuse that host, and a sealed lane takes no further one.
+So when a stage meets a seal that it has forgotten, `RecallClose` sets the contenders: all but those whom the backup had as removed, and those whom the lanes refuse.
+Ending such a battle `lost` was simpler, but removing any loser would then have cost the result. The tests are `RestoredWinners.*`.
+
+Out of reach: a removal that was never answered, and that neither the backup nor a lane has. Only the disks that were given up knew of it.

@@ -196,6 +196,18 @@ TEST(Scoreboard, AWinnerWhoHasLeftKeepsHerNameAndHerCard) {
   EXPECT_FALSE(has_card());
 }
 
+TEST(Scoreboard, ABridgeNamesTheWinnerThatThePanelCrowns) {
+  Cut cut = roster(2);
+  cut.header.phase = Phase::result;
+  cut.header.counts = {7, 9};
+  cut.winners = only_host(1);
+  const std::string with_her = pixels_of(draw_bridge(cut, 1, {}));
+  cut.removed = only_host(1);
+  EXPECT_EQ(pixels_of(draw_bridge(cut, 1, {})), with_her);
+  cut.winners = only_host(0);
+  EXPECT_NE(pixels_of(draw_bridge(cut, 1, {})), with_her);
+}
+
 TEST(Scoreboard, ABridgeOfCodecVersion4NamesTheWinnerThatThePanelCrowns) {
   Cut cut = roster(2);
   cut.media.codec_version = 4;

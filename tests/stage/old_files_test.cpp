@@ -248,6 +248,52 @@ TEST_P(RestoredRemoval, LosesTheBattleOnlyIfItIsForgotten) {
 
 INSTANTIATE_TEST_SUITE_P(Restored, RestoredRemoval, testing::Bool());
 
+// The restored stage has forgotten the close, and the platform repeats its removal of the host in front.
+class RestoredWinners : public Restored {
+ protected:
+  RestoredWinners() {
+    vote(id_, 0, 30);
+    old_ = disks;
+  }
+  void remove_host_0() {
+    for (int attempt = 0; attempt < 100 && !run(id_, command::UnseatHost{"host0", true}); ++attempt)
+      sim.run_for(10ms);
+  }
+  void restore_without_the_tally() {
+    sim.run_for(1s);
+    pause_tally(true);
+    restore();
+  }
+  void expect_winner(const Battle& final, size_t host) {
+    EXPECT_EQ(final.outcome, Outcome::exact);
+    EXPECT_EQ(final.winners(), only_host(host));
+  }
+};
+
+TEST_F(RestoredWinners, KeepAHostWhoWasRemovedAfterTheFirstClose) {
+  expect_winner(final_of(id_), 0);
+  restore_without_the_tally();
+  remove_host_0();
+  ASSERT_TRUE(must(id_, command::Read{}).hosts[0].removed);
+  expect_winner(final_once_the_tally_is_back(), 0);
+}
+
+TEST_F(RestoredWinners, LeaveOutAHostWhoWasRemovedBeforeItThoughTheSecondComesFirst) {
+  remove_host_0();
+  expect_winner(final_of(id_), 1);
+  restore_without_the_tally();
+  sim.run_for(1ms * small_spec().voting_ms + 71s);
+  ASSERT_EQ(must(id_, command::Read{}).phase, Phase::counting);
+  remove_host_0();
+  expect_winner(final_once_the_tally_is_back(), 1);
+}
+
+TEST_F(RestoredWinners, LeaveOutAHostWhoIsRemovedMeanwhileIfThereWasNoFirstClose) {
+  restore_without_the_tally();
+  remove_host_0();
+  expect_winner(final_once_the_tally_is_back(), 1);
+}
+
 TEST_F(Restored, ALaneThatHasForgottenARemovalTakesNoVoteForHerBeforeItHearsTheStage) {
   vote(id_, 0, 30);
   old_ = disks;

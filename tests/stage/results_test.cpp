@@ -277,6 +277,16 @@ TEST(Webhooks, AForgottenFinalSharesItsNumberWithNoOtherBattle) {
   EXPECT_THAT(state.books().unnotified,
               ElementsAre(testing::Pair(2, id(4)), testing::Pair(3, id(2)), testing::Pair(4, id(3))));
   EXPECT_EQ(state.find(id(5))->serial(), 5U);
+
+  // Its result is kept under the serial that it has in the stores.
+  const auto spared_after = [&](const Step& step) {
+    state.apply(Bytes(wire::encode(kFormat, WallMs{1}, step)), {}, {});
+    return state.books().spares({id(3), 1});
+  };
+  EXPECT_TRUE(spared_after(step::DropThrough{9, 10}));
+  EXPECT_TRUE(spared_after(step::Notified{.serial = 4, .taken_ms = 20}));
+  EXPECT_TRUE(spared_after(step::DropThrough{9, 20}));
+  EXPECT_FALSE(spared_after(step::DropThrough{9, 21}));
 }
 
 TEST(Store, AFileKeepsItsResultsAndACopyIsIndependent) {

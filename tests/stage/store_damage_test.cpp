@@ -4,9 +4,11 @@
 
 #include "base/files.h"
 #include "common/battles/rules.h"
+#include "stage/results/archive.h"
 #include "stage/results/marks.h"
 #include "stage/rig.h"
 #include "stage/state/steps.h"
+#include "support/known_bug.h"
 #include "support/system.h"
 
 namespace duelcast::test {
@@ -435,6 +437,13 @@ class BrieflyKept : public DamagedStores {
  protected:
   BrieflyKept() : DamagedStores(60s) {}
 
+  uint64_t dropped_through() {
+    for (const Part* part : sim.node(leader(id)).parts()) {
+      if (const auto* archive = dynamic_cast<const stage::Archive*>(part))
+        return archive->board().state(id.shard.log).books().retention.dropped;
+    }
+    return 0;
+  }
   void on_followers(const char* sql) {
     for (const NodeId member : members) {
       if (member != leader(id)) sqlite::Database(path(member)).execute(sql);
@@ -449,9 +458,9 @@ TEST_F(BrieflyKept, AResultThatTheWebhookTakesAsItIsDroppedIsKeptByAll) {
   sim.run_for(30s);
   id = must({id.shard, 1}, command::Create{small_spec()}).id;
   play(3);
-  const WallMs kept_from = stores[leader(id)].find(id).value().kept_from;
+  const uint64_t sequence = stores[leader(id)].find(id).value().sequence;
   on_followers("CREATE TRIGGER full BEFORE INSERT ON results BEGIN SELECT RAISE(ABORT, 'full'); END");
-  wait_for([&] { return sim.wall_ms() > kept_from + 61'000; }, 80s);
+  wait_for([&] { return dropped_through() >= sequence; }, 80s);
   sim.run_for(1s);
   on_followers("DROP TRIGGER full");
   answer(true);
@@ -555,6 +564,103 @@ TEST_F(BrieflyKept, AResultThatMostKeptSurvivesTheLossOfOneOfTheirDisks) {
   restart(members[1], [&] { remove_all(path(members[1]).parent_path()); });
   sim.run_for(5s);
   EXPECT_EQ(listed(), 1200U);
+}
+
+// Earlier releases noted a late take only in the dates of those members who were there.
+class TakenLateBeforeTheUpgrade : public KeptLongerByOne {
+ protected:
+  TakenLateBeforeTheUpgrade() {
+    const stage::Step old = stage::step::DropResults{};
+    replica_of(sim, leader(id)).propose(id.shard.log, Bytes(wire::encode(Format{8}, sim.wall_ms(), old)));
+    sim.run_for(100ms);
+  }
+};
+
+TEST_F(TakenLateBeforeTheUpgrade, AResultThatMostKeptSurvivesTheLossOfOneOfTheirDisks) {
+  keep_longer(members[1]);
+  sim.run_for(30s);
+  restart(members[1], [&] { remove_all(path(members[1]).parent_path()); });
+  sim.run_for(5s);
+  EXPECT_EQ(listed(), 1200U);
+  sim.run_for(45s);
+  EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
+}
+
+// One member missed the take, and a new disk has copied that one's date.
+TEST_F(TakenLateBeforeTheUpgrade, AResultIsKeptForTheDateOfOneMember) {
+  sim.run_for(35s);
+  EXPECT_EQ(listed(), 1200U);
+}
+
+TEST_F(TakenLateBeforeTheUpgrade, AResultIsKeptByAMemberThatCopiedItAfterALaterOneWasDue) {
+  const BattleId late = id;
+  id = must({id.shard, id.nonce + 1}, command::Create{small_spec()}).id;
+  play(3);
+  const NodeId copier = members[1];
+  sim.crash(copier);
+  stores[copier] = ResultStore(path(copier));
+  StoredResult later = stores[copier].find(id).value();
+  later.kept_from -= 100'000;
+  stores[copier].add(id.shard, {&later, 1}, 0);
+  stores[copier].prune(stores[copier].names(id.shard, 0, 1), 0, 100);
+  sqlite::Database file(path(copier));
+  file.execute("CREATE TRIGGER full BEFORE INSERT ON results BEGIN SELECT RAISE(ABORT, 'full'); END");
+  start_stage(copier);
+  sim.run_for(5s);
+  file.execute("DROP TRIGGER full");
+  wait_for([&] { return stores[copier].find(late).has_value(); });
+  ASSERT_EQ(stores[copier].find(late)->kept_from, stores[members[0]].find(late)->kept_from);
+  sim.run_for(1s);
+  restart(members[0], [&] { sim.run_for(15s); });
+  id = late;
+  EXPECT_EQ(listed(), 1200U);
+}
+
+TEST_F(TakenLateBeforeTheUpgrade, AMemberThatMissedItLearnsTheDateAsItStarts) {
+  keep_longer(members[1]);
+  const WallMs taken = stores[members[0]].find(id).value().kept_from;
+  restart(members[2], [] {});
+  sim.run_for(2s);
+  EXPECT_GE(stores[members[2]].find(id).value().kept_from, taken);
+  for (const NodeId member : {members[0], members[1]}) {
+    restart(member, [&] { remove_all(path(member).parent_path()); });
+    sim.run_for(2s);
+  }
+  sim.run_for(25s);
+  EXPECT_EQ(listed(), 1200U);
+  sim.run_for(45s);
+  EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
+}
+
+// The others have deleted the result after it, so all have the same floor.
+TEST_F(TakenLateBeforeTheUpgrade, AMemberThatHasDeletedItCopiesItBack) {
+  keep_longer(members[1]);
+  const BattleId late = id;
+  for (int more = 0; more < 2; ++more) {
+    id = must({id.shard, id.nonce + 1}, command::Create{small_spec()}).id;
+    play(3);
+  }
+  for (const NodeId member : members) {
+    restart(member, [&] {
+      sqlite::Database(path(member)).execute("DROP TRIGGER IF EXISTS full");
+      stores[member].prune(stores[member].names(id.shard, member == members[2] ? 0 : 1, 2), 0, 100);
+    });
+  }
+  sim.run_for(3s);
+  EXPECT_TRUE(stores[members[2]].find(late));
+}
+
+TEST_F(TakenLateBeforeTheUpgrade, AResultKeepsNoLaterOne) {
+  id = must({id.shard, id.nonce + 1}, command::Create{small_spec()}).id;
+  play(3);
+  for (const NodeId member : members) {
+    StoredResult later = stores[member].find(id).value();
+    later.kept_from -= 45'000;
+    stores[member].add(id.shard, {&later, 1}, 0);
+  }
+  sim.run_for(35s);
+  const Result<BattlePtr> read = run(id, command::Read{});
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(read) << "it is still there", "it is still there");
 }
 
 TEST_F(KeptLongerByOne, AResultThatMostHaveDroppedDoesNotComeBackWithANewDisk) {

@@ -76,7 +76,10 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
     };
   }
   count(lane, std::move(reports), urgent ? Term::kTick / 2 : Term::kTick, std::move(committed));
-  if (group.obeyed && doubts_) term_.propose_later(step::HearLane{lane});
+  if (group.obeyed && doubts_) {
+    recall_closes(group);
+    term_.propose_later(step::HearLane{lane});
+  }
   if (group.reach.after == 0) close_sealed(group.reports);
 }
 
@@ -118,6 +121,15 @@ std::string Scorer::unsaid_reports(const tally::Counts::Group& whole) const {
   };
   return blank_reports(lane, LaneReport::State::lost, forgot) +
          blank_reports(lane, LaneReport::State::open, of_format1);
+}
+
+// The winners of a close that the shard has forgotten stand, like its outcome.
+void Scorer::recall_closes(const tally::Counts::Group& whole) {
+  for_each_report(whole.reports, [&](const LaneReport& report) {
+    const Staged* staged = term_.state.find(report.serial);
+    if (report.state >= LaneReport::State::exact && staged != nullptr && term_.state.doubts(*staged))
+      term_.propose_later(step::RecallClose{report.serial, whole.obeyed->of(report.serial).barred});
+  });
 }
 
 // Such a battle is voting only because the shard's log went back. Its lanes answer `closed` already.

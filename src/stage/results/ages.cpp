@@ -11,7 +11,7 @@ Ages::Ages(Node& node, StoreWorker& store, const StoreBoard& board)
     : node_(node), store_(store), board_(board), scans_(board.logs()) {}
 
 void Ages::start() {
-  for (Scan& scan : scans_) scan = {.round = scan.round + 1};
+  for (LogNumber log = 0; log < board_.logs(); ++log) forget(log);
 }
 
 void Ages::look() {
@@ -22,7 +22,7 @@ void Ages::look() {
 
 void Ages::look(LogNumber log, WallMs due_before, WallMs now) {
   Scan& scan = scans_[log];
-  if (due_before < scan.due_before) scan = {.round = scan.round + 1};
+  if (due_before < scan.due_before) forget(log);
   scan.due_before = due_before;
   const LogId shard = board_.id(log);
   if (scan.reading || due_before == 0 || store_.busy() || !store_.speaks_for(shard)) return;
@@ -50,12 +50,19 @@ std::vector<uint64_t> Ages::due() const {
 
 std::optional<step::DropThrough> Ages::drop_for(const LogId& shard) const {
   const ShardBooks& books = board_.state(shard.log).books();
-  const uint64_t due = board_.by_majority([&](NodeId member) {
-    uint64_t own = member == node_.id() ? scans_[shard.log].aging.due : 0;
-    if (const StoreNews* news = board_.news_of(member); news != nullptr && shard.log < news->due.size())
-      own = news->due[shard.log];
-    return std::min(own, board_.vouched_by(member, shard));
-  });
+  const auto due_at = [&](NodeId member) -> uint64_t {
+    if (member == node_.id()) return scans_[shard.log].aging.due;
+    const StoreNews* news = board_.news_of(member);
+    return news != nullptr && shard.log < news->due.size() ? news->due[shard.log] : 0;
+  };
+  uint64_t due = board_.by_majority(
+      [&](NodeId member) { return std::min(due_at(member), board_.vouched_by(member, shard)); });
+  // One member's date may be all that is left of a late take that the log does not know.
+  for (const NodeId member : store_.members()) {
+    const bool heard = board_.sound(member) && (member == node_.id() || node_.healthy(member));
+    if (heard && due_at(member) < std::min(books.retention.inherited, board_.mark_of(member, shard).sequence))
+      due = std::min(due, due_at(member));
+  }
   const step::DropThrough drop{std::min(due, books.retired), board_.due_before()};
   const bool more =
       drop.sequence > books.retention.dropped || books.retention.any_taken_before(drop.taken_before);

@@ -12,6 +12,8 @@ class Ages {
 
   // Call it when the store has been opened.
   void start();
+  // Call it when that shard has gained results in a gap, or later dates.
+  void forget(LogNumber log) { scans_[log] = {.round = scans_[log].round + 1}; }
   // Call it now and then. It reads the store only when more may have become due.
   void look();
   // By log number, the sequence up to which this store's results are due.

@@ -64,11 +64,11 @@ class Archive : public Part {
   StoreWorker store_;
   StoreBoard board_;
   Ledgers ledgers_;
-  Comparison comparison_{node_, store_, board_,
+  Ages ages_{node_, store_, board_};
+  Comparison comparison_{node_, store_, board_, ages_,
                          [this](const LogId& shard, bool outvoted) { on_compared(shard, outvoted); }};
   Searches searches_{node_, store_, board_, comparison_};
-  ResultCopier copier_{node_, store_, replica_, board_, ledgers_, comparison_};
-  Ages ages_{node_, store_, board_};
+  ResultCopier copier_{node_, store_, replica_, board_, ledgers_, comparison_, ages_};
   Pruner pruner_{node_, store_, board_};
   CellTime time_{node_};
   bool opening_ = false;

@@ -6,6 +6,8 @@ namespace {
 // 2,500 results a second.
 constexpr size_t kStretchResults = 250;
 constexpr Duration kStretchEvery = 100ms;
+// Members store a result at slightly different times, which is not worth writing it again.
+constexpr WallMs kSameDateWithin = 10'000;
 
 // 0 if it has none there.
 uint64_t identity_in(const StretchTold& told, uint64_t sequence) {
@@ -15,8 +17,8 @@ uint64_t identity_in(const StretchTold& told, uint64_t sequence) {
 
 }  // namespace
 
-Comparison::Comparison(Node& node, StoreWorker& store, const StoreBoard& board, Decided decided)
-    : node_(node), store_(store), board_(board), decided_(std::move(decided)) {
+Comparison::Comparison(Node& node, StoreWorker& store, const StoreBoard& board, Ages& ages, Decided decided)
+    : node_(node), store_(store), board_(board), ages_(ages), decided_(std::move(decided)) {
   node.on<AskStretch>([this](NodeId from, const AskStretch& ask) { answer(from, ask); });
   node.on<StretchTold>([this](NodeId from, StretchTold told) { take(from, std::move(told)); });
 }
@@ -134,11 +136,33 @@ void Comparison::decide_stretch(Pass& pass) {
   const Verdict verdict = judge(pass);
   if (verdict == Verdict::outvoted) return decided_(shard, true);
   if (verdict == Verdict::undecided) return;
+  take_later_dates(pass);
   if (const uint64_t lowest = lowest_of(pass); lowest > 1) {
     pass = {{shard, lowest - 1}};
   } else {
     passes_.erase(shard);
   }
+}
+
+// Before format 9, a member that was down at a late take kept the first date, and new disks would copy that.
+void Comparison::take_later_dates(const Pass& pass) {
+  const LogId shard = pass.stretch.shard;
+  const StretchTold& own = pass.told.at(node_.id());
+  const WallMs now = board_.latest_time();
+  std::map<uint64_t, WallMs> later;
+  for (const auto& [sequence, date] : own.results.dates) {
+    if (sequence > board_.state(shard.log).books().retention.inherited) break;
+    for (const auto& [member, told] : pass.told) {
+      if (identity_in(told, sequence) != identity_in(own, sequence)) continue;
+      const WallMs other = told.results.dates.at(sequence);
+      if (other > date + kSameDateWithin && other <= now) later[sequence] = std::max(later[sequence], other);
+    }
+  }
+  if (later.empty()) return;
+  const size_t cost = later.size() * StoreWorker::kRowCost;
+  store_.write(
+      cost, [shard, later = std::move(later)](ResultStore& store) { store.keep_from(shard, later); },
+      [this, shard](bool /*written*/) { ages_.forget(shard.log); });
 }
 
 uint64_t Comparison::lowest_of(const Pass& pass) {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "stage/results/store_board.h"
+#include "stage/results/ages.h"
 
 namespace duelcast::stage {
 
@@ -17,7 +17,7 @@ class Comparison {
   // `decided` hears that a shard's mark has been checked, or that a majority has another result in the place
   // of one of this store's.
   using Decided = std::function<void(const LogId& shard, bool outvoted)>;
-  Comparison(Node& node, StoreWorker& store, const StoreBoard& board, Decided decided);
+  Comparison(Node& node, StoreWorker& store, const StoreBoard& board, Ages& ages, Decided decided);
 
   // Call it when the store has been opened.
   void start();
@@ -41,6 +41,7 @@ class Comparison {
   void take(NodeId from, StretchTold told);
   void decide_mark(Pass& pass);
   void decide_stretch(Pass& pass);
+  void take_later_dates(const Pass& pass);
   // The least sequence for which all members have said what they have.
   static uint64_t lowest_of(const Pass& pass);
   bool all_heard(const Pass& pass) const;
@@ -50,6 +51,7 @@ class Comparison {
   Node& node_;
   StoreWorker& store_;
   const StoreBoard& board_;
+  Ages& ages_;
   Decided decided_;
   std::map<LogId, Pass> passes_;
   // The shards take turns.

@@ -25,13 +25,14 @@ std::pair<size_t, ResultPage> split(ResultPage& page, size_t room) {
 }  // namespace
 
 ResultCopier::ResultCopier(Node& node, StoreWorker& store, const Replica& replica, StoreBoard& board,
-                           Ledgers& ledgers, const Comparison& comparison)
+                           Ledgers& ledgers, const Comparison& comparison, Ages& ages)
     : node_(node),
       store_(store),
       replica_(replica),
       board_(board),
       ledgers_(ledgers),
       comparison_(comparison),
+      ages_(ages),
       writing_(board.logs()),
       ask_at_(board.logs()) {
   node.on<AskResults>([this](NodeId from, const AskResults& ask) { send_page(from, ask); });
@@ -71,12 +72,14 @@ void ResultCopier::stop_awaiting(NodeId peer) {
 std::optional<std::pair<NodeId, AskResults>> ResultCopier::gap(const LogId& shard) const {
   const uint64_t floor = board_.own_mark(shard).floor;
   if (floor == 0) return std::nullopt;
+  // Earlier releases dropped other results on each member, so those below a peer's floor may differ too.
+  const Retention& retention = board_.state(shard.log).books().retention;
+  const uint64_t alike_up_to = retention.dropped < retention.inherited ? retention.dropped : UINT64_MAX;
   for (const NodeId peer : store_.peers()) {
+    const uint64_t alike = std::min(board_.mark_of(peer, shard).floor, alike_up_to);
     const auto sent = sent_below_floor_.find({peer, shard});
-    const AskResults rest{
-        shard,
-        std::max(board_.mark_of(peer, shard).floor, sent != sent_below_floor_.end() ? sent->second : 0),
-        std::min(floor, board_.vouched_by(peer, shard))};
+    const AskResults rest{shard, std::max(alike, sent != sent_below_floor_.end() ? sent->second : 0),
+                          std::min(floor, board_.vouched_by(peer, shard))};
     if (rest.after < rest.up_to) return std::pair(peer, rest);
   }
   return std::nullopt;
@@ -136,9 +139,11 @@ void ResultCopier::write(ResultPage page, std::optional<NodeId> filler) {
   const uint64_t last_gap = page.last_gap();
   const ResultsMark mark{page.mark, page.era,
                          last_gap > page.after ? last_gap : board_.own_mark(shard).floor};
-  auto done = [this, shard, mark, filler, rest = std::move(rest)](bool written) mutable {
+  const bool fills = filler && !page.results.empty();
+  auto done = [this, shard, mark, filler, fills, rest = std::move(rest)](bool written) mutable {
     writing_[shard.log] = false;
     if (!written || !board_.is_open()) return;
+    if (fills) ages_.forget(shard.log);
     if (filler) {
       sent_below_floor_[{*filler, shard}] = mark.sequence;
     } else {
@@ -148,7 +153,7 @@ void ResultCopier::write(ResultPage page, std::optional<NodeId> filler) {
     write(std::move(rest), filler);
     catch_up(shard.log);
   };
-  if (filler && page.results.empty()) return done(true);
+  if (filler && !fills) return done(true);
   writing_[shard.log] = true;
   store_.write(
       cost,

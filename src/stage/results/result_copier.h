@@ -10,7 +10,7 @@ namespace duelcast::stage {
 class ResultCopier {
  public:
   ResultCopier(Node& node, StoreWorker& store, const Replica& replica, StoreBoard& board, Ledgers& ledgers,
-               const Comparison& comparison);
+               const Comparison& comparison, Ages& ages);
 
   // Call it when the store has been opened.
   void start() { sent_below_floor_.clear(); }
@@ -40,6 +40,7 @@ class ResultCopier {
   StoreBoard& board_;
   Ledgers& ledgers_;
   const Comparison& comparison_;
+  Ages& ages_;
   // Up to which sequence each member has sent what it keeps below this store's floor.
   std::map<std::pair<NodeId, LogId>, uint64_t> sent_below_floor_;
   // By log number.

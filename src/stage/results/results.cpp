@@ -181,6 +181,17 @@ void ResultStore::fill_in(const LogId& shard, std::vector<StoredResult> results,
   change([&] { stage::write_lowered(database(), shard, stage::read_marks(database())[shard]); });
 }
 
+void ResultStore::keep_from(const LogId& shard, const std::map<uint64_t, WallMs>& dates) {
+  change([&] {
+    for (const auto& [sequence, date] : dates) {
+      for (const auto& [same, name] : names(shard, sequence - 1, sequence)) {
+        std::optional<StoredResult> result = unless_damaged(name.battle);
+        if (result && std::exchange(result->kept_from, date) < date) insert(*result);
+      }
+    }
+  });
+}
+
 void ResultStore::insert(const StoredResult& result) {
   const auto& [sequence, battle, kept_from, gifts] = result;
   const auto row = std::tie(kRowHead, battle);
@@ -237,7 +248,9 @@ ResultStore::Stretch ResultStore::stretch(const LogId& shard, uint64_t up_to, si
                  shard, up_to, limit);
        row.step();) {
     if (--limit == 0) stretch.lowest = row.number(3);
-    if (is_whole(row)) stretch.identities[row.number(3)] = checked_result(row).identity();
+    if (!is_whole(row)) continue;
+    stretch.identities[row.number(3)] = checked_result(row).identity();
+    stretch.dates[row.number(3)] = row.number(4);
   }
   return stretch;
 }

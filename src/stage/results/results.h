@@ -69,6 +69,8 @@ class ResultStore {
     std::map<uint64_t, uint64_t> identities;
     // It says nothing of results below this one.
     uint64_t lowest = 0;
+    // Of the same results. See StoredResult::kept_from.
+    std::map<uint64_t, WallMs> dates;
   };
   // How far a shard's results have been found to be old.
   struct Aging {
@@ -95,6 +97,8 @@ class ResultStore {
            Era era = 0);
   // Adds those that it lacks, which are at or below the shard's floor.
   void fill_in(const LogId& shard, std::vector<StoredResult> results, uint64_t dropped);
+  // Gives the results with those sequences a later date.
+  void keep_from(const LogId& shard, const std::map<uint64_t, WallMs>& dates);
   std::optional<StoredResult> find(const BattleId& id) const;
   // The newest so many results up to that sequence.
   Stretch stretch(const LogId& shard, uint64_t up_to, size_t limit) const;

@@ -40,6 +40,7 @@ class StoreBoard {
   void lose(NodeId peer) { news_.erase(peer); }
   // Null unless it has been heard in this session.
   const StoreNews* news_of(NodeId peer) const;
+  bool sound(NodeId member) const;
   ResultsMark mark_of(NodeId member, const LogId& shard) const;
   Eras::Verdict judge(const LogId& shard, const ResultsMark& mark) const;
   // Whether a store with that mark is of another history, or nothing until the shard's log has caught up.
@@ -66,7 +67,6 @@ class StoreBoard {
   WallMs due_before() const;
 
  private:
-  bool sound(NodeId member) const;
   WallMs clock_of(NodeId member) const;
 
   Node& node_;

@@ -158,9 +158,13 @@ void BattleState::take_outcome(LaneReport::State state) {
 }
 
 void BattleState::note_contenders() {
-  if (battle.phase == Phase::voting || !contenders)
-    contenders = (only_host(battle.hosts.size()) - 1) & ~battle.removed_hosts();
+  if (battle.phase == Phase::voting || !contenders) contenders = all_but(battle.removed_hosts());
   fix_winners();
+}
+
+void BattleState::recall_contenders(HostSet barred) {
+  removed_in_time |= barred;
+  contenders = all_but(removed_in_time);
 }
 
 void BattleState::fix_winners() {
@@ -170,7 +174,7 @@ void BattleState::fix_winners() {
 
 HostSet BattleState::cannot_win() const {
   if (battle.phase == Phase::voting || !contenders) return battle.removed_hosts();
-  return (only_host(battle.hosts.size()) - 1) & ~*contenders;
+  return all_but(*contenders);
 }
 
 void BattleState::finalize() {

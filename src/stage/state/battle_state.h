@@ -48,6 +48,8 @@ struct BattleState {
   Revisions revisions{};
   // Empty once voting has closed.
   Roster roster{};
+  // While its counts are in doubt, the hosts who were removed before any close that the log may have lost.
+  HostSet removed_in_time = 0;
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }
@@ -82,10 +84,14 @@ struct BattleState {
   // Call it before each command, so that none after the close changes who wins. A battle that closed before
   // format 9 gets its winners from its roster as it is at the first call.
   void note_contenders();
+  // See step::RecallClose. Removals since the log went back came after that close, unless the lanes knew
+  // them.
+  void recall_contenders(HostSet barred);
   void finalize();
 
  private:
   void fix_winners();
+  HostSet all_but(HostSet hosts) const { return (only_host(battle.hosts.size()) - 1) & ~hosts; }
   HostSet cannot_win() const;
   // The voting time in whole periods.
   uint64_t voting_cuts() const;

@@ -22,6 +22,10 @@ struct Retention {
   absl::btree_map<uint64_t, LateTake> taken_late;
   // Rises whenever a result stops being such an exception, so that the stores look for it.
   uint64_t releases = 0;
+  // The serials under which such exceptions stand, where they are not the results' own. See step::PostAgain.
+  absl::btree_map<BattleId, uint64_t> renumbered;
+  // The results up to this sequence are from before format 9, when only a row's date told of a late take.
+  uint64_t inherited = 0;
 
   void take_late(uint64_t serial, const LateTake& take) {
     taken_late[serial] = take;

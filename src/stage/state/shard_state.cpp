@@ -26,9 +26,11 @@ Format read_format(wire::Reader& reader) {
 
 // A damaged row has only its ID.
 bool ShardBooks::spares(const FinalName& name) const {
+  const auto other = retention.renumbered.find(name.battle);
+  const uint64_t serial = other != retention.renumbered.end() ? other->second : name.serial;
   const auto among = [&](const auto& finals, auto id_of) {
-    if (name.serial == 0) return std::ranges::count(std::views::values(finals), name.battle, id_of) > 0;
-    const auto found = finals.find(name.serial);
+    if (serial == 0) return std::ranges::count(std::views::values(finals), name.battle, id_of) > 0;
+    const auto found = finals.find(serial);
     return found != finals.end() && std::invoke(id_of, found->second) == name.battle;
   };
   return among(unnotified, std::identity()) || among(retention.taken_late, &Retention::LateTake::battle);
@@ -149,6 +151,13 @@ class ShardState::Applier {
     run(*staged, command::Close{});
   }
 
+  void operator()(const step::RecallClose& step) {
+    Staged* staged = find(step.serial);
+    if (staged == nullptr || !shard_.doubts(*staged)) return;
+    (*this)(step::CloseVoting{step.serial});
+    staged->recall_contenders(step.barred);
+  }
+
   void operator()(const step::Finalize& step) {
     Staged* staged = find(step.serial);
     if (staged == nullptr || staged->battle.outcome != Outcome::pending) return;
@@ -191,6 +200,9 @@ class ShardState::Applier {
 
   void operator()(const step::DropThrough& step) {
     books_.retention.drop(std::min(step.sequence, books_.retired), step.taken_before);
+    absl::erase_if(books_.retention.renumbered, [this](const auto& other) {
+      return !books_.spares({other.first, other.second});
+    });
   }
 
   void operator()(const step::Settle& step) {
@@ -238,8 +250,10 @@ class ShardState::Applier {
     for (auto [id, serial] : step.finals) {
       const Staged* staged = find(serial);
       if (staged != nullptr && staged->battle.id == id) continue;
-      if (serial == 0 || staged != nullptr || books_.unnotified.contains(serial))
+      if (serial == 0 || staged != nullptr || books_.unnotified.contains(serial)) {
         serial = ++books_.last_serial;
+        if (format_ >= 9) books_.retention.renumbered[id] = serial;
+      }
       books_.unnotified.emplace(serial, id);
       tell(&Observer::on_unnotified, serial);
       limit_unnotified();
@@ -257,6 +271,7 @@ class ShardState::Applier {
   void operator()(const step::DoubtCounts& /*step*/) {
     std::vector<uint64_t> doubted;
     for (auto& [serial, staged] : shard_.battles_) {
+      if (format_ >= 9 && !shard_.doubts(staged)) staged.removed_in_time = staged.battle.removed_hosts();
       if (staged.battle.phase == Phase::voting) staged.unheard = staged.battle.ballot.lanes;
       if (shard_.counts_on(staged)) doubted.push_back(serial);
     }
@@ -479,6 +494,7 @@ void ShardState::apply(const Bytes& entry, Time now, std::span<Observer* const> 
       applier(format == 4 ? frozen::thaw(reader.get<frozen::format4::Step>()) : reader.get<Step>());
     }
   }
+  if (format < 9) books_.retention.inherited = books_.settled;
 }
 
 std::vector<Bytes> ShardState::snapshot() const {
@@ -522,6 +538,7 @@ void ShardState::restore(std::vector<Bytes> pieces, Time now) {
            : format == 4 ? frozen::thaw(reader.get<frozen::format4::ShardBooks>())
            : format == 5 ? frozen::thaw(reader.get<frozen::format5::ShardBooks>())
                          : reader.get<ShardBooks>();
+  if (format < 9) books_.retention.inherited = books_.settled;
   size_t next = 1;
   const auto next_chunk = [&] {
     invariant(next < pieces.size(), "a snapshot of format 1 has a piece for each chunk");

@@ -194,6 +194,12 @@ struct NoteRoster {
   roster::When now;
   bool late = false;
 };
+// A lane was sealed by a close that this log has lost, and refused these hosts by then. See Bar.
+struct RecallClose {
+  static constexpr Format kSince = 9;
+  uint64_t serial = 0;
+  HostSet barred = 0;
+};
 
 }  // namespace step
 
@@ -202,6 +208,6 @@ using Step = std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, ste
                           step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes,
                           step::SkipResults, step::BeginEra, step::SkipSerials, step::DoubtCounts,
                           step::HearLane, step::PostAgain, step::NoteVoters, step::MakeDatedCut,
-                          step::NoteSocketVoters, step::DropThrough, step::NoteRoster>;
+                          step::NoteSocketVoters, step::DropThrough, step::NoteRoster, step::RecallClose>;
 
 }  // namespace duelcast::stage
