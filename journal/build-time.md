@@ -23,3 +23,18 @@ The static analyzer was on by accident, as clang-tidy's default. Without it, ver
 in 3 s, because it matches every check inside Boost and Abseil and then discards the findings. Version 22 skips system
 headers and took 3.6 s. The whole tree takes 18 CPU-minutes. Eight checks that it adds or widens are off, as they object to
 the project's style or to its seeded tests. So is the De Morgan rewrite, which lets NaN through a range check.
+
+## A second look for one cause
+
+At 0.9.0 a batched build took 30 CPU-minutes. A trace of one of the stage's batches, made with clang 22, found no single cause. Of 11.6 s,
+6.5 went to headers, 1.5 to the templates that the code itself uses, and 3.2 to optimising. The largest items were reading Abseil's hash map
+(1.9 s) and instantiating 21 of its B-trees (0.5 s). Our own encoding, which I had suspected, took about 0.2 s.
+
+| Option, on another batch that takes 28.7 s | Time | Outcome |
+|---|---|---|
+| clang 22 | 22.3 s | Dropped: the tests would not check the compiler that users have |
+| The same with sanitizers | 44 s, against 55 s | Dropped |
+| Less garbage collection in g++ | 24.2 s | Dropped: it needs more memory for each job |
+| No debug information | 23.3 s | Dropped: crashes and profiles need their lines |
+
+Each was timed once, on a busy machine. Batches now have at most 16 files, since the simulator's tests took 82 s as one while other cores waited.

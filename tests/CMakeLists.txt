@@ -18,6 +18,8 @@ set(long_tests Seeds.ReplayExactly Growth.LinksPingsAndPacketsDoNotGrowWithTheFl
 list(JOIN long_tests : long_filter)
 file(GLOB test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cpp)
 list(TRANSFORM test_files REPLACE "/.*" "")
+# Ninja compiles in this order, and these have the longest batches.
+list(PREPEND test_files sim front fuzz load stage tally)
 list(REMOVE_DUPLICATES test_files)
 foreach(folder ${test_files})
   file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cpp)

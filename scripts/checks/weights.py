@@ -9,7 +9,7 @@ from process import Process
 RECORDED = Path(__file__).with_name("weights.tsv")
 # Shorter jobs hardly move the end of a run.
 SHORTEST_RECORDED_S = {Kind.TIMED: 2, Kind.UNTIMED: 5}
-# A timed job books its busiest 3 s or twice its mean, whichever is more, and never less than a core.
+# A timed job books its busiest 3 s or twice its mean, whichever is more, and never less than half a core.
 OVER_THE_MEAN = 2
 
 
@@ -28,7 +28,7 @@ class Weights:
         if weight := self.by_name.get(job.name):
             job.seconds = weight.seconds
             if job.kind is Kind.TIMED:
-                job.cores = max(1, weight.peak_cores, OVER_THE_MEAN * weight.cpu_seconds / weight.seconds)
+                job.cores = max(0.5, weight.peak_cores, OVER_THE_MEAN * weight.cpu_seconds / weight.seconds)
         return job
 
     def note(self, process: Process):
