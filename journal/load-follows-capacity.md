@@ -45,6 +45,8 @@ In the simulator, a mixer whose threads drop to 0.7 of what they need loses no p
 ## The whole scenario
 
 `peak-slow.toml` at scale 0.0012 passed three times of three, before that last rule. Taps of those hit were shown in 1.1 to 1.4 s, votes were answered in 0.16 s at most, and stalls were 0.14% at most.
+With that rule it passed once more, with 0.9 s, 0.11 s and 0.08%. **This scale is mild:** with all handing on and the new pooling switched off, one run kept the service bar too, with 1.5 s, 0.66 s and 0.47%.
+Two runs that were cut to 56 s closed a battle 4 s late. That was not traced, and came before the roster.
 At 0.002 the generator fell behind on four cores. Calm `peak.toml` at 0.001 passed before and after, once each, with taps at 0.79 s and votes at 0.09 s.
 The slow machine's stage and tally members need little CPU, and its tally member kept its lanes. Handing on logs has been seen only in the simulator.
 
