@@ -23,7 +23,7 @@ These were measured on four cores of a busy machine, so they err high. No run on
 | Option | Outcome |
 |---|---|
 | One CTest queue for everything | Not built. It cannot list tests before they are built, nor keep two sets of cores apart and hand them over |
-| Untimed work at idle priority on all cores | Not built. The cases start sessions, and the kernel shares a core between sessions whatever their priority. A compiler at `nice 19` did starve three cases here |
+| Untimed work at idle priority on all cores | Not built. The cases start sessions, and the kernel shares a core between sessions whatever their priority. So `nice` would not protect them |
 | Tests in real time beside the sanitized build | Not built. That build writes 4.8 GB, and nodes would wait behind it to sync |
 | Builds first, then two sides with cores of their own | Kept. A replay of the measured times on 32 cores ends after 17 minutes, 4 of them for the builds |
 
