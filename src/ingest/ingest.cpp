@@ -16,6 +16,7 @@ namespace {
 
 // The log has at most one line about refusals in this time.
 constexpr Duration kRefusalRest = 1s;
+constexpr Duration kClearLead = World::kLinkReset;
 
 WallMs wall_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 
@@ -184,7 +185,17 @@ class Ingest::Parts : public Part {
 
   void look_for_battles(Sender& sender) {
     const Grant& grant = sender.grant();
-    grant.battle ? offer(sender, *grant.battle) : desk_.await(host_key(grant));
+    desk_.await(host_key(grant), sender.connected());
+    if (grant.battle) offer(sender, *grant.battle);
+  }
+
+  // A notice makes its sender look newer by its time on the way. The lead keeps two from ending each other,
+  // and leaves a closer race to the battle's shard.
+  void on_rival(seats::Key key, Time connected) {
+    for (const auto& sender : senders_) {
+      if (host_key(sender->grant()) == key && sender->connected() < connected - kClearLead)
+        sender->end({Code::displaced, "a newer connection of this host has taken over"});
+    }
   }
 
   void offer(Sender& sender, const BattleId& battle) const {
@@ -228,7 +239,7 @@ class Ingest::Parts : public Part {
   Gate gate_;
   Leaders leaders_{node_};
   stage::FeedLines lines_{node_, leaders_};
-  SeatDesk desk_{node_, std::bind_front(&Parts::on_found, this)};
+  SeatDesk desk_{node_, std::bind_front(&Parts::on_found, this), std::bind_front(&Parts::on_rival, this)};
   Sender::Surroundings surroundings_{
       node_, lines_, [&io = io_](std::function<void()> work) { boost::asio::post(io, std::move(work)); },
       std::bind_front(&Parts::discard, this), std::bind_front(&Parts::on_change, this)};

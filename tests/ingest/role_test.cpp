@@ -200,6 +200,18 @@ TEST_F(IngestRole, TheNewestSenderWinsAtAnyNodeAndDeadDesksAreReplaced) {
   EXPECT_LT(until_on_air(other), 3s);
 }
 
+TEST_F(IngestRole, TheNewestSenderAlsoWinsAtAnotherNodeBeforeABattle) {
+  options.shape.ingests = 2;
+  start();
+  const std::string show = film(100);
+  const auto first = send(show, url(kRtmp, anas_key()));
+  await_metric("ingest_senders 1");
+  std::this_thread::sleep_for(2s);
+  const auto second = send(show, url(kRtmp, anas_key(), "ingest1"));
+  EXPECT_THAT(first->last_words(), HasSubstr("a newer connection"));
+  EXPECT_EQ(second->last_words(2s), "it still sends");
+}
+
 TEST_F(IngestRole, RefusalsNameTheirCause) {
   options.settings.ingest_senders = 1;
   start();

@@ -1,8 +1,8 @@
 // How an ingest node learns in which battles a room's host is seated.
 //
-// Battles are spread over all shards, and a sender may dial any ingest node. So both meet at the host's *desks*:
-// two ingest nodes that a hash of her room and ID picks. All of it is repeated and soon forgotten, so a desk
-// needs no disk. It is also only a hint, since the battle's shard judges the feed.
+// Battles are spread over all shards, and a sender may dial any ingest node. So both meet at the host's
+// *desks*: two ingest nodes that a hash of her room and ID picks. All of it is repeated and soon forgotten,
+// so a desk needs no disk. It is also only a hint, since the battle's shard judges the feed.
 #pragma once
 
 #include "common/battles/outbox.h"
@@ -23,6 +23,8 @@ struct Seated {
 // From a sender's node to the desks.
 struct Await {
   Key key = 0;
+  // Since the sender connected.
+  uint64_t age_ms = 0;
 };
 // From a desk to those who await the key.
 struct Found {
@@ -30,7 +32,13 @@ struct Found {
   BattleId battle;
 };
 
-using Notices = stage::Batch<600 | kNotice, Seated, Await, Found>;
+// From a desk to those who await the key: another node has a sender of this age, and the newest wins.
+struct Rival {
+  Key key = 0;
+  uint64_t age_ms = 0;
+};
+
+using Notices = stage::Batch<600 | kNotice, Seated, Await, Found, Rival>;
 
 // The first two that this node does not know to be down. A fleet may have fewer, or none.
 std::vector<NodeId> desks_of(const Node& node, Key key);

@@ -2,16 +2,19 @@
 
 namespace duelcast::ingest {
 
-SeatDesk::SeatDesk(Node& node, Found found)
-    : node_(node), found_(std::move(found)), outbox_(node), sweep_(node, [this] { sweep(); }) {
+SeatDesk::SeatDesk(Node& node, Found found, Rival rival)
+    : node_(node), found_(std::move(found)), rival_(std::move(rival)), outbox_(node), sweep_(node, [this] {
+        sweep();
+      }) {
   node.on<seats::Notices>([this](NodeId from, const seats::Notices& notices) {
     for (const auto& item : notices.items) std::visit([&](const auto& notice) { take(from, notice); }, item);
     sweep_.set_by(node_.now() + seats::kRepeat);
   });
 }
 
-void SeatDesk::await(seats::Key key) {
-  for (const NodeId desk : seats::desks_of(node_, key)) outbox_.send(desk, seats::Await{key});
+void SeatDesk::await(seats::Key key, Time connected) {
+  const auto age_ms = static_cast<uint64_t>((node_.now() - connected) / 1ms);
+  for (const NodeId desk : seats::desks_of(node_, key)) outbox_.send(desk, seats::Await{key, age_ms});
 }
 
 void SeatDesk::take(NodeId /*from*/, const seats::Seated& seated) {
@@ -23,6 +26,9 @@ void SeatDesk::take(NodeId /*from*/, const seats::Seated& seated) {
 void SeatDesk::take(NodeId from, const seats::Await& await) {
   Entry& entry = entries_[await.key];
   entry.waiting[from] = node_.now();
+  for (const auto& [node, asked] : entry.waiting) {
+    if (node != from) outbox_.send(node, seats::Rival{await.key, await.age_ms});
+  }
   for (const auto& [battle, told] : entry.battles) outbox_.send(from, seats::Found{await.key, battle});
 }
 

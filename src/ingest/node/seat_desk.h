@@ -10,10 +10,13 @@ class SeatDesk {
  public:
   using Found = std::function<void(seats::Key, const BattleId&)>;
 
-  SeatDesk(Node& node, Found found);
+  // Another node has a sender of that host, which connected then.
+  using Rival = std::function<void(seats::Key, Time connected)>;
+
+  SeatDesk(Node& node, Found found, Rival rival);
 
   // To be repeated for as long as the host sends here.
-  void await(seats::Key key);
+  void await(seats::Key key, Time connected);
 
  private:
   // With the time of each one's last notice.
@@ -25,10 +28,14 @@ class SeatDesk {
   void take(NodeId from, const seats::Seated& seated);
   void take(NodeId from, const seats::Await& await);
   void take(NodeId /*from*/, const seats::Found& found) { found_(found.key, found.battle); }
+  void take(NodeId /*from*/, const seats::Rival& rival) {
+    rival_(rival.key, node_.now() - 1ms * static_cast<int64_t>(rival.age_ms));
+  }
   void sweep();
 
   Node& node_;
   Found found_;
+  Rival rival_;
   stage::Outbox<seats::Notices> outbox_;
   absl::flat_hash_map<seats::Key, Entry> entries_;
   Timer sweep_;

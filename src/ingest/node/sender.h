@@ -32,6 +32,7 @@ class Sender : public std::enable_shared_from_this<Sender> {
   void end(const Error& why);
 
   const Grant& grant() const { return grant_; }
+  Time connected() const { return connected_; }
   bool has_picture() const { return has_picture_; }
   // Why it has ended, once it has.
   const std::optional<Error>& ending() const { return ending_; }
