@@ -23,8 +23,9 @@ class RosterCount : public testing::Test {
 
   static constexpr Entry kJoined{.state = Entry::State::here, .runs = 1};
   static constexpr Entry kMoved{.state = Entry::State::here, .pictured = {0}};
-  static constexpr Entry kMovedAndHeard{
-      .state = Entry::State::answered, .flags = Entry::kSignedOffAfterMove, .pictured = {0}};
+  static constexpr Entry kMovedAndHeard{.state = Entry::State::answered,
+                                        .flags = Entry::kSignedOffAfterMove | Entry::kThrough,
+                                        .pictured = {0}};
 
   Roster list{.whole = true};
   uint64_t number = 0;
@@ -51,6 +52,16 @@ TEST_F(RosterCount, TakesAnUnknownMoverForAVoter) {
   EXPECT_EQ(unheard(), 1);
   report(1, {}, {{7, kMovedAndHeard}});
   EXPECT_EQ(list.count(0ms), (VoterCount{1, 0, 0}));
+}
+
+TEST_F(RosterCount, HasOneWhoResumesAfterLeaving) {
+  report(1, {.began = 1, .left = 1},
+         {{7, {.state = Entry::State::left, .runs = 1, .cleared = 1, .heard = {-900}}}});
+  EXPECT_EQ(unheard(), 0);
+  report(2, {}, {{7, kMoved}});
+  EXPECT_EQ(list.count(0ms), (VoterCount{1, 1, 1}));
+  report(2, {}, {{7, kMovedAndHeard}});
+  EXPECT_EQ(unheard(), 0);
 }
 
 TEST_F(RosterCount, IgnoresAReportThatWasOvertakenAndTheRunsOfALateLife) {

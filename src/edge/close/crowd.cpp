@@ -39,6 +39,7 @@ void Crowd::seat(Name name, Viewer& viewer, Way way, Time pictured) {
   if (entry.state == Entry::State::none) entry.came.set(reporter.stamp_of(now));
   const bool moved = way == Way::second || way == Way::resume;
   if (way != Way::join) seat->ripe = viewer.opened() + deadline::kResent;
+  if (way == Way::resume) entry.flags &= ~Entry::kLeftAfterMove;
   if (moved) entry.pictured.set(reporter.stamp_of(pictured));
   if (moved && reporter.keeps(name)) {
     if (way == Way::resume) seat->claim = Claim::moved;
@@ -121,7 +122,11 @@ void Crowd::settle() {
     if (claim == Claim::own) ++(left ? summary_.left : summary_.signed_off);
     reporter.note(haste());
     if (!reporter.keeps(name)) continue;
-    Entry& entry = voters_.at(name).entry;
+    Voter& voter = voters_.at(name);
+    Entry& entry = voter.entry;
+    // It has come back meanwhile.
+    if (left && claim == Claim::moved && std::ranges::count(voter.seats, Claim::moved, &Seat::claim) > 0)
+      continue;
     entry.cleared += claim == Claim::own ? 1 : 0;
     if (claim == Claim::moved) entry.flags |= left ? Entry::kLeftAfterMove : Entry::kSignedOffAfterMove;
     if (!left) entry.flags |= Entry::kThrough;
@@ -137,16 +142,20 @@ void Crowd::note(Name name, OverHttp use) {
   const uint16_t before = entry.flags;
   entry.flags |= Entry::kHttp;
   if (use == OverHttp::open_hls) entry.flags |= Entry::kPlayer;
+  // Any later use takes a sign-off back. The first opening of HLS is dated by `came`.
+  entry.flags &= ~Entry::kHttpSignedOff;
   if (use == OverHttp::sign_off) entry.flags |= Entry::kHttpSignedOff;
-  if (use == OverHttp::vote) entry.voted.set(reporter.stamp_of(voted_ = now));
+  if (use == OverHttp::vote) voted_ = now;
+  if (use != OverHttp::open_hls || entry.came) entry.voted.set(reporter.stamp_of(now));
   if (!entry.came) entry.came.set(reporter.stamp_of(now));
-  const auto gained = static_cast<uint16_t>(entry.flags ^ before);
-  if ((gained & Entry::kHttp) != 0 && !reporter.keeps(name)) {
+  const auto changed = static_cast<uint16_t>(entry.flags ^ before);
+  if ((changed & Entry::kHttp) != 0 && !reporter.keeps(name)) {
     voter.own_http = true;
     ++summary_.began;
   }
-  if ((gained & Entry::kHttpSignedOff) != 0 && voter.own_http) ++summary_.left;
-  if (gained != 0) {
+  if ((changed & Entry::kHttpSignedOff) != 0 && voter.own_http)
+    use == OverHttp::sign_off ? ++summary_.left : --summary_.left;
+  if (changed != 0) {
     voter.report = reporter.next();
     reporter.note(0us);
   }

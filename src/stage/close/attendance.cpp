@@ -74,12 +74,14 @@ size_t silent_players(const Roster& roster, Stamp polled, const Attendance::Mome
   roster.for_each_name([&](const auto& entries) {
     Entry all;
     bool on_socket = false;
+    bool signed_off = false;
     for (const Entry& entry : std::views::values(entries)) {
       all.flags |= entry.flags;
+      if (*entry.voted > *all.voted) signed_off = entry.has(Entry::kHttpSignedOff);
       all.voted.set(std::max(*all.voted, *entry.voted));
       on_socket |= entry.state != Entry::State::none;
     }
-    if (all.has(Entry::kHttpSignedOff)) return;
+    if (signed_off) return;
     if (*all.voted > polled + kPollEvery) {
       ++voted_since;
     } else if (*all.voted >= polled - roster::kVotedLately) {

@@ -7,13 +7,24 @@ namespace {
 
 using roster::Entry;
 
+// Times are late by their report's way. That must not put a vote behind the sign-off that followed it.
+constexpr roster::Stamp kReportDelay = 500ms;
+
 // One name's runs, at all edges.
 struct Runs {
-  void add(const Entry& entry) {
+  // `heard` is when its edge last heard it on a socket.
+  void add(const Entry& entry, roster::Stamp heard = roster::kNoStamp) {
     began += entry.runs;
     cleared += entry.cleared;
     flags |= entry.flags;
     moved |= static_cast<bool>(entry.pictured);
+    if (entry.state != Entry::State::none && heard >= last_heard) {
+      last_heard = heard;
+      ends_in_move = entry.pictured && !entry.has(Entry::kLeftAfterMove);
+    }
+    if (!entry.has(Entry::kHttp)) return;
+    roster::Stamp& last = entry.has(Entry::kHttpSignedOff) ? signed_off : used_http;
+    last = std::max({last, *entry.voted, entry.state == Entry::State::none ? *entry.came : roster::kNoStamp});
   }
 
   bool cleared_after_move() const {
@@ -28,18 +39,27 @@ struct Runs {
   // With a second run under the name, nothing tells whose clearing it was.
   uint64_t cleared_by_name() const {
     const bool mover = cleared_after_move() && (stranger() || (began == 1 && cleared == 0));
-    return (mover ? 1 : 0) + ((flags & Entry::kHttpSignedOff) != 0 ? 1 : 0);
+    return (mover ? 1 : 0) +
+           ((flags & Entry::kHttpSignedOff) != 0 && used_http <= signed_off + kReportDelay ? 1 : 0);
   }
+  uint64_t open() const { return began + by_name() - cleared - cleared_by_name(); }
+  // It has left, and then resumed after all.
+  bool came_back() const { return ends_in_move && (flags & Entry::kThrough) == 0 && open() == 0; }
 
   uint64_t began = 0;
   uint64_t cleared = 0;
   uint16_t flags = 0;
   bool moved = false;
+  roster::Stamp last_heard = roster::kNoStamp;
+  bool ends_in_move = false;
+  roster::Stamp used_http = roster::kNoStamp;
+  roster::Stamp signed_off = roster::kNoStamp;
 };
 
-Runs runs_of(const auto& entries) {
+Runs runs_of(const Roster& roster, const auto& entries) {
   Runs runs;
-  for (const Entry& entry : std::views::values(entries)) runs.add(entry);
+  for (const auto& [key, entry] : entries)
+    runs.add(entry, entry.connected() ? *roster.lives.at(key.second).told : *entry.heard);
   return runs;
 }
 
@@ -68,7 +88,12 @@ void Roster::take(const roster::Report& report, roster::Stamp now, bool late) {
   }
   while (entries.size() > kMostEntries && halvings < 63) {
     const roster::Name dropped = (UINT64_MAX >> ++halvings) + 1;
-    for_each_name([this](const auto& its) { nameless += runs_of(its).by_name(); }, dropped);
+    for_each_name(
+        [this](const auto& its) {
+          const Runs runs = runs_of(*this, its);
+          nameless += runs.by_name() + (runs.came_back() ? 1 : 0);
+        },
+        dropped);
     entries.erase(entries.lower_bound({dropped, 0}), entries.end());
   }
 }
@@ -84,16 +109,13 @@ std::optional<VoterCount> Roster::count(roster::Stamp zero) const {
   uint64_t recent = 0;
   uint64_t early = 0;
   for_each_name([&](const auto& its) {
-    const Runs runs = runs_of(its);
+    const Runs runs = runs_of(*this, its);
+    const uint64_t back = runs.came_back() ? 1 : 0;
     count.voters += runs.by_name();
-    count.unheard += runs.by_name() - runs.cleared_by_name();
-    roster::Stamp heard = roster::kNoStamp;
-    for (const auto& [key, entry] : its) {
-      const roster::When& on_socket = entry.connected() ? lives.at(key.second).told : entry.heard;
-      heard = std::max({heard, *entry.came, *entry.voted, *on_socket});
-    }
-    (heard >= zero - roster::kRecent ? recent : early) +=
-        runs.began + runs.by_name() - runs.cleared - runs.cleared_by_name();
+    count.unheard += runs.by_name() + back - runs.cleared_by_name();
+    roster::Stamp heard = runs.last_heard;
+    for (const Entry& entry : std::views::values(its)) heard = std::max({heard, *entry.came, *entry.voted});
+    (heard >= zero - roster::kRecent ? recent : early) += runs.open() + back;
   });
   count.voters = std::max(count.voters, count.unheard);
   // The names that are kept stand for those that are not.
