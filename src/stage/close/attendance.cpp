@@ -1,5 +1,8 @@
 #include "stage/close/attendance.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <set>
 
@@ -201,15 +204,15 @@ std::optional<Stamp> Attendance::stranded(const Roster& roster, const Audience& 
   };
   // By edge, so that one edge's movers do not speak for another's voters, and of all under `none`.
   absl::btree_map<NodeId, Count> counts;
+  absl::flat_hash_map<const Roster::Life*, size_t> missing;
+  for (const Missing& voter : audience.missing) missing[voter.life] += voter.speaks_for_edge ? 1 : 0;
   Stamp first = kStillHeard;
   for (const auto& [number, had] : audience.had) {
     const Roster::Life& life = roster.lives.at(number);
     if (*life.told < zero - roster::kRecent || is_back(roster, life)) continue;
-    const size_t missing = std::ranges::count_if(
-        audience.missing, [&](const Missing& voter) { return voter.life == &life && voter.speaks_for_edge; });
     for (const NodeId edge : {life.edge, NodeId::none}) {
       counts[edge].had += had;
-      counts[edge].missing += missing;
+      counts[edge].missing += missing[&life];
     }
     first = std::min(first, *life.told);
   }
@@ -222,7 +225,9 @@ std::optional<Stamp> Attendance::stranded(const Roster& roster, const Audience& 
 bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& moment) {
   const Audience audience(roster, moment);
   bool outage = false;
+  absl::flat_hash_set<std::pair<const Roster::Life*, bool>> seen;
   for (const Missing& voter : audience.missing) {
+    if (!seen.emplace(voter.life, voter.stranded).second) continue;
     const NodeId edge = voter.life->edge;
     if (voter.stranded) sought_.insert(edge);
     // An edge that no node reaches may be running yet, and hold their votes.
