@@ -1344,7 +1344,7 @@ TEST(Roster, IsStatedOnlyAfterATimedClose) {
   EXPECT_EQ(await_final(cluster, battle)->voter_count, std::nullopt);
 }
 
-// Its edge has the picture at hand, and dies as soon as the viewer has it or an answer.
+// Its edge has the picture at hand but no way out, and dies as soon as the viewer has it or an answer.
 TEST(Roster, HasAViewerBeforeItsJoinOrItsFirstVoteIsAnswered) {
   for (const bool watches : {true, false}) {
     Cluster cluster;
@@ -1356,6 +1356,7 @@ TEST(Roster, HasAViewerBeforeItsJoinOrItsFirstVoteIsAnswered) {
       if (cluster.sim().running(node_id("edge2"))) cluster.crash(node_id("edge2"), Crash::power);
     };
     viewer.after_answer = [&](const client::Cast&, VoteAnswer) { viewer.after_segment(); };
+    block_edge2(cluster, watches);
     watches ? viewer.join(battle, {}) : viewer.resend({.battle = battle, .vote = {{1, 1}, 0}});
     EXPECT_EQ(await_final(cluster, battle)->voter_count, (VoterCount{6, 1, 1})) << watches;
   }
