@@ -1,5 +1,7 @@
 # The close hears the voters
 
+*Release 0.9.0 replaced the samples by [a roster](roster.md). The order of promises still holds.*
+
 The close used to judge by TCP's acknowledgements on an edge's 16 newest sockets. That erred both ways. A proxy, a full link and an idle edge all passed for a working way, and one spectator could pass for an outage.
 
 ## The order of promises

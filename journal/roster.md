@@ -1,0 +1,71 @@
+# A roster makes the close's answer true
+
+## The problem
+
+Timely votes could miss a result that was called `exact` and said nothing of it. Up to 0.8.0, one estimate decided both how long the close waited and whether its answer was true: a sample of 64 voters
+([hearing-the-voters.md](hearing-the-voters.md)). The sample died with its edge, so a census kept it on the stage. The census died with the stage, so a turnout kept its size in the log. Four rounds of such patches left
+four lines in the README, and each patch bred the next. Cut-off voters look like phones in pockets, so no wait can be right every time.
+
+The sample also had a bug of its own. A socket kept its last pong across battles, so an audience that had just moved on seemed long silent, and a calm close came 3 s late.
+
+## The options
+
+They were compared in a throwaway model before anything was built: 17 stories of faults, 1,500 histories each, with 1 to 2,000 viewers. Most stories are harsh, so these are no field rates. The old rule was ported by reading.
+
+| Rule | Votes missing silently | Missing at all | Wrongly `forced` | Mean delay |
+|---|---|---|---|---|
+| The samples | 6,827 | 7,435 | 303 | 8.3 s |
+| A ticket for each socket, wait for a majority | 4,056 | 7,215 | 2,119 | 11.7 s |
+| Tickets, wait while the winner is open | 3,890 | 4,891 | 8,844 | 26.7 s |
+| A roster, waiting only for a majority | 0 | 6,825 | 221 | 8.8 s |
+| **A roster, also waiting for a lost edge's voters** | **0** | **6,010** | **264** | **10.0 s** |
+
+Tickets lost since one token gets a ticket at every edge, and released clients show none when they move. `exact` cannot mean that nobody is unheard, since that held in only 18% of the model's calm battles. So the count is a number beside the outcome.
+
+## What was built, where it differs from the model
+
+| Choice | Why |
+|---|---|
+| A report holds absolute values: an edge's totals, and whole entries | The plan had increments, which must be applied exactly once. With absolute values any report may be lost or repeated, so one can also ride in a mark when the usual way is cut |
+| An entry for each name and edge, not for each name | Nothing orders two edges' words about one voter. A second connection that closes would otherwise have overwritten a first that lives |
+| An unknown name that resumes is a run | The model left out a spectator who signs in as it moves. Its votes could have gone missing uncounted |
+| A socket with doubled votes begins no run | Every voter who races to another edge sends its votes ahead of its Join. That made a second run under its name, and so left all movers of a finale unheard |
+| No run begins later than 4 s after zero | Otherwise each viewer who joins just before the close is unheard, with no fault |
+| The last ping clears only a screen that has been sent zero | A ping overtakes segments that the edge holds back |
+| On a crowded edge the last ping goes with the next segment | A send of its own for each viewer would be a burst of CPU in the finale. The close waits up to 0.4 s for single voters who are still answering |
+| Runs under names that are not kept are counted by their edge alone | They can then only be overstated |
+
+Clearings by Leave and by the last ping are counted apart, and have separate flags. Added voting time must void the second kind, and let the runs count that began late.
+
+## What it gains and costs
+
+Six stories that were known bugs now pass as written, and 15 others check the count. The source is about 200 lines shorter, where the plan had hoped for 1,000: the wait for HLS players and the exact counting took the rest.
+The close after a move from another battle is 0.06 s late, where it was 3 s.
+
+The feared cost was the Join's commit. It does not show, since a joining viewer waits longer for a new battle's first segment. This is `peak.toml` at 0.001, in which the top battle's audience moves on, with thin media over loopback on four cores
+of a busy machine. The programs alternated, and the new one has this release's other changes too.
+
+| | 0.8.0 | With the roster |
+|---|---|---|
+| `join_p99_s` | 0.532, 0.532, 0.532 | 0.528, 0.528, 0.528 |
+| `final_p99_s` | 1.29, 1.28, 1.25 | 1.26, 1.28, 1.28 |
+| Edges' CPU seconds | 24.4, 22.7, 22.0 | 24.7, 24.8, 20.1 |
+| Stages' CPU seconds | 10.7, 9.4, 9.1 | 10.9, 10.6, 8.1 |
+
+A throwaway benchmark applied 1.1 million joins from 1,000 edges to one roster, in 20,000 reports. That took 71 ms in all, and 3.9 ms for the longest step. The roster then had 34,000 entries in 1.5 MB. Counting it took 3 ms,
+and one look by the wait 7 to 16 ms. No run of real processes has had enough voters to halve a roster.
+
+## What went wrong on the way
+
+- Entries are dated by their report's arrival, so two reports can differ by a millisecond. A renewed token then overlapped its successor, eight voters passed for sixteen, and they outnumbered twelve who were cut off. One who has left now counts as heard until half a second before.
+- A close with two kinds of link cut came 1.4 s late, and we took it for the new wait. It was a vote that had reached an edge before its battle did, and was looked at only once a second. It is now checked when the battle arrives.
+- Four of 120 seeds stated an unheard voter where the judge saw a calm battle. The count was right: a stalled viewer had resent a duplicate for a battle that it did not watch.
+- A model-made review found that nothing reopened a cleared run. A viewer who resumed after the close code 1001, or voted after signing off, could lack a timely vote while nobody was unheard. The spin model has no such step. A name now counts again if its last socket is a resumed one that was not cleared, and a later use over HTTP takes a sign-off back.
+- The test for the Join's wait passed with that wait taken out, since the report still left before the edge died. The edge now has no way out.
+
+## What stays
+
+- A cut-off minority's votes still miss an `exact` result, which now counts their voters. A majority that vanishes still forces the close.
+- Beyond 65,536 entries the wait goes by a sample of the names. A lost edge with few of such a battle's voters may then have under four in it, where 0.8.0 traced 16 for each edge.
+- Devices that share a name are one voter over HTTP, so one's sign-off clears them all. Keying by the token would instead leave every renewed token unheard.
+- A lost edge still moves the deadline by 4.5 s. Clearing a run as soon as its own screen has shown zero might end that sooner. It was not tried.
