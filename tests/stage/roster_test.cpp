@@ -78,6 +78,7 @@ TEST_F(RosterCount, StaysWholeBeyondTheNamesThatItKeeps) {
   constexpr uint64_t kLives = 300;
   for (uint64_t life = 1; life <= kLives; ++life) {
     std::vector<std::pair<roster::Name, Entry>> entries;
+    entries.reserve(kEach);
     for (uint64_t voter = 0; voter < kEach; ++voter)
       entries.emplace_back(mix64(life, voter), life % 2 == 0 ? kJoined : Entry{.flags = Entry::kHttp});
     report(life, {.began = life % 2 == 0 ? kEach : 0}, std::move(entries));
