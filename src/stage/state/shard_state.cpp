@@ -4,6 +4,7 @@
 
 #include "base/wire.h"
 #include "common/battles/rules.h"
+#include "stage/state/earlier_voters.h"
 #include "stage/state/thaw.h"
 
 namespace duelcast::stage {
@@ -129,9 +130,17 @@ class ShardState::Applier {
     if (staged != nullptr && staged->spill(step.outlets)) changed(*staged);
   }
 
-  void operator()(const step::NoteVoters& /*step*/) {}
+  void operator()(const step::NoteVoters& step) {
+    Staged* staged = find(step.serial);
+    if (format_ == 8 && staged != nullptr && staged->battle.phase == Phase::voting)
+      earlier_voters::note_all(staged->roster, step.voters);
+  }
 
-  void operator()(const step::NoteSocketVoters& /*step*/) {}
+  void operator()(const step::NoteSocketVoters& step) {
+    Staged* staged = find(step.serial);
+    if (staged != nullptr && staged->battle.phase == Phase::voting)
+      earlier_voters::note_on_sockets(staged->roster, step.voters, roster::Stamp(step.counted_ms));
+  }
 
   void operator()(const step::NoteRoster& step) {
     const roster::Report& report = step.report;
@@ -316,6 +325,8 @@ class ShardState::Applier {
     for (Seat seat = 0; seat < kSeats; ++seat) {
       if ((step.skips >> seat & 1U) != 0) staged->timeline.skip(seat);
     }
+    if (format_ >= 9 && staged->battle.phase == Phase::voting)
+      earlier_voters::enroll(staged->roster, roster::stamp_of(staged->age()));
     const uint64_t version = staged->battle.version;
     cut(*staged, step, cut_ms);
     staged->cut_at = now_;
@@ -552,11 +563,16 @@ void ShardState::restore(std::vector<Bytes> pieces, Time now) {
     } else if (format == 3) {
       add(frozen::thaw(reader.get<frozen::format3::BattleState>()), now);
     } else {
-      add(format == 4 ? frozen::thaw(reader.get<frozen::format4::BattleState>()) : reader.get<BattleState>(),
+      Staged& staged = add(
+          format == 4 ? frozen::thaw(reader.get<frozen::format4::BattleState>()) : reader.get<BattleState>(),
           now);
       // Those formats had estimates of its voters here.
-      if (format == 7 || format == 8) reader.get<uint32_t>();
-      if (format == 8) reader.get<std::pair<uint32_t, uint64_t>>();
+      const auto all = format == 7 || format == 8 ? reader.get<uint32_t>() : 0;
+      if (format != 8) continue;
+      const auto [on_sockets, counted_ms] = reader.get<std::pair<uint32_t, uint64_t>>();
+      if (staged.battle.phase != Phase::voting) continue;
+      earlier_voters::note_all(staged.roster, all);
+      earlier_voters::note_on_sockets(staged.roster, on_sockets, roster::Stamp(counted_ms));
     }
   }
 }
