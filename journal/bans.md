@@ -12,6 +12,7 @@ The difficulty is that the next battle lives in another shard, may be named befo
 
 Only the last was built. A ban commits in its battle, and the answer shows that battle's `next`. A call that names a next battle commits, and its answer shows the bans.
 Both are entries of one log, so the later sees the earlier. Its edge then bans down the chain before it answers, and a failure on the way is a 503, which the caller repeats.
+A caller that does not, because the battle shows its `next` already, leaves the bans behind. The manual says so.
 Bans only add up, so they need no `If-Match` and a late copy does no harm. That is also why none can be lifted: an unban would need an order across shards.
 
 A battle holds a 64-bit hash for each `sub`, so its list cannot be read back. It travels with every change of the battle to every node that watches it, which is why it ends at 1,000, or 9 KB.

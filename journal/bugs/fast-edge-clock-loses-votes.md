@@ -13,10 +13,18 @@ Between two machines, the third opinion is the edge's own clock as it ran before
 **What no node can know.** Take a lone machine whose clock steps two hours on, and a token that expired an hour ago by that clock. If the clock was slow and has been put right, the token must be refused. If it was right, the token is fresh and must vote.
 The machine sees the same in both. So does one of two that starts ahead, which may as well be right beside one that is behind. Two tests asked for the impossible here, and were expected to fail.
 
-**The platform as a witness.** Its clock dates the tokens, so it now counts as one more and wins a tie. It is read from `Duelcast-Timestamp` on calls with the platform's key, and from the `Date` of the webhook's answers.
+**The platform as a witness.** Its clock dates the tokens, so it now counts as one more and wins a tie. It is read from `Duelcast-Timestamp` on calls with the platform's key.
 A call's own `Date` header was rejected, since a back end that sends a wrong one today would begin to revive tokens. A reading within 5 s of the edge's clock counts as agreeing, so that whole seconds and slow calls lengthen no token.
-A call that was held up for longer lengthens them by that much until the next reading. A reading lapses after an hour. In a fleet of one or two machines, the node that has the newest tells the edges once a second.
+A reading lapses after an hour. In a fleet of one or two machines, the node that has the newest tells the edges once a second.
 Without any, the clock is an assumption in the guarantees. `TokenClock.ThePlatformTells*` and `Door.OnlyThePlatformsTimestamp*` replace the two tests, and the first was seen to fail.
+
+**Two ways in which that revived tokens,** found by a model-made review on one machine with a right clock:
+
+- The `Date` of the webhook's answers was a reading too. A receiver that was two hours slow made the edges take expired tokens, with nothing configured. The receiver need not be the machine that dates the tokens, so this source is gone.
+- The newest reading won, so a call that was held up for an hour set the clock back by an hour. A reading is only a lower bound, so one that is 5 s behind the last is now ignored. The timely retry of a given-up call thus overrules it in either order.
+  A reading that is wrongly ahead now holds for its hour, which at worst leaves the edge with its own clock. Only a late call with no timely one in the hour before it still lengthens tokens, until the next call.
+
+`tests/integration/witnesses.test.js` has both.
 
 **Test.** `TokenClock.OneMachinesWrongClockMovesNoOtherAndIsOutvotedIfItIsAhead`.
 

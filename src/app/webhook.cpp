@@ -58,7 +58,6 @@ void WebhookSender::post(const Battle& battle, std::function<void(bool)> done) {
   ++open_;
   call_http(io_, std::move(call), [this, done = std::move(done)](const Result<HttpAnswer>& answer) {
     --open_;
-    if (answer && answer->date_ms) platform_clock_.hear(*answer->date_ms);
     done(note(trouble_with(answer)));
   });
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "common/clocks/platform_clock.h"
 #include "contracts/model/battle.h"
 #include "fleet/fleet_file.h"
 #include "runtime/net/http_call.h"
@@ -25,7 +24,6 @@ class WebhookSender {
 
   boost::asio::io_context& io_;
   Node& node_;
-  PlatformClock platform_clock_{node_};
   std::optional<Webhook> webhook_;
   TlsContext tls_;
   size_t open_ = 0;

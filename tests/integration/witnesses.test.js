@@ -5,11 +5,17 @@ import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { stringify } from "smol-toml";
 import { binary, Cluster, until } from "../support/cluster.js";
 
-test("a machine that is two hours ahead takes tokens by the date of its webhook's answers", async (t) => {
-  const platform = createServer((_request, response) => response.end());
+const HOUR_MS = 3_600_000;
+
+/** A fleet of one machine with a battle. Its clock and that of its webhook's receiver are off by so much. */
+async function loneMachine(t, { aheadMs = 0, receiverBehindMs = 0 }) {
+  const platform = createServer((_request, response) =>
+    response.setHeader("Date", new Date(Date.now() - receiverBehindMs).toUTCString()).end(),
+  );
   await once(platform.listen(0, "127.0.0.1"), "listening");
   t.after(() => platform.close());
   // `duelcast up` plans each node as a machine of its own.
@@ -23,7 +29,7 @@ test("a machine that is two hours ahead takes tokens by the date of its webhook'
   const file = join(cluster.folder, "data", "fleet.toml");
   mkdirSync(dirname(file));
   writeFileSync(file, stringify(fleet));
-  cluster.setClock(Date.now() + 7_200_000);
+  cluster.setClock(Date.now() + aheadMs);
   const found = async () => (await once(cluster.spawn(binary, ["found", "--fleet", file]), "exit"))[0] === 0;
   await Promise.all([cluster.start(), until("the founding", found)]);
   const battle = await cluster.create(["Ana", "Bo"]);
@@ -33,8 +39,34 @@ test("a machine that is two hours ahead takes tokens by the date of its webhook'
       cluster.edges.map(async (edge) => (await fetch(`${edge}/v1/battles/${battle}?token=${token}`)).status),
     );
   };
-  assert.deepEqual(new Set(await statuses(600)), new Set([401]));
+  const state = async (edge, ms) => {
+    const key = fleet.secrets.platform_keys[0];
+    const headers = { Authorization: `Bearer ${key}`, "Duelcast-Timestamp": String(Math.floor(ms / 1000)) };
+    assert.equal((await fetch(`${cluster.edges.at(edge)}/v1/battles/${battle}`, { headers })).status, 200);
+  };
+  return { cluster, battle, statuses, state };
+}
+
+test("neither a webhook's slow clock nor a call that was held up revives a token", async (t) => {
+  const { cluster, battle, statuses, state } = await loneMachine(t, { receiverBehindMs: 2 * HOUR_MS });
+  // The edges tell each other once a second.
+  const assertExpired = async (story) => {
+    await sleep(1500);
+    assert.deepEqual(new Set(await statuses(-10)), new Set([401]), story);
+  };
   await cluster.call("POST", `battles/${battle}/close`);
+  await until("the webhook", () => cluster.webhookPosts("delivered"));
+  await assertExpired("the webhook");
+  await state(0, Date.now());
+  await assertExpired("a timely call");
+  for (const edge of [0, -1]) await state(edge, Date.now() - HOUR_MS);
+  await assertExpired("a late call");
+});
+
+test("a machine that is two hours ahead takes tokens by the platform's timestamp", async (t) => {
+  const { statuses, state } = await loneMachine(t, { aheadMs: 2 * HOUR_MS });
+  assert.deepEqual(new Set(await statuses(600)), new Set([401]));
+  await state(0, Date.now());
   await until("every edge to take the token", async () => (await statuses(600)).every((status) => status === 200));
   assert.deepEqual(new Set(await statuses(-10)), new Set([401]));
 });

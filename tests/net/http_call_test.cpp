@@ -57,16 +57,6 @@ TEST_F(HttpCalls, APostArrivesAsItWasGiven) {
   EXPECT_EQ(answer->body, "no");
 }
 
-TEST_F(HttpCalls, TheDateIsReadWithOrWithoutTheBody) {
-  const auto dated =
-      serve(answering(HttpResponse::text("").with_header("Date", "Fri, 15 Jan 2027 08:00:00 GMT")));
-  const auto garbled = serve(answering(HttpResponse::text("").with_header("Date", "soon")));
-  for (const bool status_only : {false, true}) {
-    EXPECT_EQ(call({.url = url_of(*dated), .status_only = status_only})->date_ms, 1'800'000'000'000U);
-    EXPECT_EQ(call({.url = url_of(*garbled), .status_only = status_only})->date_ms, std::nullopt);
-  }
-}
-
 TEST_F(HttpCalls, AFailureNamesItsCause) {
   auto server = serve([](const HttpRequest&, const Respond&) {});
   EXPECT_EQ(body_or_trouble(url_of(*server), 50ms), "no answer in time");

@@ -27,6 +27,8 @@ PlatformClock::PlatformClock(Node& node) : node_(node) {
 }
 
 void PlatformClock::hear(WallMs wall_ms) {
+  // A call may have been held up for any time, so only a later reading overrules another.
+  if (const std::optional<WallMs> known = now(); known && wall_ms + kSlack / 1ms <= *known) return;
   read_ms_ = wall_ms;
   read_at_ = node_.now();
   if (!tell_.pending()) tell_.set_soon();

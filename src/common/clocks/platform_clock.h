@@ -10,10 +10,13 @@ class PlatformClock {
  public:
   // A reading counts for this long, so that a wrong one passes.
   static constexpr Duration kKept = 1h;
+  // The platform states whole seconds, which take a while to come. A reading agrees with a time that is less
+  // than this after it.
+  static constexpr Duration kSlack = 5s;
 
   explicit PlatformClock(Node& node);
 
-  // The platform has just stated its time.
+  // The platform has stated its time.
   void hear(WallMs wall_ms);
   // Empty without a reading.
   std::optional<WallMs> now() const;

@@ -139,8 +139,7 @@ WallMs EdgeLoads::token_clock() const {
     if (node_.now() < reading.second + kClockKept) add(reading);
   }
   if (const std::optional<WallMs> platform = platform_.now()) {
-    // It states whole seconds, which take a while to come.
-    const bool agrees = *platform + kClockKept / 1ms > own;
+    const bool agrees = *platform + PlatformClock::kSlack / 1ms > own;
     clocks.insert(clocks.end(), clocks.size() == 1 ? 2 : 1, agrees ? own : *platform);
   }
   if (clocks.size() == 2) add(agreed_);

@@ -29,8 +29,6 @@ struct HttpCall {
 struct HttpAnswer {
   unsigned status = 0;
   std::string body;
-  // Its `Date` header, which has whole seconds.
-  std::optional<WallMs> date_ms;
 };
 
 // Replies later on `io`, with `timeout` or `unavailable` if no whole answer came. If the name has several

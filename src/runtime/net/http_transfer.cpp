@@ -13,13 +13,6 @@ std::string numeric_host(const curl_sockaddr& address) {
   return text.data();
 }
 
-std::optional<WallMs> date_of_answer(CURL* handle) {
-  curl_header* date = nullptr;
-  if (curl_easy_header(handle, "Date", 0, CURLH_HEADER, -1, &date) != CURLHE_OK) return std::nullopt;
-  const time_t seconds = curl_getdate(date->value, nullptr);
-  return seconds < 0 ? std::nullopt : std::optional(static_cast<WallMs>(seconds) * 1000);
-}
-
 }  // namespace
 
 void HttpTransfer::set(CURLoption option, auto value) {
@@ -113,7 +106,6 @@ std::optional<Result<HttpAnswer>> HttpTransfer::finish(CURLcode code) {
     const char* host = nullptr;
     curl_easy_getinfo(handle(), CURLINFO_PRIMARY_IP, &host);
     known_ = {.answering = host};
-    answer_.date_ms = date_of_answer(handle());
     return std::move(answer_);
   }
   for (const std::string& host : std::exchange(dialled_, {})) {
