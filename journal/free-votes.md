@@ -15,6 +15,7 @@ Only the last was built. The edge names such a vote by keyed 64-bit hashes of th
 its counts from a snapshot's records, which are still shared without a copy. Among ten million viewers, two share a hash and thus a limit in one battle of about 100,000.
 
 The price is that the name includes the viewer. One ID under two subs is two votes, each within its own limit. A free vote without a `sub` is refused, also the platform's, or the limit would have a way round it.
+An edge that kept votes while the stage was away still told them apart by ID alone, and so dropped a second viewer's (`tests/bugs/votes/kept-votes-share-an-id.py`).
 
 ## Spills
 

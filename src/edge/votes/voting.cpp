@@ -36,6 +36,9 @@ bool can_route(const Battle& battle, std::span<const Vote> votes) {
   return !awaits_final(battle) && all_hosts_below(battle.hosts.size(), votes);
 }
 
+// In a battle that limits free votes, each person has IDs of her own.
+VoteId key_of(const Vote& vote, const Grant& grant) { return {vote.id.low ^ grant.person, vote.id.high}; }
+
 // Puts together answers that come in pieces.
 class Gathering {
  public:
@@ -152,7 +155,7 @@ void Voting::keep(const Battle& battle) {
 // No answer ever comes from a cell that the fleet lacks.
 void Voting::keep_unchecked(const BattleId& id, const Unchecked& unchecked) {
   if (node_.fleet().find_cell(id.shard.cell) == nullptr || !router_.reserve(1)) return;
-  if (!unchecked_[id].emplace(unchecked.vote.id, unchecked).second) router_.release(1);
+  if (!unchecked_[id].emplace(key_of(unchecked.vote, unchecked.grant), unchecked).second) router_.release(1);
   if (!review_kept_.pending()) review_kept_.set_in(deadline::kVoteRetry);
 }
 
@@ -185,7 +188,8 @@ void Voting::check(const BattleId& id, const VoteId& vote) {
         const bool listed = node_.fleet().find_cell(id.shard.cell) != nullptr;
         if (!copy && verdict_for(copy.error().code) == Verdict::retry && listed) return;
         const auto votes = unchecked_.find(id);
-        if (votes == unchecked_.end() || votes->second.erase(unchecked.vote.id) == 0) return;
+        if (votes == unchecked_.end() || votes->second.erase(key_of(unchecked.vote, unchecked.grant)) == 0)
+          return;
         if (votes->second.empty()) unchecked_.erase(votes);
         router_.release(1);
         if (const auto vote = copy ? unchecked.vote_in(*(*copy)->battle) : std::nullopt)
@@ -264,7 +268,12 @@ void Voting::cast_in(const Battle& battle, uint64_t person, std::span<const Vote
   std::vector<size_t> places;
   for (size_t place = 0; place < votes.size(); ++place) {
     const Vote& vote = votes[place];
-    if (vote.host >= battle.hosts.size()) continue;
+    if (vote.host >= battle.hosts.size()) {
+      // She may yet be seated, and an earlier attempt then count. So nothing may invite a refund.
+      if (vote.gift != 0 && vote.host < kMaxHosts && battle.phase == Phase::voting)
+        answers[place] = {Verdict::retry};
+      continue;
+    }
     const bool limited = quota && vote.gift == 0;
     answers[place] = {Verdict::forbidden};
     if (limited && (person == 0 || quota == 0)) continue;
