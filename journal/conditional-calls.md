@@ -40,6 +40,7 @@ The stamp has the battle's ID mixed in, so a back end that confuses two battles'
 - **Weak tags pass.** HTTP compares `If-Match` strongly, but nginx's and HAProxy's gzip weaken an `ETag`, and Apache and Caddy append to it.
 - **A create's `next`** is in its one log entry. A repeat with another `next` is a `conflict`, unless the battle has that one by now. Answering 200 would hide that nothing changed.
 - **A gift for a guest who is not seated** is `unavailable` until the close. That needs no order at all: no answer invites a refund while an earlier attempt can still count. The price is that a mistyped host is retried until the close.
+  The bulk socket was left out at first, since only a seating gives a host's number. But the next number is easy to foresee, and a refused gift of 1,000 points was in the final. It answers `retry` now (`tests/bugs/votes/early-bulk-gift.py`).
 
 ## The recipes
 
@@ -67,7 +68,8 @@ Directly, the gain is the fence's round trip and the probe. Behind nginx it is a
 ## What it costs
 
 - Back ends that change a thing twice must send the header, or get 428.
-- A battle that runs across the upgrade starts with no revisions, so the first call about each thing after it is served without a tag.
+- A battle that runs across the upgrade has no revisions, so every change of it needs a tag. At first it took one call about each thing without. But a proxy or a cut can hold a given-up call through the upgrade,
+  and 0.8.0 stored no trace of a later call that changed nothing. A model-made review found that (`tests/fixtures/open.test.js`).
 - A frozen edge's share of calls now fails once in 10 s behind nginx, and the caller repeats them. nginx used to hide that.
 
 ## What went wrong on the way

@@ -69,7 +69,8 @@ class WinnersInALog : public testing::Test {
   void finalize(Format format) { apply(format, stage::step::Finalize{serial()}); }
   void remove_host_0(Format format) {
     apply(format, stage::step::RunCommand{.battle = kId,
-                                          .command = command::UnseatHost{small_spec().hosts[0].id, true}});
+                                          .command = command::UnseatHost{small_spec().hosts[0].id, true},
+                                          .seen = shard.find(kId)->revisions.tag(kId)});
     EXPECT_TRUE(shard.find(kId)->battle.hosts[0].removed);
   }
   HostSet winners() const { return shard.find(kId)->battle.winners(); }

@@ -16,9 +16,9 @@ Refusal out_of_order(const Thing& thing, bool has_tag) {
             "If-Match is not from after the last call about " + to_string(thing) +
                 ": if you still want this change, send it with this answer's ETag"};
   }
-  return {
-      Code::precondition_required,
-      to_string(thing) + " has had a call, so this one needs the header If-Match, with the battle's ETag"};
+  return {Code::precondition_required,
+          to_string(thing) +
+              " may have had a call, so this one needs the header If-Match, with the battle's ETag"};
 }
 
 // A caller may go by these refusals, though the battle can change so that an earlier attempt would be served.
@@ -33,8 +33,10 @@ void Revisions::guard(const Battle& battle, const command::Command& command,
                       const std::function<void()>& run) {
   const std::optional<Thing> thing = thing_of(command);
   if (!thing) return run();
+  // Formats before 9 kept no revisions, so any thing of such a battle may have had a command.
+  const bool dated = seen || battle.ballot.kinds_apart;
   try {
-    if (!is_current(battle.id, *thing, seen) && !wish_holds(battle, command))
+    if (!(dated && is_current(battle.id, *thing, seen)) && !wish_holds(battle, command))
       throw out_of_order(*thing, seen.has_value());
     run();
   } catch (const Refusal& refusal) {
