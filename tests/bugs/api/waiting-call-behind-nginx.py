@@ -9,7 +9,7 @@ from rig import CONTROL, wait
 def case(cluster):
     cluster.up()
     start_nginx(cluster)
-    failures, headers = [], {"Authorization": f"Bearer {cluster.key}", "If-Match": ""}
+    failures, repeats, headers = [], [], {"Authorization": f"Bearer {cluster.key}", "If-Match": ""}
 
     def call(story, method, path, body=None, connected=lambda: None):
         # The recipe leaves a paused edge out once a call has failed there, and the caller repeats that call.
@@ -25,6 +25,7 @@ def case(cluster):
             status, took = answer.status, time.monotonic() - began
             if status != 503:
                 break
+            repeats.append(path)
         if status != 200 or story == "pause" and took > 3.9:
             failures.append(f"{story}: {path.split('/')[-1]} got {status} after {took:.1f} s")
 
@@ -47,6 +48,8 @@ def case(cluster):
         call("pause", "POST", f"{at}/hosts/ana/{command}")
     for _ in range(4):
         call("pause", "POST", f"{at}/votes", gift())
+    if len(repeats) > 1:
+        failures.append(f"pause: {len(repeats)} calls met the paused edge")
     fault(cluster.edges[0], signal.SIGCONT)
     time.sleep(0.5)  # for the call that waited there
 
