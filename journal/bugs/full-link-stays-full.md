@@ -1,6 +1,6 @@
 # A link that is nearly full can stay full after a hiccup
 
-Closed. What seemed to be left was the test: see the last section.
+Open. It was once taken for a fault of the test: see the last two sections.
 
 ## The first loop
 
@@ -62,13 +62,31 @@ The use is measured over 5 s, and a machine that later leads a battle can need h
 
 `FullLinks.*ThoughNearlyAllWasInUse` takes a wait that runs out for the known bug only if a link has filled again meanwhile. Any other exception fails it.
 
-## The fleets that stayed full had no room
+## Some fleets that stayed full had no room
 
-That guess was right. With no limit and no hiccup, the busiest link of ten seeds reached up to 1.39 times the 5 s that the test took as its level, and "85%" gave it a budget of 1.18.
+That guess was right in part. With no limit and no hiccup, the busiest link of ten seeds reached up to 1.39 times the 5 s that the test took as its level, and "85%" gave it a budget of 1.18.
 Of those ten seeds, three stayed full for a minute after the hiccup. Their calm levels reached 1.24 to 1.31.
 
 With the use taken from the busiest 5 s of 30, none of 32 seeds stayed full at 85%. Six had a long queue at one look in the minute after the hiccup, and none at two.
-The two tests that were expected to fail are now one that measures so. It demands 5 s of rest from within 20 s, progress, and no more than 1.1 times the packets over its 16 seeds together.
-A crowd that drifts can fill a link for a moment at any time, so it no longer demands that the rest falls in one fixed span.
+The two tests that were expected to fail were replaced by one that measured so. It demanded 5 s of rest from within 20 s, progress, and no more than 1.1 times the packets over its 16 seeds together.
+A crowd that drifts can fill a link for a moment at any time, so it did not demand that the rest falls in one fixed span.
 
 On real TCP a link did stay full, for another cause: [a queue that loses nothing](../load-follows-capacity.md#a-standing-queue-is-a-jam).
+
+## Others stay full although they have room
+
+A model-made review repeated that experiment, and looked at the queues once a second for 40 s.
+
+| The budget is 1.18 times | Hiccup | Seeds | Full between 20 and 25 s | Full for 20 s on end | Over 1.1 times the packets |
+|---|---|---|---|---|---|
+| No budget | No | 16 | 0 | 0 | 4 |
+| The first 5 s | No | 16 | 5 | 3 | 9 |
+| The first 5 s | Yes | 16 | 5 | 4 | 5 |
+| The busiest 5 s of 30 | No | 32 | 6 | **0** | 4 |
+| The busiest 5 s of 30 | Yes | 32 | 4 | **3** | 4 |
+
+So the first two tests do measure drift too, and `CarryNoMorePacketsAfterAHiccup` fails with no budget at all. But the last two rows show the bug.
+Seed 1 needs 1.01 times its level without a budget, and has a queue for 4 s with one. After the hiccup it is full from the third look to the last, and so is seed 29 from the first.
+
+The replacement was not as strict: its budget was larger, its rest could fall anywhere, and a mean over 16 seeds hid any one seed's rise. It also failed on seed 1 a quarter of an hour later, after changes that had nothing to do with links.
+That none of 32 seeds had stayed full was chance. Both old tests are back, and `FullLinks.*TheirBusiestSecondsLeftRoom` adds the larger budget. All three are expected to fail. Which packets keep those links full was not traced.

@@ -1,6 +1,7 @@
 // Nodes that are short of CPU while others have room, and fleets that are short as a whole.
 #include "contracts/model/deadlines.h"
 #include "sim/delivery.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -214,24 +215,37 @@ TEST_F(ASlowMixer, KeepsItsRenditionsAndIsSoonLeftAloneIfAllAreBusy) {
   EXPECT_EQ(cluster->switch_to(*people.front(), {0, 1}), Code::ok);
 }
 
-TEST_F(Capacity, AMixerWhoseThreadsSlowDownHandsOnRenditionsBeforeAnyPictureIsLost) {
-  BattleSpec spec = thin_battle(6);
-  // Too costly to share a trip to a worker.
-  spec.media.rung_bits_per_s = {40'000, 40'000, 40'000, 40'000};
-  spec.media.mix_cpu_us = 4'100;
-  start({.edges = 2, .relays = 0, .mixers = 3, .stage_cells = 1, .tally_cells = 1}, spec);
-  std::vector<SimViewer*> people(20);
-  for (size_t i = 0; i < people.size(); ++i)
-    people[i] = &cluster->join(battle, {static_cast<Focus>(i), 0}, i % 2);
-  const NodeId victim = cluster->busiest(Role::mixer, battle);
-  // It has time for seven pictures in ten.
-  const auto work = Duration(500ms) * 10 / 7 / static_cast<int>(metric(victim, "subscriptions"));
-  cluster->sim().work_time = [=](NodeId id, Workers workers) {
-    return id == victim && workers == Workers::mixing ? work : 1ms;
-  };
-  EXPECT_LT(longest_wait(people, 4s), 1500ms);
-  EXPECT_LT(longest_wait(people, 5s), 800ms);
-  EXPECT_EQ(cluster->total(Role::edge, "bridges_sent_total"), 0);
+class SlowThreads : public Capacity {
+ protected:
+  // The busiest mixer has time for so many pictures in ten.
+  void expect_no_loss_with_time_for(int pictures) {
+    BattleSpec spec = thin_battle(6);
+    // Too costly to share a trip to a worker.
+    spec.media.rung_bits_per_s = {40'000, 40'000, 40'000, 40'000};
+    spec.media.mix_cpu_us = 4'100;
+    start({.edges = 2, .relays = 0, .mixers = 3, .stage_cells = 1, .tally_cells = 1}, spec);
+    std::vector<SimViewer*> people(20);
+    for (size_t i = 0; i < people.size(); ++i)
+      people[i] = &cluster->join(battle, {static_cast<Focus>(i), 0}, i % 2);
+    const NodeId victim = cluster->busiest(Role::mixer, battle);
+    const auto work = Duration(500ms) * 10 / pictures / static_cast<int>(metric(victim, "subscriptions"));
+    cluster->sim().work_time = [=](NodeId id, Workers workers) {
+      return id == victim && workers == Workers::mixing ? work : 1ms;
+    };
+    EXPECT_LT(longest_wait(people, 4s), 1500ms);
+    EXPECT_LT(longest_wait(people, 5s), 800ms);
+    EXPECT_EQ(cluster->total(Role::edge, "bridges_sent_total"), 0);
+    Capacity::TearDown();
+  }
+
+  // The promises have been checked.
+  void TearDown() override {}
+};
+
+TEST_F(SlowThreads, MakeAMixerHandOnRenditionsBeforeAnyPictureIsLost) { expect_no_loss_with_time_for(7); }
+
+TEST_F(SlowThreads, LoseNoPictureThoughTheySlowDownByMore) {
+  EXPECT_KNOWN_BUG(expect_no_loss_with_time_for(6), "was sent a bridge");
 }
 
 TEST_F(Capacity, ASlowRelayHandsOnRenditions) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/cluster.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -108,6 +109,16 @@ TEST_F(AmongNeighbours, OneMomentOfLossOnItsOwnLinkPoolsTheVotesButNoneOnAPeersD
   finale(5s);
   lose_packets_at(edge);
   EXPECT_LT(writes_while_late_by(0ms), 2.7);
+}
+
+TEST_F(AmongNeighbours, ALastingLagOnLinksWithRoomPoolsNoVotes) {
+  cluster.lag(65ms);
+  cluster.run_for(1min);
+  finale(6s);
+  EXPECT_KNOWN_BUG(EXPECT_GT(writes_while_late_by(0ms), 6), "writes_while_late_by");
+  cluster.lag(0ms);
+  finale(13s);
+  EXPECT_GT(writes_while_late_by(0ms), 6);
 }
 
 TEST(AStoppedEdge, RefusesATapThatLayUnreadBeforeItsClientGivesUp) {
