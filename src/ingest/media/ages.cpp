@@ -1,5 +1,8 @@
 #include "ingest/media/ages.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace duelcast::ingest {
 namespace {
 
@@ -7,8 +10,33 @@ namespace {
 constexpr Duration kLongestHold = 300ms;
 // A busy camera or encoder leaves out frames for so long, which damages none.
 constexpr Duration kLongestSkip = 400ms;
+// A stream keeps pace if the promptest packets of so many spells in a row are about equally late.
+constexpr Duration kSpell = 1s;
+constexpr size_t kSpells = 3;
+constexpr Duration kJitter = 50ms;
 
 }  // namespace
+
+Time SenderClock::due(Duration place, Time now) {
+  // No backlog makes timestamps fall, so the clock has been set back.
+  if (const Duration fall = std::exchange(last_place_, place).value_or(place) - place; fall > 0us) {
+    least_ += fall;
+    for (Duration& spell : spells_) spell += fall;
+  }
+  const Duration late = now.time_since_epoch() - place;
+  if (now >= spell_ends_) {
+    if (spells_.size() == kSpells) {
+      const auto [low, high] = std::ranges::minmax(spells_);
+      if (high - low <= kJitter) least_ = low;
+      spells_.pop_front();
+    }
+    spells_.push_back(late);
+    spell_ends_ = now + kSpell;
+  }
+  spells_.back() = std::min(spells_.back(), late);
+  least_ = std::min(least_, late);
+  return Time(place + least_);
+}
 
 Arrivals::Arrival Arrivals::note(const Demuxer& demuxer, std::optional<Duration> place, Time now) {
   if (came_out_.empty()) came_out_.assign(demuxer.held_packets(), demuxer.began());
@@ -18,8 +46,7 @@ Arrivals::Arrival Arrivals::note(const Demuxer& demuxer, std::optional<Duration>
   // A packet without a timestamp is as late as the last.
   last_.place = place.value_or(now.time_since_epoch() - last_.late);
   last_.late = std::min(now, arrived + kLongestHold).time_since_epoch() - last_.place;
-  earliness_.note(now, last_.place - now.time_since_epoch());
-  last_.sent = std::max(last_.sent, std::min(arrived, Time(last_.place - earliness_.worst())));
+  last_.sent = std::max(last_.sent, std::min(arrived, clock_.due(last_.place, now)));
   return last_;
 }
 

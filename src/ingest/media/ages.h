@@ -1,11 +1,30 @@
 // How old the things are that a live stream shows, so that nothing from before a battle gets on its air.
 #pragma once
 
+#include <deque>
+
 #include "ingest/media/demuxer.h"
-#include "ingest/media/lateness.h"
 #include "ingest/media/recovery.h"
 
 namespace duelcast::ingest {
+
+// How a track's timestamps map to the times at which packets arrive when nothing holds them up.
+//
+// It goes by the promptest packet, and forgets that only while the stream keeps pace with its own clock. Then
+// the clock has rested or drifted. A backlog, however old, grows or drains.
+class SenderClock {
+ public:
+  // Takes each packet in order.
+  Time due(Duration place, Time now);
+
+ private:
+  // These are arrivals less timestamps.
+  Duration least_ = Duration::max();
+  // The least of each of the last spells in which packets came.
+  std::deque<Duration> spells_;
+  Time spell_ends_ = kLongAgo;
+  std::optional<Duration> last_place_;
+};
 
 // Of one track's packets.
 class Arrivals {
@@ -25,8 +44,7 @@ class Arrivals {
  private:
   // Of the packets that FFmpeg can have held this one behind.
   std::deque<Time> came_out_;
-  // The lateness with its sign turned.
-  Lateness earliness_;
+  SenderClock clock_;
   Arrival last_{0us, 0us, kLongAgo};
 };
 

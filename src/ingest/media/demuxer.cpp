@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kLongestSilence = 10s;
 constexpr int kPipeBufferBytes = 32 << 10;
+constexpr int64_t kMostUnfinishedBytes = 16 << 20;
 // Beyond any clock that counts from 1970, and far below an overflow.
 constexpr Duration kLatestTime = std::chrono::years(100);
 
@@ -32,6 +33,8 @@ Demuxer::Demuxer(std::shared_ptr<Pipe> pipe, const char* format)
   const auto read = [](void* self, uint8_t* room, int size) {
     auto& demuxer = *static_cast<Demuxer*>(self);
     demuxer.past_probe_ = true;
+    demuxer.overgrown_ |= demuxer.unfinished_bytes() > kMostUnfinishedBytes;
+    if (demuxer.overgrown_) return AVERROR_EOF;
     const size_t count = demuxer.pipe_->read({reinterpret_cast<char*>(room), static_cast<size_t>(size)});
     return count > 0 ? static_cast<int>(count) : AVERROR_EOF;
   };
@@ -66,7 +69,18 @@ void Demuxer::open(const std::string& url, const AVInputFormat* container, const
   past_probe_ = false;
 }
 
+int64_t Demuxer::unfinished_bytes() const {
+  if (!format_) return 0;
+  int64_t bytes = 0;
+  for (const AVStream* track : std::span(format_->streams, format_->nb_streams)) {
+    if (const auto* parser = av_stream_get_parser(track))
+      bytes += parser->cur_offset - parser->next_frame_offset;
+  }
+  return bytes;
+}
+
 void Demuxer::check_pipe() const {
+  if (overgrown_) throw Refusal(Code::too_large, "a frame of the stream is too large");
   if (const auto fault = pipe_ ? pipe_->fault() : std::nullopt) throw Refusal(fault->code, fault->message);
 }
 
@@ -78,7 +92,7 @@ av::Ptr<AVPacket> Demuxer::next() {
   while (!closed_ && (result = av_read_frame(format_.get(), packet.get())) < 0 && pipe_ &&
          (result == AVERROR(EAGAIN) || result == AVERROR_INVALIDDATA) && avio_feof(format_->pb) == 0)
     continue;
-  if (result < 0) check_pipe();
+  if (result < 0 || overgrown_) check_pipe();
   read_at_ = steady_now();
   return result >= 0 ? std::move(packet) : nullptr;
 }

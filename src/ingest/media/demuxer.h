@@ -45,12 +45,15 @@ class Demuxer {
  private:
   void open(const std::string& url, const AVInputFormat* container, const std::string& name);
   void check_pipe() const;
+  // Of frames whose end FFmpeg has yet to find.
+  int64_t unfinished_bytes() const;
 
   std::shared_ptr<Pipe> pipe_;
   const char* container_ = nullptr;
   std::stop_token stop_;
   std::atomic<bool> closed_ = false;
   bool live_ = true;
+  bool overgrown_ = false;
   Time began_;
   Time read_at_;
   // FFmpeg gives out what it has read while opening before it reads on.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ingest/media/lateness.h"
 #include "ingest/media/live_stream.h"
 #include "ingest/media/source.h"
 #include "ingest/media/tape.h"

@@ -1,0 +1,96 @@
+// What is known of a live stream's packets as they are read.
+#include <gmock/gmock.h>
+
+#include "ingest/media/ages.h"
+#include "ingest/media/source.h"
+#include "support/system.h"
+
+namespace duelcast::ingest {
+namespace {
+
+// MPEG-TS whose video begins well, and goes on with bytes in which no frame ever ends.
+class EndlessFramePipe final : public Pipe {
+ public:
+  size_t read(std::span<char> room) override {
+    constexpr size_t kPacketBytes = 188;
+    if (given >= 100 << 20) return 0;
+    std::string packet = given < start_.size() ? start_.substr(given, kPacketBytes) : "\x47\1";
+    if (given >= start_.size()) packet.append({0, static_cast<char>(0x10 | given / kPacketBytes % 16)});
+    if (given >= start_.size() && given / kPacketBytes % 500 == 0) {
+      packet[1] = 0x41;
+      packet.append("\0\0\1\xe0\0\0\x80\0\0", 9);
+    }
+    packet.resize(kPacketBytes, '\xaa');
+    given += kPacketBytes;
+    return packet.copy(room.data(), room.size());
+  }
+  void close(const Error& /*why*/) override {}
+
+  size_t given = 0;
+
+ private:
+  std::string start_ =
+      test::shell("ffmpeg -nostdin -v quiet -f lavfi -i color=s=64x64 -t 1 -c:v libx264 -f mpegts -").output;
+};
+
+TEST(Demuxer, RefusesAFrameThatNeverEnds) {
+  const auto pipe = std::make_shared<EndlessFramePipe>();
+  Demuxer demuxer(pipe, "mpegts");
+  ASSERT_TRUE(demuxer.next());
+  const auto read_all = [&] {
+    while (demuxer.next()) continue;
+  };
+  EXPECT_THAT(read_all, testing::ThrowsMessage<Refusal>(testing::HasSubstr("too large")));
+  EXPECT_LT(pipe->given, 20 << 20);
+}
+
+// Made-up packets, 40 ms apart, by a clock that lies far behind the demuxer's.
+class ArrivalsTest : public testing::Test {
+ protected:
+  using Clock = std::function<Duration(Duration made)>;
+
+  // For each packet from `from` on, how much later it is held to have been sent than it was made.
+  std::vector<Duration> errors(
+      Duration from, const Clock& arrival, const Clock& stamp = [](Duration made) { return made; }) {
+    const Time began = steady_now() - 1000s;
+    Arrivals arrivals;
+    std::vector<Duration> errors;
+    for (Duration made{}; made < 200s; made += 40ms) {
+      const Time sent = arrivals.note(demuxer_, stamp(made), began + arrival(made)).sent;
+      if (made >= from) errors.push_back(std::chrono::abs(sent - (began + made)));
+    }
+    return errors;
+  }
+
+  void SetUp() override { ASSERT_TRUE(demuxer_.next()); }
+
+ private:
+  Demuxer demuxer_{std::make_shared<EndlessFramePipe>(), "mpegts"};
+};
+
+TEST_F(ArrivalsTest, ABacklogKeepsItsAgeHoweverLongItIsAndHoweverSlowlyItDrains) {
+  for (const Duration stall : {2s, 6s, 25s}) {
+    for (const int percent : {105, 115, 200, 10'000}) {
+      const auto arrival = [&](Duration made) {
+        return made < 5s ? made : std::max<Duration>(made, 5s + stall + (made - 5s) * 100 / percent);
+      };
+      EXPECT_LT(std::ranges::max(errors(0s, arrival)), 100ms) << stall / 1s << " s, " << percent << "%";
+    }
+  }
+  const auto too_narrow = [](Duration made) { return made < 5s ? made : made + (made - 5s) / 5; };
+  EXPECT_LT(std::ranges::max(errors(0s, too_narrow)), 100ms);
+}
+
+TEST_F(ArrivalsTest, AClockThatRestsDriftsOrIsSetMakesNoPacketOldForLong) {
+  const auto at_once = [](Duration made) { return made; };
+  for (const Duration change : {-5000s, -2s, 5000s}) {
+    const auto stamp = [&](Duration made) { return made < 5s ? made : made + change; };
+    EXPECT_LT(std::ranges::max(errors(0s, at_once, stamp)), 100ms) << change / 1s;
+  }
+  const auto rests = [](Duration made) { return made - std::clamp<Duration>(made - 5s, 0s, 20s); };
+  EXPECT_LT(std::ranges::max(errors(30s, at_once, rests)), 100ms);
+  EXPECT_LT(std::ranges::max(errors(0s, at_once, [](Duration made) { return made - made / 200; })), 100ms);
+}
+
+}  // namespace
+}  // namespace duelcast::ingest
