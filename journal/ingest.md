@@ -59,4 +59,5 @@ The last row does without both, and starts each chunk at the quantiser that the 
 - One run in about 400 of a redial ended with the node gone. 416 further redials did not show it again. By reading, a frame that was queued just before a feed began could be timed by an empty history.
   A sleep of up to 200 ms at that place crashed four runs of six. `PlayoutTest.ASecondOneMayBeginWhileFramesWaitToBeDecoded` has the case.
 - `srt-damaged-keyframe-airs-the-break.mjs` at times saw no picture, with the old program too. Its own relay's socket dropped 5 to 12 packets of the large keyframes. With a larger buffer it drops none.
+- A stream's allowance was charged only for whole packets. MPEG-TS whose video had no start codes grew the node from 81 to 673 MB in 20 s, inside FFmpeg's parser. The demuxer now refuses 16 MB of unfinished frames.
 - The first guess of three senders for each core was too many: see the table.

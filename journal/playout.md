@@ -35,6 +35,17 @@ A damaged picture used to go on air after 10 s, whatever it held. Now it never d
 If it has not healed after 10 s, the decoder is replaced, so a stream that keeps losing packets comes on at its next recovery point.
 What a stalled connection delivers late counts as sent at its own time, so it is not aired either.
 
+That time was first taken from the promptest packet of the last 3 s, with a fresh start after 15 s of difference. A model-made review sent RTMP through a proxy that held it up in the break:
+
+| The uplink | Of the break, on air | Now |
+|---|---|---|
+| Stalls for 6 s, then delivers all at once | Nothing | Nothing |
+| Stalls for 6 s, then runs at 115% of the bitrate | 1.2 s | Nothing |
+| Stalls for 17 s, then delivers all at once | 0.5 s | Nothing |
+
+`SenderClock` now forgets the promptest packet only while the stream keeps pace with its own clock. Never forgetting it lost on paper: a sender whose clock had rested would start each battle late by that much.
+The price is that a sender which stays slower than real time starts a battle late by all of its lag.
+
 ## Channels
 
 FFmpeg scales a mix down so that it cannot clip, which by its coefficients makes a voice in 5.1's front channels 8 dB quieter than in stereo. The weights are now our own, and work for any number of channels.
