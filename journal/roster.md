@@ -61,6 +61,7 @@ and one look by the wait 7 to 16 ms. No run of real processes has had enough vot
 - A close with two kinds of link cut came 1.4 s late, and we took it for the new wait. It was a vote that had reached an edge before its battle did, and was looked at only once a second. It is now checked when the battle arrives.
 - Four of 120 seeds stated an unheard voter where the judge saw a calm battle. The count was right: a stalled viewer had resent a duplicate for a battle that it did not watch.
 - A model-made review found that nothing reopened a cleared run. A viewer who resumed after the close code 1001, or voted after signing off, could lack a timely vote while nobody was unheard. The spin model has no such step. A name now counts again if its last socket is a resumed one that was not cleared, and a later use over HTTP takes a sign-off back.
+- The same review found four calm viewers stated as six unheard. Refused votes were kept by tag, and the web client gives them new tags after a renewal. They are now kept by ID.
 - The test for the Join's wait passed with that wait taken out, since the report still left before the edge died. The edge now has no way out.
 
 ## What stays

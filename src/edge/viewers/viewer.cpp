@@ -15,6 +15,8 @@ constexpr size_t kMostMessageBytes = 256;
 constexpr Duration kLoneReceipt = 500ms;
 // A ping carries its time in these units, modulo 65536.
 constexpr Duration kPingUnit = 10ms;
+// A connection that has more refused votes open is never cleared.
+constexpr size_t kMostRefused = 1024;
 // From the last report of an edge until its voters have moved.
 constexpr Duration kMove = roster::kReportEvery + deadline::kQuietAfterLoss;
 
@@ -220,7 +222,13 @@ void Viewer::share_answers(const BattleId& id, size_t votes) {
 
 void Viewer::answer_vote(const protocol::CastVote& request, VoteAnswer answer) {
   receipt_at_ = kNever;
-  is_lasting(answer) ? void(refused_.erase(request.tag)) : void(refused_[request.tag] = request.battle);
+  if (is_lasting(answer)) {
+    refused_.erase(request.id);
+  } else if (refused_.size() < kMostRefused) {
+    refused_[request.id] = request.battle;
+  } else {
+    refused_too_many_ |= !refused_.contains(request.id);
+  }
   outlet_.queue_answer(request.tag, answer);
   wake_.set_by(outlet_.beat().wake_at(audience_.node().now(), Beat::kTick));
 }
@@ -281,7 +289,7 @@ void Viewer::retake_seats() {
     if (voter && voter->name == seat.name) {
       seats_.push_back(seat);
     } else {
-      give_up_seat(seat, true);
+      give_up_seat(seat, true, voter.has_value());
       if (voter) take_seat(seat.battle, seat.way < resume ? seat.way : renewal);
     }
   }
@@ -302,7 +310,7 @@ void Viewer::seat_if_idle(Time now) {
                         });
 }
 
-void Viewer::give_up_seat(const Seat& seat, bool done) {
+void Viewer::give_up_seat(const Seat& seat, bool done, bool passed_on) {
   using enum Crowd::Parting;
   Crowd* crowd = audience_.voters.find(seat.battle);
   if (crowd == nullptr) return;
@@ -311,7 +319,7 @@ void Viewer::give_up_seat(const Seat& seat, bool done) {
   const bool tried = seat.way == Crowd::Way::second || (seat.way == Crowd::Way::resume && !watched);
   Crowd::Parting parting = !done && (sent_on_ || tried) ? dropped : closed;
   if (seat.way == Crowd::Way::join && !watched && !voted_) parting = unserved;
-  if (done && !has_refused_votes(seat.battle)) parting = left;
+  if (done && ((passed_on && !crowd->closing()) || !has_refused_votes(seat.battle))) parting = left;
   crowd->unseat(seat.name, *this, parting);
 }
 
@@ -340,7 +348,8 @@ bool Viewer::has_been_sent(const BattleId& id, Index index) const {
 }
 
 bool Viewer::has_refused_votes(const BattleId& id) const {
-  return std::ranges::any_of(refused_, [&](const auto& refused) { return refused.second == id; });
+  return refused_too_many_ ||
+         std::ranges::any_of(refused_, [&](const auto& refused) { return refused.second == id; });
 }
 
 Time Viewer::keeps_name_until() const {

@@ -68,8 +68,8 @@ class Viewer : public Session, private Prefetching {
   // Under its new token.
   void retake_seats();
   void seat_if_idle(Time now);
-  // `done`: its client has said that it has left the battle.
-  void give_up_seat(const Seat& seat, bool done);
+  // `done`: its client has said that it has left the battle. `passed_on`: a new run covers its open votes.
+  void give_up_seat(const Seat& seat, bool done, bool passed_on = false);
   // So many votes also go through another edge.
   void share_answers(const BattleId& id, size_t votes);
   void answer_vote(const protocol::CastVote& request, VoteAnswer answer);
@@ -108,8 +108,9 @@ class Viewer : public Session, private Prefetching {
   // If its run is a resumed one: when it last had a picture.
   std::optional<Time> pictured_;
   absl::InlinedVector<Seat, 1> seats_;
-  // By tag: the votes that it has been told to send again.
-  absl::btree_map<uint16_t, BattleId> refused_;
+  // The votes that it has been told to send again, which it may do under other tags.
+  absl::btree_map<VoteId, BattleId> refused_;
+  bool refused_too_many_ = false;
   // The vote that each tag stands for, until it has a lasting answer.
   absl::flat_hash_map<uint16_t, VoteId> tags_;
 };

@@ -77,7 +77,11 @@ void Roster::take(const roster::Report& report, roster::Stamp now, bool late) {
   for (auto [name, entry] : report.entries) {
     for (roster::When* when : {&entry.came, &entry.heard, &entry.missed, &entry.pictured, &entry.voted})
       when->shift(shift);
-    if (life.late) entry.runs = entry.cleared = 0;
+    if (life.late) {
+      entry.runs = entry.cleared = 0;
+      // It may only have renewed its token, into a run that does not count.
+      entry.flags &= ~Entry::kLeftAfterMove;
+    }
     if (roster::is_kept(name, halvings)) {
       entries[{name, report.life}] = entry;
     } else {
