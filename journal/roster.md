@@ -62,6 +62,7 @@ and one look by the wait 7 to 16 ms. No run of real processes has had enough vot
 - Four of 120 seeds stated an unheard voter where the judge saw a calm battle. The count was right: a stalled viewer had resent a duplicate for a battle that it did not watch.
 - A model-made review found that nothing reopened a cleared run. A viewer who resumed after the close code 1001, or voted after signing off, could lack a timely vote while nobody was unheard. The spin model has no such step. A name now counts again if its last socket is a resumed one that was not cleared, and a later use over HTTP takes a sign-off back.
 - The same review found four calm viewers stated as six unheard. Refused votes were kept by tag, and the web client gives them new tags after a renewal. They are now kept by ID.
+- It also found the wait weaker than 0.8.0's: ten who said goodbye just before zero outnumbered six who had been reset 3 s earlier. One who leaves before zero now counts as heard 6.5 s earlier.
 - The test for the Join's wait passed with that wait taken out, since the report still left before the edge died. The edge now has no way out.
 
 ## What stays

@@ -139,8 +139,11 @@ struct Attendance::Audience {
     if (last_heard == kStillHeard && last->state == Entry::State::here && !through)
       return pending.push_back(came);
     if (last_heard == kStillHeard) return heard.push_back({came, kStillHeard});
-    if (last->state == Entry::State::left || through)
-      return heard.push_back({came, std::max(came, last_heard - kReportDelay)});
+    if (last->state == Entry::State::left || through) {
+      // One who left just after others vanished, and before zero, says nothing of the way in the finale.
+      const Stamp early = last_heard < moment.zero ? kTogether : Stamp(0);
+      return heard.push_back({came - early, std::max(came, last_heard - kReportDelay) - early});
+    }
     const bool stranded = last->connected();
     const Stamp to = std::max(came, stranded ? last_life->lapses() : *last->missed);
     const Stamp from = std::min(last_heard - stamp_of(stranded ? roster::kQuiet : 0us), to - kTogether);
