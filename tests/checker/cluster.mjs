@@ -306,6 +306,8 @@ while True:
     this.spans.push(span);
     const heal = await this.#fail(kind, targets, more);
     return async () => {
+      // The fault ends somewhere between these two.
+      span.healing = now();
       await heal();
       span.to = now();
       return span;

@@ -76,7 +76,7 @@ export function checkSegments(world, battle, { versions, sends, acks }) {
       W,
     );
     for (const span of noTally)
-      if (s.cut > span.from && s.cut < span.to) {
+      if (s.cut > span.from && s.cut < span.healing) {
         judge(
           "without a tally the bar has only earlier votes",
           s.counts.every((count, i) => count <= sentBy[i](span.from + 300)),
@@ -194,9 +194,11 @@ export function checkSegments(world, battle, { versions, sends, acks }) {
       const rival = rec.feeds.some(
         (other) => other !== feed && other.b === n && other.host === feed.host && other.from <= t,
       );
+      // After a stage's restart, a take-down ends the battle before its lanes have closed.
+      const over = t >= closed - 100 || b.ops.some((o) => o.what === "take-down" && o.status === 200 && o.t0 <= t);
       judge(
         "a feed ends for its true reason",
-        { ended: t >= closed - 100, taken_down: last.taken_down, forbidden: left, displaced: rival }[code],
+        { ended: over, taken_down: last.taken_down, forbidden: left, displaced: rival }[code],
         F,
       );
       judge("a chunk is answered once", new Set(feed.answers.map((a) => a[1])).size === feed.answers.length, F);
