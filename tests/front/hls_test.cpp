@@ -378,6 +378,8 @@ TEST_F(Hls, ASignatureOpensNoOtherBattleAndNothingTakenDown) {
 }
 
 TEST_F(Hls, FfmpegDecodesEveryFrameOfALiveBattleToItsEnd) {
+  // A viewer's first playlist waits for the roster, and no metric below would move the time for that.
+  ASSERT_EQ(call("GET", entry(), viewer).result_int(), 200);
   const std::string command = fmt::format(
       "no_proxy=127.0.0.1 timeout 120 ffprobe -v error -live_start_index 0 -select_streams v -count_frames "
       "-show_entries "
