@@ -88,3 +88,29 @@ The C++ client rang no alarm until it had read all its thread's sockets once mor
 A client whose deadline has come now reads only its own. A test shows the old order and the new. That this was the cause on those machines is reasoned, and was not run there.
 
 An edge also dates a tap by when its bytes reached the machine, which TCP knows. Before, it went by its timers, which stay on time while input queues up.
+
+## What a review found
+
+The review was model-made. Each run was made once, with thin media on four cores.
+
+**A lasting lag passes for a jam, and from less than we thought.** 1,400 viewers on four edges cast 2,500 votes a second, which took 22,000 packets a second without a lag. The lag lasted 31 s, so the end after 5 minutes was not seen.
+
+| Lag each way | Packets a second | Vote answers, p99 |
+|---|---|---|
+| 30 ms | 16,000 at first, and 21,000 again after 9 s | 0.96 s |
+| 50 ms | 13,500 to the end | 1.46 s |
+| 60 ms | 14,000 to the end | 1.50 s |
+
+Edges with 100 viewers each pool nothing, and answered in 0.53 s at 50 ms and 0.61 s at 60. So pooling costs 0.9 s here and saves nothing that is short. It is a known issue, with `AmongNeighbours.ALastingLag*`.
+
+**A mixer at 0.6** keeps viewers waiting for 2.0 s and breaks `gapless` in the simulator. That is a known issue too, with `SlowThreads.LoseNoPicture*`.
+
+**Handing on during timed closes lost no vote.** Every battle was timed and lasted 8 s, and a slow spell came every 10 or 12 s. All closes in the last two runs were `exact`, and no promise broke in any.
+
+| Slowed | Votes counted | Viewers sent on | The latest close | Closes with unheard voters | The service bar |
+|---|---|---|---|---|---|
+| An edge, 4 times, to about 0.85 | 77,519 | 787 | 0.09 s | Not recorded | Kept |
+| An edge, 5 times, to 0.5, with TLS | 457,253 | 1,375 | 0.54 s | 4 of 48, with 1 to 57 | Missed: 3 of 660 taps were refused, and joins took 1.6 s |
+| A machine, 5 times, to 0.7 | 308,735 | 1,894 | 0.46 s | 6 of 46, with 1 to 165 | Kept |
+
+None of those unheard voters lacked a vote. The count may be too high, and the judge allows that under any fault. Why they went unheard was not traced.
