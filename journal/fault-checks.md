@@ -407,3 +407,24 @@ These reviews are model-made, by models that wrote none of the changes. Changes 
 | `Hls.AnEdgeThatIsCutOffRepeatsNoPlaylist` allows a 200 until 2 s after the cut | That is the promise's limit. Its statuses, wait and span are stricter |
 | `Growth.Links*` judges the worst plays as well as the means | Stricter |
 | `FullLinks.*ThoughNearlyAllWasInUse` takes only a wait that ran out at a full link | Stricter |
+
+## A review of the roster, and recorded loads for 0.9.0
+
+This review is model-made, by a model that wrote neither the roster nor the checker. Every test of the close that passed in 0.8.0 keeps its assertions. The checker has all 102 checks of its first form, and eight more.
+It has no HTTP or HLS voters in its check of `unheard_voters`, no sign-offs, bans or limits, and it does not see a count that is too high.
+
+It made 23 recorded runs on fresh seeds, with 2,316,919 votes and 318 faults, on four busy cores. No acknowledged vote was lost or counted twice. Three runs broke a check:
+
+| Run | Break | Cause |
+|---|---|---|
+| `no-tally`, 535862369 | One cut had new votes 0.1 s before the fault's recorded end | The checker dated that end after healing had returned, 0.5 s after it began |
+| `small`, 379107715 | Two feeds ended 0.1 s before `closed_ms` | The checker's. A take-down had ended the battle, and `closed_ms` moved as after any restart of a stage |
+| `far`, 869195208 | One of 14,280 segments came too late for its Hold | Not traced. The cores were overloaded |
+
+Then 300 random battles were played against both 0.8.0 and the roster, with groups cut off, leavers, renewed and shared tokens, and faults of the fleet. The count was never too low.
+Timely votes were missing in 67, against 64 in 0.8.0, and 5 were `forced`, against 8. The roster lost more voters' votes in 12 battles, and fewer in 9.
+Eight of the 12 had leavers who outnumbered a group that had just been cut off, which has since been mended for those who leave before zero. In one such battle, 12 of 20 voters without a picture are still not awaited, as they were in 0.8.0.
+When 60 of the battles were replayed after that on overloaded cores, seven with ten leavers each were `forced`. We think that their sockets were reset, as they had unread bytes. With less load, none of 40 was.
+
+A battle that ran across the upgrade had an empty roster. With its 12 voters kept out for 24 s, it closed after 7.7 s as `exact` without their votes, where 0.8.0 waited.
+Format 8's estimates now become made-up names at a lost edge, so the wait needs no rule of its own. That battle closes after 26 s with all its votes.
