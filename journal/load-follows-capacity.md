@@ -113,4 +113,6 @@ Edges with 100 viewers each pool nothing, and answered in 0.53 s at 50 ms and 0.
 | An edge, 5 times, to 0.5, with TLS | 457,253 | 1,375 | 0.54 s | 4 of 48, with 1 to 57 | Missed: 3 of 660 taps were refused, and joins took 1.6 s |
 | A machine, 5 times, to 0.7 | 308,735 | 1,894 | 0.46 s | 6 of 46, with 1 to 165 | Kept |
 
-None of those unheard voters lacked a vote. The count may be too high, and the judge allows that under any fault. Why they went unheard was not traced.
+None of those unheard voters lacked a vote. The count may be too high, and the judge allows that under any fault.
+The simulator shows when it happens. An edge with 400 viewers that drops to 1.1 before zero leaves nobody unheard. From 1 to 4 s after zero it leaves 35 to 71, and the close is 0.4 s later.
+Our guess is that the close does not wait for a mover's last ping at its new edge. At 0.7, three of six such runs sent bridges, one left 225 unheard, and three closed 4.8 to 6.3 s late. These are known issues, with `ASlow*EdgeInAFinale.*`.

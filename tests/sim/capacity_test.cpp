@@ -148,6 +148,50 @@ TEST_F(ASlowEdge, HandsOnTheViewersOfTheLargestBattleFirst) {
   for (const SimViewer* viewer : few) EXPECT_EQ(viewer->lost_connections, 0);
 }
 
+class ASlowEdgeInAFinale : public Capacity {
+ protected:
+  static constexpr Duration kVoting = 24s;
+
+  // One of four edges gets `ratio` times the CPU that it needs, from that long after zero. Returns the final.
+  BattlePtr play(double ratio, Duration after_zero) {
+    start({.edges = 4, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1},
+          thin_battle(2, kVoting));
+    const Time zero = cluster->now() - 1s + kVoting;
+    for (size_t i = 0; i < 1600; ++i, cluster->run_for(5ms)) cluster->add_viewer(i % 4).join(battle, {});
+    cluster->run_for(2s);
+    make_busy(cluster->with_role(Role::edge), 0.35);
+    cluster->run_for(zero + after_zero - 2s - cluster->now());
+    slow({node_id("edge0")}, ratio);
+    cluster->run_for(zero + 16s - cluster->now());
+    EXPECT_GT(cluster->total(Role::edge, kShed), 0);
+    BattlePtr final = *cluster->command(battle, command::Read{});
+    EXPECT_EQ(final->outcome, Outcome::exact);
+    return final;
+  }
+};
+
+TEST_F(ASlowEdgeInAFinale, LeavesNobodyUnheardWhomItHandsOnAtZero) {
+  EXPECT_EQ(play(1.1, -1s)->voter_count.value().unheard, 0U);
+}
+
+TEST_F(ASlowEdgeInAFinale, LeavesNobodyUnheardWhomItHandsOnJustBeforeTheClose) {
+  const uint64_t unheard = play(1.1, 3s)->voter_count.value().unheard;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(unheard, 0U), "unheard");
+}
+
+class ASlowerEdgeInAFinale : public ASlowEdgeInAFinale {
+ protected:
+  void expect_every_promise() { ASlowEdgeInAFinale::TearDown(); }
+  void TearDown() override {}
+};
+
+TEST_F(ASlowerEdgeInAFinale, LosesNoPictureAndDelaysNoClose) {
+  const BattlePtr final = play(0.7, -1s);
+  const auto length = 1ms * static_cast<int64_t>(final->closed_ms - final->created_ms);
+  EXPECT_KNOWN_BUG(EXPECT_LE(length, kVoting + 6s), "length");
+  EXPECT_KNOWN_BUG(expect_every_promise(), "was sent a bridge");
+}
+
 // Lone votes fill these loops, and leave the timers on time.
 TEST_F(Capacity, ADeadEdgesViewersComeBeforeTheOthersLoneVotes) {
   start({.edges = 3, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
