@@ -76,7 +76,7 @@ export function checkSegments(world, battle, { versions, sends, acks }) {
       W,
     );
     for (const span of noTally)
-      if (s.cut > span.from && s.cut < span.healing) {
+      if (s.cut > span.from && s.cut < (span.healing ?? span.to)) {
         judge(
           "without a tally the bar has only earlier votes",
           s.counts.every((count, i) => count <= sentBy[i](span.from + 300)),
