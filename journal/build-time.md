@@ -38,3 +38,8 @@ At 0.9.0 a batched build took 30 CPU-minutes. A trace of one of the stage's batc
 | No debug information | 23.3 s | Dropped: crashes and profiles need their lines |
 
 Each was timed once, on a busy machine. Batches now have at most 16 files, since the simulator's tests took 82 s as one while other cores waited.
+
+## The schedule's first run on 32 cores
+
+It took 16 minutes in a fresh clone, against 32.5 for 0.8.0's seven phases. The builds ended after 3:51, the tests after 14:48, and the lint filled the rest. All used 341 core-minutes, of which the builds took 97 and the lint 63.
+One sanitized test failed. UBSan opens a pipe for its first check of a type, and that test's part has no descriptor left by then. Refusing the call without an exception did not help, but an early first check did.

@@ -116,3 +116,21 @@ Edges with 100 viewers each pool nothing, and answered in 0.53 s at 50 ms and 0.
 None of those unheard voters lacked a vote. The count may be too high, and the judge allows that under any fault.
 The simulator shows when it happens. An edge with 400 viewers that drops to 1.1 before zero leaves nobody unheard. From 1 to 4 s after zero it leaves 35 to 71, and the close is 0.4 s later.
 Our guess is that the close does not wait for a mover's last ping at its new edge. At 0.7, three of six such runs sent bridges, one left 225 unheard, and three closed 4.8 to 6.3 s late. These are known issues, with `ASlow*EdgeInAFinale.*`.
+
+## A calm peak at a fiftieth
+
+`peak.toml` at 0.02, on 32 cores with the generator, in turn with 0.8.0. Media is thin and on loopback, and waits are p99.
+
+| Program | Join, s | Vote's answer, s | Viewers a core | Passed |
+|---|---|---|---|---|
+| 0.8.0 | 9.8, 0.537, 0.537 | 0.139, 0.096, 0.096 | 12,937, 13,222, 13,530 | No, yes, yes |
+| 905a8d6d | 11.3, 0.537, 0.532 | **0.881**, 0.102, **0.668** | 12,540, 13,384, 13,521 | No, yes, no |
+
+Both first runs also broke `switch`, and waited longest for the host's processors. We did not trace their joins. An earlier attempt, on a host that was far more crowded, ran out of time in all six runs.
+So the roster's commit costs joins nothing, but votes' answers have become worse. Two more runs, which logged each reason to pool, had 0.76 s and 1.0 s:
+
+- In the first, only one edge's late timers were logged, in one second. That rule is as in 0.8.0.
+- In the second, up to six edges pooled during the finale because a viewer resumed there. One resume at a loop that is 80% busy is enough, which comes close to the rule that the earlier study rejected.
+- Our first guess was the roster's round of pings. None took 15 ms.
+
+The generator also has 21 parts now, where it had 12, and waits twice as long for a core. That may be what makes timers late. Left to try: `--parts 12`, and pooling only once resumes really add to the runs.
