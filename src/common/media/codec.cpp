@@ -29,7 +29,7 @@ void require(bool holds, const char* rule) {
 // A synthetic segment stands for a real one's bytes. Where a length grows by a byte, its tracks fall one
 // short.
 size_t padded_size(const Media& media, Layout layout) {
-  if (media.codec != CodecKind::synthetic) return 0;
+  if (media.codec != CodecKind::synthetic || layout.chained()) return 0;
   if (!layout.is_bridge()) return segment_room(media, layout);
   if (media.codec_version == 1) return 0;
   const size_t bits = size_t{media.rung_bits_per_s[layout.rung()]} * media.segment_ms / 1000;
@@ -74,8 +74,10 @@ std::optional<std::string> check_codecs() {
   return "H.264 battles are declined: " + *difference;
 }
 
-Bytes make_segment(Scene& scene, const Cut& cut, Layout layout) {
-  const std::vector<Track> tracks = scene.mix(layout, tracks_budget(cut.media, layout, cut.header));
+Bytes make_segment(Scene& scene, const Cut& cut, Layout layout, Chain* chain) {
+  const size_t budget = tracks_budget(cut.media, layout, cut.header);
+  const std::vector<Track> tracks =
+      chain != nullptr ? scene.mix_chained(layout, budget, *chain) : scene.mix(layout, budget);
   const size_t least = padded_size(cut.media, layout);
   std::string segment;
   segment.reserve(least);

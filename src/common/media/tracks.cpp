@@ -10,15 +10,15 @@ constexpr size_t kBridgePercent = 8;
 
 }  // namespace
 
-size_t segment_room(const Media& media, Layout layout) {
-  const size_t budget = media.segment_budget(layout.rung()) * (layout.is_bridge() ? kBridgePercent : 95) / 95;
+size_t segment_room(const Media& media, Layout layout, Index index) {
+  const size_t budget = media.segment_budget(layout, index) * (layout.is_bridge() ? kBridgePercent : 95) / 95;
   size_t room = budget;
   while (room > 0 && room + protocol::frame_header_size(room) > budget) --room;
   return room;
 }
 
 size_t tracks_budget(const Media& media, Layout layout, const CutHeader& header) {
-  const size_t room = segment_room(media, layout);
+  const size_t room = segment_room(media, layout, header.index);
   return room - std::min(room, wire::encode(Segment::kType, layout, header).size());
 }
 

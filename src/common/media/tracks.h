@@ -20,7 +20,8 @@ constexpr size_t bytes_within(size_t room) {
 constexpr size_t track_room(size_t budget) { return budget < 2 ? 0 : bytes_within(budget - 2); }
 
 // The most that a segment may take without its WebSocket header. A bridge takes more if its codec needs it.
-size_t segment_room(const Media& media, Layout layout);
+// The index matters only in a chain.
+size_t segment_room(const Media& media, Layout layout, Index index = 0);
 // What that leaves for the encoded list of tracks.
 size_t tracks_budget(const Media& media, Layout layout, const CutHeader& header);
 

@@ -1,4 +1,5 @@
-// A cut is the agreed input of one index of one battle. A segment is a pure function of a cut and a layout.
+// A cut is the agreed input of one index of one battle. A segment is a pure function of a cut and a layout,
+// and a chained one also of the earlier cuts of its group.
 #pragma once
 
 #include "contracts/model/battle.h"
@@ -48,6 +49,9 @@ struct Tile {
 // Without its chunks, a cut is enough for a bridge.
 enum class Chunks : uint8_t { included = 0, left_out = 1, gone = 2 };
 
+// How much CPU the encoder spends to save bits.
+enum class Effort : uint8_t { lean = 0, standard = 1, high = 2 };
+
 struct Cut {
   Media media;
   CutHeader header;
@@ -60,7 +64,14 @@ struct Cut {
   HostSet winners = 0;
   // Those of `in_front()` who have no seat, with their names.
   std::vector<std::pair<HostNumber, std::string>> absent{};
+  // Of every layout that `efforts` does not name. A chain keeps that of its group's first cut.
+  Effort effort = Effort::standard;
+  std::vector<std::pair<Layout, Effort>> efforts{};
 
+  Effort effort_of(Layout layout) const {
+    const auto named = std::ranges::find(efforts, layout, &std::pair<Layout, Effort>::first);
+    return named != efforts.end() ? named->second : effort;
+  }
   // The winners, or until there is a result, those who would win now.
   HostSet in_front() const {
     return header.phase >= Phase::result ? winners : with_most(header.counts, ~removed);

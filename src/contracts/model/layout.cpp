@@ -68,7 +68,9 @@ Size parse_size(std::string_view name) {
                    "a size: use portrait0 to portrait3, or landscape0 to landscape3");
 }
 
-std::string to_string(Layout layout) { return focus_name(layout.focus) + "." + size_name(layout.size); }
+std::string to_string(Layout layout) {
+  return focus_name(layout.focus) + "." + size_name(layout.plain().size) + (layout.chained() ? ".chain" : "");
+}
 
 Layout parse_layout(std::string_view name) {
   const size_t dot = name.find('.');

@@ -21,6 +21,10 @@ inline constexpr size_t kFocuses = 38;
 inline constexpr Focus kBridgeFocus = 38;
 inline constexpr size_t kRungs = 4;
 inline constexpr size_t kSizes = 8;
+// Added to a size, it names the layout's chain. That shows the same pictures in fewer bytes, since each
+// segment goes on from the one before, and only the first of a group (Media::group) can be played by itself.
+// Segments of a plain layout all can.
+inline constexpr Size kChained = 0x40;
 
 constexpr Focus seat_focus(Seat seat) { return 1 + seat; }
 constexpr Focus pair_focus(Seat first, Seat second) {
@@ -32,13 +36,16 @@ struct Layout {
   Size size = 0;
 
   size_t rung() const { return size % kRungs; }
-  bool landscape() const { return size >= kRungs; }
+  bool landscape() const { return plain().size >= kRungs; }
+  bool chained() const { return (size & kChained) != 0; }
+  Layout plain() const { return {focus, static_cast<Size>(size & ~kChained)}; }
+  Layout chain() const { return {focus, static_cast<Size>(size | kChained)}; }
   // Whether a viewer can pick it.
   bool valid() const { return focus < kFocuses && size < kSizes; }
   bool is_bridge() const { return focus == kBridgeFocus; }
   // Whether a segment can have it.
-  bool exists() const { return focus <= kBridgeFocus && size < kSizes; }
-  uint16_t number() const { return focus * kSizes + size; }
+  bool exists() const { return is_bridge() ? size < kSizes : plain().valid(); }
+  uint16_t number() const { return (focus + (chained() ? kBridgeFocus + 1 : 0)) * kSizes + plain().size; }
 
   auto operator<=>(const Layout&) const = default;
   template <class H>
@@ -75,7 +82,8 @@ std::string focus_name(Focus focus);
 std::string size_name(Size size);
 Focus parse_focus(std::string_view name);
 Size parse_size(std::string_view name);
-// "seat2.portrait1", or "bridge.portrait1", although `parse_focus` does not take "bridge".
+// "seat2.portrait1", or "bridge.portrait1", although `parse_focus` does not take "bridge". A chain is
+// "seat2.portrait1.chain", which `parse_layout` does not take.
 std::string to_string(Layout layout);
 Layout parse_layout(std::string_view name);
 
