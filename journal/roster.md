@@ -63,11 +63,11 @@ and one look by the wait 7 to 16 ms. No run of real processes has had enough vot
 - A model-made review found that nothing reopened a cleared run. A viewer who resumed after the close code 1001, or voted after signing off, could lack a timely vote while nobody was unheard. The spin model has no such step. A name now counts again if its last socket is a resumed one that was not cleared, and a later use over HTTP takes a sign-off back.
 - The same review found four calm viewers stated as six unheard. Refused votes were kept by tag, and the web client gives them new tags after a renewal. They are now kept by ID.
 - It also found the wait weaker than 0.8.0's: ten who said goodbye just before zero outnumbered six who had been reset 3 s earlier. One who leaves before zero now counts as heard 6.5 s earlier.
+- It found, too, that one device's sign-off over HTTP cleared all devices with its `sub`. We first wrote that down as an assumption, which fixed nothing. Keying by the token would not do either: two devices that sign in within a second get the same bytes, and every renewed token would stay unheard. One device that votes twice and signs off sends the same requests as two that vote once each, of which one signs off, so only the client can tell. It now names its visit, and a sign-off without one is refused.
 - The test for the Join's wait passed with that wait taken out, since the report still left before the edge died. The edge now has no way out.
 
 ## What stays
 
 - A cut-off minority's votes still miss an `exact` result, which now counts their voters. A majority that vanishes still forces the close.
 - Beyond 65,536 entries the wait goes by a sample of the names. A lost edge with few of such a battle's voters may then have under four in it, where 0.8.0 traced 16 for each edge.
-- Devices that share a name are one voter over HTTP, so one's sign-off clears them all. Keying by the token would instead leave every renewed token unheard.
 - A lost edge still moves the deadline by 4.5 s. Clearing a run as soon as its own screen has shown zero might end that sooner. It was not tried.

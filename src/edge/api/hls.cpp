@@ -225,7 +225,7 @@ std::span<const Route> hls_routes() {
       {verb::get, "/v1/battles/{battle}/hls/{signature}/{layout}/sound.m3u8", kPublic, playlist<sound>},
       {verb::get, "/v1/battles/{battle}/hls/{signature}/{layout}/init.mp4", kPublic, signed_init},
       {verb::get, "/v1/battles/{battle}/hls/{signature}/{layout}/sound.mp4", kPublic, signed_sound_init},
-      {verb::get, "/v1/battles/{battle}/hls/{layout}.m3u8", kAnyone, entry},
+      {verb::get, "/v1/battles/{battle}/hls/{layout}.m3u8", kAnyone, entry, {"visit"}},
   });
   return kRoutes;
 }

@@ -88,8 +88,8 @@ void cast(const Call& call) {
 }  // namespace
 
 std::span<const Route> vote_routes() {
-  static constexpr Route kRoute{boost::beast::http::verb::post, "/v1/battles/{battle}/votes",
-                                kPlatform | kViewer, cast};
+  static constexpr Route kRoute{
+      boost::beast::http::verb::post, "/v1/battles/{battle}/votes", kPlatform | kViewer, cast, {"visit"}};
   return {&kRoute, 1};
 }
 

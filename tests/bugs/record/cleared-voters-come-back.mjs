@@ -1,12 +1,12 @@
 #!/usr/bin/env node
-// In each battle one voter is heard to the end and then goes on voting. Its link fails 2 s before zero, and it taps once
-// more. The result must state it as unheard. CONTROL=1 leaves out what cleared it.
+// In each battle one voter, or its other device, is heard to the end, and the voter goes on. Its link fails 2 s before
+// zero, and it taps once more. The result must state it as unheard. CONTROL=1 leaves out what cleared it.
 import("./lab.mjs").then(({ main, client, newId, now, range, request, sleep, Socket }) =>
   main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
     const { Viewer } = await client();
-    const overHttp = (id, token, from) => {
+    const overHttp = (id, token, from, query = `?visit=${newId()}`) => {
       const ask = (method, what, body, edge = 0) =>
-        request(`${cluster.urls[edge]}/v1/battles/${id}/${what}`, { method, token, body, from, ms: 1000 });
+        request(`${cluster.urls[edge]}/v1/battles/${id}/${what}${query}`, { method, token, body, from, ms: 1000 });
       return {
         signOff: () => control || ask("POST", "sign-off"),
         open: (edge) => ask("GET", "hls/seat0.portrait1.m3u8", undefined, edge),
@@ -19,7 +19,16 @@ import("./lab.mjs").then(({ main, client, newId, now, range, request, sleep, Soc
       };
     };
     // Each gives the function that taps.
+    const twoDevices = (query) => async (id, token, address) => {
+      const [phone, tablet] = [address, "127.3.1.1"].map((from) => overHttp(id, token, from, query));
+      await phone.vote();
+      await tablet.vote();
+      await tablet.signOff();
+      return phone.vote;
+    };
     const stories = {
+      "signs off on another device": twoDevices(),
+      "signs off on another device, and names no visits": twoDevices(""),
       async "signs off and votes again"(id, token, address) {
         const { vote, signOff } = overHttp(id, token, address);
         await vote();

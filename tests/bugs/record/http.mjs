@@ -5,7 +5,9 @@ export const VIEWERS = "127.3.0.1";
 
 export function overHttp({ cluster, call }, battle) {
   const tokenOf = (n) => cluster.token({ role: "viewer", battle: battle.id, sub: `v${n}` });
-  const urlOf = (n, what) => `${cluster.urls[n % cluster.urls.length]}/v1/battles/${battle.id}/${what}`;
+  const visits = newId();
+  const urlOf = (n, what, edge = n) =>
+    `${cluster.urls[edge % cluster.urls.length]}/v1/battles/${battle.id}/${what}?visit=${visits}${n}`;
   let polls = 0;
   return {
     // Viewer n sends one vote to the edges in turn, until it has a verdict.
@@ -18,7 +20,7 @@ export function overHttp({ cluster, call }, battle) {
         from: VIEWERS,
       };
       for (let turn = 0; ; await sleep(200)) {
-        const { status, json } = await request(urlOf(turn++, "votes"), options);
+        const { status, json } = await request(urlOf(n, "votes", turn++), options);
         if (status === 200) return json.verdict;
       }
     },
