@@ -43,8 +43,18 @@ That time was first taken from the promptest packet of the last 3 s, with a fres
 | Stalls for 6 s, then runs at 115% of the bitrate | 1.2 s | Nothing |
 | Stalls for 17 s, then delivers all at once | 0.5 s | Nothing |
 
-`SenderClock` now forgets the promptest packet only while the stream keeps pace with its own clock. Never forgetting it lost on paper: a sender whose clock had rested would start each battle late by that much.
-The price is that a sender which stays slower than real time starts a battle late by all of its lag.
+`SenderClock` then forgot the promptest packet only while the stream kept pace with its own clock. Never forgetting it lost on paper: a sender whose clock had rested would start each battle late by that much.
+That was the wrong side to err on. A lag that held steady for 3 s passed for a rested clock, and that much of the break went on air: all 4 s of a 4 s lag in the test.
+
+A lag that arises and stays, and a clock that rests for as long, give the same timestamps at the same times. No node can tell them apart, so both now count as a lag for the whole connection, and three thresholds are gone.
+
+- Where timestamps are set back, or further ahead than the lag, the lag stays as it was. One stray timestamp leaves no trace, or each would add a frame's time for good.
+- A track that begins late starts with the other's lag. Without that, the test heard the break under a black picture.
+- The price: a clock that is 50 parts in a million slow starts a battle 0.18 s later for each hour connected. An allowance for drift would forget a real lag at the same rate.
+- Hanging up on a lagging sender would end that wait, but ffmpeg does not dial again.
+- A delay that the first packet already had cannot be known: a camera that was started that much later sends the same bytes at the same times.
+
+With the decoder's replacement taken out, `srt-slow-refresh-airs-the-break.mjs` shows 5 s of the break.
 
 ## Channels
 

@@ -205,6 +205,20 @@ TEST_F(PlayoutTest, ASecondOneMayBeginWhileFramesWaitToBeDecoded) {
   EXPECT_GE(second.take({{}, 15}, {}).value().pictures.back().planes[0].row(8)[8], 20 + 170);
 }
 
+TEST_F(PlayoutTest, NothingOfABreakIsAiredBehindASteadyLagNotEvenOfATrackThatBeganInIt) {
+  make_film("lt(t,4.9)*" + kTone);
+  for (Tag& tag : film) tag.sent += tag.sent > 500ms ? 1s : 0s;
+  std::erase_if(film, [](const Tag& tag) { return tag.is_sound() && tag.sent > 0s && tag.sent < 2s; });
+  const auto stream = std::make_shared<LiveStream>(
+      std::make_unique<Demuxer>(std::make_shared<FilmPipe>(film), "flv"), LiveStream::Options{true});
+  stream->start();
+  std::this_thread::sleep_for(5s);
+  Playout playout(stream);
+  const Take take = playout.take({{}, 15}, {}).value();
+  EXPECT_GE(take.pictures[0].planes[0].row(8)[8], 20 + 145);
+  EXPECT_LT(std::ranges::max(take.sound), 100);
+}
+
 class Channels : public PlayoutTest, public testing::WithParamInterface<std::string> {};
 
 TEST_P(Channels, InAnyLayoutAreAsLoud) {

@@ -81,15 +81,24 @@ TEST_F(ArrivalsTest, ABacklogKeepsItsAgeHoweverLongItIsAndHoweverSlowlyItDrains)
   EXPECT_LT(std::ranges::max(errors(0s, too_narrow)), 100ms);
 }
 
-TEST_F(ArrivalsTest, AClockThatRestsDriftsOrIsSetMakesNoPacketOldForLong) {
+TEST_F(ArrivalsTest, ASteadyLagKeepsItsAgeAlsoIfTheClockIsSetOrATimestampStrays) {
+  const auto lagging = [](Duration made) { return made < 5s ? made : made + 4s; };
+  for (const Duration change : {0s, -5000s, -2s, 5000s}) {
+    const auto set = [&](Duration made) { return made < 50s ? made : made + change; };
+    EXPECT_LT(std::ranges::max(errors(0s, lagging, set)), 100ms) << change / 1s;
+    const auto stray = [&](Duration made) { return made == 50s ? made + change : made; };
+    EXPECT_LT(std::ranges::max(errors(0s, lagging, stray)), 100ms) << change / 1s;
+  }
+}
+
+TEST_F(ArrivalsTest, AClockThatIsSetMakesNoPacketOld) {
   const auto at_once = [](Duration made) { return made; };
   for (const Duration change : {-5000s, -2s, 5000s}) {
-    const auto stamp = [&](Duration made) { return made < 5s ? made : made + change; };
-    EXPECT_LT(std::ranges::max(errors(0s, at_once, stamp)), 100ms) << change / 1s;
+    const auto set = [&](Duration made) { return made < 5s ? made : made + change; };
+    EXPECT_LT(std::ranges::max(errors(0s, at_once, set)), 100ms) << change / 1s;
+    const auto strays = [&](Duration made) { return made % 5s == 1s ? made + change : made; };
+    EXPECT_LT(std::ranges::max(errors(0s, at_once, strays)), 100ms) << change / 1s;
   }
-  const auto rests = [](Duration made) { return made - std::clamp<Duration>(made - 5s, 0s, 20s); };
-  EXPECT_LT(std::ranges::max(errors(30s, at_once, rests)), 100ms);
-  EXPECT_LT(std::ranges::max(errors(0s, at_once, [](Duration made) { return made - made / 200; })), 100ms);
 }
 
 }  // namespace

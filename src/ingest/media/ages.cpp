@@ -10,32 +10,22 @@ namespace {
 constexpr Duration kLongestHold = 300ms;
 // A busy camera or encoder leaves out frames for so long, which damages none.
 constexpr Duration kLongestSkip = 400ms;
-// A stream keeps pace if the promptest packets of so many spells in a row are about equally late.
-constexpr Duration kSpell = 1s;
-constexpr size_t kSpells = 3;
-constexpr Duration kJitter = 50ms;
 
 }  // namespace
 
 Time SenderClock::due(Duration place, Time now) {
-  // No backlog makes timestamps fall, so the clock has been set back.
-  if (const Duration fall = std::exchange(last_place_, place).value_or(place) - place; fall > 0us) {
-    least_ += fall;
-    for (Duration& spell : spells_) spell += fall;
-  }
   const Duration late = now.time_since_epoch() - place;
-  if (now >= spell_ends_) {
-    if (spells_.size() == kSpells) {
-      const auto [low, high] = std::ranges::minmax(spells_);
-      if (high - low <= kJitter) least_ = low;
-      spells_.pop_front();
-    }
-    spells_.push_back(late);
-    spell_ends_ = now + kSpell;
+  // A timestamp that is out of line with both its neighbours has strayed, and leaves no trace.
+  if (before_ && before_->place <= place && (last_->place < before_->place || last_->place > place))
+    last_ = before_;
+  // Across a break in the clock, the lag stays as it was. No backlog makes timestamps fall.
+  Duration behind = lag();
+  if (last_ && place >= last_->place) {
+    const Duration held_up = late - last_->late + last_->lag;
+    behind = held_up >= 0us ? held_up : std::min(behind, -held_up);
   }
-  spells_.back() = std::min(spells_.back(), late);
-  least_ = std::min(least_, late);
-  return Time(place + least_);
+  before_ = std::exchange(last_, Packet{place, late, behind});
+  return now - behind;
 }
 
 Arrivals::Arrival Arrivals::note(const Demuxer& demuxer, std::optional<Duration> place, Time now) {

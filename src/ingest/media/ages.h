@@ -10,20 +10,28 @@ namespace duelcast::ingest {
 
 // How a track's timestamps map to the times at which packets arrive when nothing holds them up.
 //
-// It goes by the promptest packet, and forgets that only while the stream keeps pace with its own clock. Then
-// the clock has rested or drifted. A backlog, however old, grows or drains.
+// It goes by the connection's promptest packet, however long ago that came. A steady lag looks just like a
+// clock that has rested, and only taking both for a lag is safe.
 class SenderClock {
  public:
+  explicit SenderClock(Duration first_lag) : first_lag_(first_lag) {}
+
   // Takes each packet in order.
   Time due(Duration place, Time now);
+  // Of the last packet.
+  Duration lag() const { return last_ ? last_->lag : first_lag_; }
 
  private:
-  // These are arrivals less timestamps.
-  Duration least_ = Duration::max();
-  // The least of each of the last spells in which packets came.
-  std::deque<Duration> spells_;
-  Time spell_ends_ = kLongAgo;
-  std::optional<Duration> last_place_;
+  struct Packet {
+    Duration place;
+    // Its arrival less its timestamp.
+    Duration late;
+    Duration lag;
+  };
+
+  Duration first_lag_;
+  std::optional<Packet> before_;
+  std::optional<Packet> last_;
 };
 
 // Of one track's packets.
@@ -38,8 +46,12 @@ class Arrivals {
     Time sent;
   };
 
+  // A track that begins late is as far behind as the rest of its stream.
+  explicit Arrivals(Duration first_lag = 0us) : clock_(first_lag) {}
+
   // Takes each packet in order, straight from the demuxer.
   Arrival note(const Demuxer& demuxer, std::optional<Duration> place, Time now);
+  Duration lag() const { return clock_.lag(); }
 
  private:
   // Of the packets that FFmpeg can have held this one behind.

@@ -99,6 +99,7 @@ class LiveStream::Reader {
   void begin_video(const AVStream& track) {
     if (stream_.options_.guarded) check_codec(track);
     ages_.emplace(*track.codecpar);
+    video_arrivals_ = Arrivals(sound_arrivals_.lag());
     const std::shared_ptr<AVCodecParameters> codec(
         avcodec_parameters_alloc(), [](AVCodecParameters* unused) { avcodec_parameters_free(&unused); });
     if (!codec) throw std::bad_alloc();
@@ -121,6 +122,7 @@ class LiveStream::Reader {
 
   void begin_sound(const AVStream& track) {
     if (stream_.options_.guarded) check_codec(track);
+    sound_arrivals_ = Arrivals(video_arrivals_.lag());
     try {
       sound_.emplace(track);
     } catch (const Refusal& refusal) {
