@@ -62,9 +62,13 @@ Nothing came back, and nothing went early if every member had seen the late take
 | That member had deleted the result, and nobody asks a peer for rows below its floor | Inherited rows are asked for from the log's own mark on |
 
 The second and third alone still lost the result once every member with the late date was down or replaced. Waiting for all members was rejected, as a lower `keep_results_days` could then free no disk while one is down.
-What is left takes the loss of every disk with the late date before the member that missed it has made its first comparison. The result is then kept from its end, as if it had been taken at once.
 
-A late row of 0.8.0 still holds up later drops, and has a test that is expected to fail. Moving those dates into the log would end that, but every member would have to tell such rows from the rest and report them, for a case that is over after `keep_results_days`.
+**It still went early if every disk with the late date was lost before the first comparison.** `AResultOutlivesEveryDiskWithItsDate` shows it: the result was gone 55 s after its take, of 60 s. What is left on the third disk is the same with and without the take,
+and a backup from before the take looks like a whole store, so no rule can pick out the late ones. But no take is later than the upgrade. So a shard's first `DropThrough` now dates all inherited results by the cell's latest clock, and none is dropped before that is due. The second row's rule went.
+
+The price is space: nothing is dropped for `keep_results_days` after the upgrade, so a full store doubles once. A late row of 0.8.0 now holds up nothing that is not kept anyway, but only because its neighbours are kept as long. Their test is still expected to fail, under that name in the README.
+
+What 0.8.0's own log had dropped on a member stays dropped there. If the others' late rows are lost before it has copied them, that result was on those disks alone, and keeping its twin would bring back every result that 0.8.0 dropped and had yet to delete.
 
 **A final that waited under another serial was not spared.** `PostAgain` renumbers one whose row is damaged or whose serial is taken, and the exceptions went by serial. The log now keeps that other number. By its code, 0.8.0 had the same hole.
 

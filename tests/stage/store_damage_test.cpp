@@ -632,6 +632,22 @@ TEST_F(TakenLateBeforeTheUpgrade, AMemberThatMissedItLearnsTheDateAsItStarts) {
   EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
 }
 
+// Only the member that missed the take keeps its disk, and it has compared nothing since.
+TEST_F(TakenLateBeforeTheUpgrade, AResultOutlivesEveryDiskWithItsDate) {
+  keep_longer(members[1]);
+  for (const NodeId member : {members[0], members[1]}) sim.crash(member);
+  for (const NodeId member : {members[0], members[1]}) {
+    stores[member] = ResultStore(path(member));
+    remove_all(path(member).parent_path());
+    start_stage(member);
+  }
+  sim.run_for(55s);
+  ASSERT_TRUE(run(id, command::Read{}));
+  EXPECT_EQ(listed(), 1200U);
+  sim.run_for(20s);
+  EXPECT_EQ(refusal(id, command::Read{}).code, Code::unknown_battle);
+}
+
 // The others have deleted the result after it, so all have the same floor.
 TEST_F(TakenLateBeforeTheUpgrade, AMemberThatHasDeletedItCopiesItBack) {
   keep_longer(members[1]);

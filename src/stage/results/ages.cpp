@@ -5,6 +5,13 @@ namespace {
 
 constexpr size_t kRowsAtOnce = 5000;
 
+// If a clock far ahead has dated them, they go with the next result that is due, as a row does.
+bool keeps_inherited(const Retention& retention, uint64_t due, WallMs due_before, WallMs now) {
+  if (retention.dropped >= retention.inherited) return false;
+  if (retention.inherited_ms > now) return due <= retention.inherited;
+  return retention.inherited_ms == 0 || retention.inherited_ms >= due_before;
+}
+
 }  // namespace
 
 Ages::Ages(Node& node, StoreWorker& store, const StoreBoard& board)
@@ -57,15 +64,14 @@ std::optional<step::DropThrough> Ages::drop_for(const LogId& shard) const {
   };
   uint64_t due = board_.by_majority(
       [&](NodeId member) { return std::min(due_at(member), board_.vouched_by(member, shard)); });
-  // One member's date may be all that is left of a late take that the log does not know.
-  for (const NodeId member : store_.members()) {
-    const bool heard = board_.sound(member) && (member == node_.id() || node_.healthy(member));
-    if (heard && due_at(member) < std::min(books.retention.inherited, board_.mark_of(member, shard).sequence))
-      due = std::min(due, due_at(member));
-  }
-  const step::DropThrough drop{std::min(due, books.retired), board_.due_before()};
+  const Retention& retention = books.retention;
+  const WallMs due_before = board_.due_before();
+  const WallMs now = board_.latest_time();
+  if (keeps_inherited(retention, due, due_before, now)) due = 0;
+  const step::DropThrough drop{std::min(due, books.retired), due_before, now};
+  const bool dates_inherited = retention.inherited > 0 && retention.inherited_ms == 0 && due_before != 0;
   const bool more =
-      drop.sequence > books.retention.dropped || books.retention.any_taken_before(drop.taken_before);
+      dates_inherited || drop.sequence > retention.dropped || retention.any_taken_before(due_before);
   return more ? std::optional(drop) : std::nullopt;
 }
 

@@ -25,7 +25,9 @@ struct Retention {
   // The serials under which such exceptions stand, where they are not the results' own. See step::PostAgain.
   absl::btree_map<BattleId, uint64_t> renumbered;
   // The results up to this sequence are from before format 9, when only a row's date told of a late take.
+  // That date may be lost, so they are all kept from the first step::DropThrough. 0 until then.
   uint64_t inherited = 0;
+  WallMs inherited_ms = 0;
 
   void take_late(uint64_t serial, const LateTake& take) {
     taken_late[serial] = take;

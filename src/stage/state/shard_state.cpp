@@ -209,6 +209,7 @@ class ShardState::Applier {
 
   void operator()(const step::DropThrough& step) {
     books_.retention.drop(std::min(step.sequence, books_.retired), step.taken_before);
+    if (books_.retention.inherited_ms == 0) books_.retention.inherited_ms = step.now_ms;
     absl::erase_if(books_.retention.renumbered, [this](const auto& other) {
       return !books_.spares({other.first, other.second});
     });

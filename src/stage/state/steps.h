@@ -186,6 +186,8 @@ struct DropThrough {
   static constexpr Format kSince = 9;
   uint64_t sequence = 0;
   WallMs taken_before = 0;
+  // By the cell's latest clock.
+  WallMs now_ms = 0;
 };
 struct NoteRoster {
   static constexpr Format kSince = 9;
