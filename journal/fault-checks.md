@@ -428,3 +428,19 @@ When 60 of the battles were replayed after that on overloaded cores, seven with 
 
 A battle that ran across the upgrade had an empty roster. With its 12 voters kept out for 24 s, it closed after 7.7 s as `exact` without their votes, where 0.8.0 waited.
 Format 8's estimates now become made-up names at a lost edge, so the wait needs no rule of its own. That battle closes after 26 s with all its votes.
+
+## A review of the tests that changed after 0.8.0
+
+This review is model-made, by a model that wrote none of the changes.
+
+| Change | Verdict |
+|---|---|
+| Nine rigs of `tests/bugs` became two | Each call's timeout is the shortest of the old ones. But the `api` cases repeated a refused call for 20 s, not 4 s, which is undone. The wait for a final in `votes` is 30 s, not 20 s. It decides only whether a case could run |
+| Five bounds and a workload in `capacity_test.cpp` were loosened, and a check of the CPU's share was dropped | Not as strict, and not needed. All are back, and hold |
+| The slow mixer has time for seven pictures in ten, not six | Not as strict. Six is kept as a known bug |
+| The two tests of `AllEdgesLate` were removed | They went with the change that they tested |
+| The SRT case's relay has a larger socket buffer, and another case lost its mark | As strict, and stricter. The relay now loses only the packets that the story names |
+| `PlayoutTest.ASecondOneMayBegin*` waits 400 ms for the burst to be read | The same demand. The wait sets up the state that its name describes |
+| The simulator marks a viewer who resent votes and then stalled as a silent voter | Right. The witness does so for the battles that it follows, and a resent vote makes a voter in another. It allows only a count of unheard voters that is too high, and only if no final had been read. No check of 0.8.0 is touched. Like every silence, it lifts that bound for the whole battle, not by one voter |
+| `early-gift-behind-nginx.py` | Stricter. It pins both answers and the points, before and after the close. It waits 15 s for the answer and 30 s for the final, where it gave them 8 s and 10 s and did not judge either wait |
+| The story of `gift-lists-hold-up-cuts.py` moved to `gift_lists.py` | The same seed, load and verdict |

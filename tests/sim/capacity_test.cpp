@@ -101,9 +101,9 @@ TEST_F(ASlowEdge, HandsOnViewersBeforeItsTimersAreLate) {
 
 TEST_F(ASlowEdge, SpreadsWhatItCannotCarryAndNobodyMovesTwice) {
   slow({victim}, 0.7);
-  EXPECT_LT(longest_wait(people, 8s), 1100ms);
+  EXPECT_LT(longest_wait(people, 5s), 1100ms);
   // It can carry 420 with no time to spare.
-  EXPECT_THAT(metric(victim, "viewers"), testing::AllOf(testing::Gt(150), testing::Lt(360)));
+  EXPECT_THAT(metric(victim, "viewers"), testing::AllOf(testing::Gt(200), testing::Lt(360)));
   const double shed = metric(victim, kShed);
   EXPECT_LT(longest_wait(people, 10s), 700ms);
   EXPECT_EQ(cluster->total(Role::edge, kShed), shed);
@@ -117,7 +117,7 @@ TEST_F(ASlowEdge, SpreadsWhatItCannotCarryAndNobodyMovesTwice) {
 
 TEST_F(ASlowEdge, TakesNoNewcomersForAWhileAndThenTakesThemAgain) {
   const double usual = hardware(victim).slowness;
-  slow({victim}, 1.1);
+  slow({victim}, 0.7);
   cluster->run_for(5s);
   hardware(victim).slowness = usual;
   EXPECT_EQ(newcomers_taken(50), 0);
@@ -208,7 +208,7 @@ TEST_F(Capacity, ADeadEdgesViewersComeBeforeTheOthersLoneVotes) {
   for (SimViewer* viewer : people) viewer->line().on_written = [&](size_t /*bytes*/) { ++writes; };
   const auto writes_each_per_s = [&] {
     writes = 0;
-    cluster->run_for(1s);
+    EXPECT_LT(longest_wait(people, 1s), 1500ms);
     return writes / static_cast<double>(people.size());
   };
   cluster->run_for(1s);
@@ -216,6 +216,9 @@ TEST_F(Capacity, ADeadEdgesViewersComeBeforeTheOthersLoneVotes) {
   cluster->crash(node_id("edge0"));
   EXPECT_LT(longest_wait(people, 2s), 1500ms);
   EXPECT_LT(writes_each_per_s(), 2.7);
+  EXPECT_LT(longest_wait(people, 1s), 1500ms);
+  for (const char* name : {"edge1", "edge2"})
+    EXPECT_LT(cluster->sim().node(node_id(name)).cpu().share(), 0.85);
   for (SimViewer* viewer : people) viewer->line().on_written = {};
   voting = false;
   cluster->run_for(10ms);
@@ -240,13 +243,13 @@ class ASlowMixer : public Capacity {
 TEST_F(ASlowMixer, HandsOnRenditionsAFewAtATimeAndGetsThemBack) {
   slow({victim}, 1.05);
   EXPECT_LT(longest_wait(people, 10s), 800ms);
-  EXPECT_THAT(metric(victim, "subscriptions"), testing::AllOf(testing::Gt(10), testing::Lt(50)));
+  EXPECT_THAT(metric(victim, "subscriptions"), testing::AllOf(testing::Gt(20), testing::Lt(50)));
   EXPECT_FALSE(cluster->sim().node(victim).cpu().is_short());
   EXPECT_LE(growth(Role::mixer, kMixed, [&] { cluster->run_for(5s); }), 10 * kLayouts);
 
   hardware(victim).slowness = 0;
   EXPECT_LT(longest_wait(people, 50s), 800ms);
-  EXPECT_GT(metric(victim, "subscriptions"), 0.9 * static_cast<double>(people.size()));
+  EXPECT_EQ(metric(victim, "subscriptions"), people.size());
 }
 
 TEST_F(ASlowMixer, KeepsItsRenditionsAndIsSoonLeftAloneIfAllAreBusy) {

@@ -1,5 +1,6 @@
 """A fleet whose nodes are started one by one, and the platform's calls to it."""
 
+import itertools
 import json
 import os
 import re
@@ -19,6 +20,8 @@ def replace(file, text):
 
 
 class Fleet:
+    # How often `lasting` may repeat a call, 50 ms apart, if not for all its seconds.
+    REPEATS = None
     BATTLE = {"hosts": [{"id": "a"}, {"id": "b"}], "voting_s": 3600, "result_s": 1}
 
     def __init__(self, program, folder):
@@ -110,9 +113,9 @@ class Fleet:
     def lasting(self, method, path, body=None, seconds=20, edge=0):
         """Repeats the call while its answer says so, and gives the last answer."""
         end = time.monotonic() + seconds
-        while True:
+        for repeats in itertools.count():
             status, reply = self.api(method, path, body, edge)
-            if not (status in (0, 429) or status >= 500) or time.monotonic() > end:
+            if not (status in (0, 429) or status >= 500) or time.monotonic() > end or repeats == self.REPEATS:
                 return status, reply
             time.sleep(0.05)
 
