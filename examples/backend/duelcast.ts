@@ -85,8 +85,8 @@ export class Duelcast {
 
 export function signToken(key: { id: string; secret: string }, claims: Claims, lifeS = 3600): string {
   const part = (value: object) => Buffer.from(JSON.stringify(value)).toString("base64url");
-  const exp = Math.floor(Date.now() / 1000) + lifeS;
-  const signed = `${part({ alg: "HS256", typ: "JWT", kid: key.id })}.${part({ ...claims, exp })}`;
+  const iat = Math.floor(Date.now() / 1000);
+  const signed = `${part({ alg: "HS256", typ: "JWT", kid: key.id })}.${part({ ...claims, iat, exp: iat + lifeS })}`;
   return `${signed}.${createHmac("sha256", key.secret).update(signed).digest("base64url")}`;
 }
 

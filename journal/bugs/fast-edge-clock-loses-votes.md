@@ -26,6 +26,21 @@ Without any, the clock is an assumption in the guarantees. `TokenClock.ThePlatfo
 
 `tests/integration/witnesses.test.js` has both.
 
+**A slow timestamp still revived tokens on one machine,** as a later model-made review found. In five cases the node could have known better. The first four were seen to fail as tests, and the fifth is the review's own case.
+
+| What the node could know | Before | Now |
+|---|---|---|
+| The timestamp stands still, as when headers are made once | Each was within 5 s of the last and replaced it, so no token ever expired | Only a reading that is further on counts |
+| The platform agreed over an hour ago, and the machine's clock has not stepped | That was forgotten | A reading stays as a lower bound, less 100 parts in a million for the crystal |
+| The token's `iat` is later than the platform's time | Served | A signed `iat` is a lower bound too, and a timestamp that is over a minute behind it counts for nothing. Only raising the time to the `iat` was tried first, and gave an old token its whole life again. An `iat` never makes the platform a witness, as a token may be old |
+| Another token's `iat` is | Served | The same |
+| The kernel says that a daemon keeps the clock in step with time servers | Not asked | As for an `iat` |
+
+**What is left cannot be known.** Take a lone machine without time servers, whose clock shows 12:00. Every timestamp and `iat` that it has ever seen fits 11:00, and a token expires at 11:30.
+If the true time is 11:00, the token must vote. If it is 12:00, the token must be refused. The node has had the same inputs in both, so it gives the same answer, and one is wrong.
+It goes by the platform, for two reasons. The platform has asked for that by sending the header. And if the slow clock is the one that dates the tokens, each still lasts just as long as its signer meant.
+Going by the machine would lose every vote in the first case.
+
 **Test.** `TokenClock.OneMachinesWrongClockMovesNoOtherAndIsOutvotedIfItIsAhead`.
 
 **Cost.** Links changed. If both of two machines start slow, an edge whose clock is put right takes expired tokens until the other's is too.

@@ -1,18 +1,69 @@
 // The platform's calls tell an edge the time by which its tokens expire.
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include "base/crypto.h"
 #include "front/door.h"
 
 namespace duelcast::test {
 namespace {
 
+std::string stamped(std::string request, const std::string& time) {
+  return request.insert(request.find("\r\n") + 2, fmt::format("Duelcast-Timestamp: {}\r\n", time));
+}
+
+// An edge that hears no other machine's clock, and a back end whose calls are ten minutes slow.
+class SlowPlatform : public Door {
+ protected:
+  void isolate() {
+    battle = create();
+    sim.crash(node_id("stage0"));
+    sim.run_for(10s);
+  }
+  void call_as_platform() {
+    const std::string time = std::to_string(sim.wall_ms() / 1000 - 600);
+    ASSERT_EQ(client->call(stamped(request_text("GET", battle + "/edges", kKey), time)).result_int(), 200);
+  }
+  unsigned status_with(int64_t exp, const std::string& iat = "null") {
+    const std::string signed_part =
+        absl::WebSafeBase64Escape(fmt::format(R"({{"alg":"HS256","kid":"{}"}})", kTokenKey.id)) + "." +
+        absl::WebSafeBase64Escape(fmt::format(R"({{"role":"viewer","battle":"{}","exp":{},"iat":{}}})",
+                                              to_string(id_of(battle)), exp, iat));
+    const std::string signature = absl::WebSafeBase64Escape(hmac_sha256(kTokenKey.secret, signed_part));
+    return call("GET", battle + "/edges", signed_part + "." + signature).result_int();
+  }
+  int64_t now_s() const { return static_cast<int64_t>(sim.wall_ms() / 1000); }
+
+  std::string battle;
+};
+
+TEST_F(SlowPlatform, RevivesNoTokenOnAMachineWithTimeServers) {
+  sim.has_time_servers = true;
+  isolate();
+  call_as_platform();
+  EXPECT_EQ(status_with(now_s() - 10), 401);
+  EXPECT_EQ(status_with(now_s() + 10), 200);
+}
+
+TEST_F(SlowPlatform, RevivesNoTokenThatWasIssuedAfterItsTime) {
+  isolate();
+  call_as_platform();
+  EXPECT_EQ(status_with(now_s() - 10, std::to_string(now_s() - 70)), 401);
+}
+
+TEST_F(SlowPlatform, RevivesNoTokenOnceAFreshOneHasShownTheTime) {
+  isolate();
+  EXPECT_EQ(status_with(now_s() + 60, std::to_string(now_s())), 200);
+  call_as_platform();
+  EXPECT_EQ(status_with(now_s() - 10), 401);
+  for (const char* odd : {"\"noon\"", "-1", "1e300"}) EXPECT_EQ(status_with(now_s() + 60, odd), 200) << odd;
+}
+
 TEST_F(Door, OnlyThePlatformsTimestampCorrectsAClockThatIsAhead) {
   const std::string battle = create();
   const std::string viewer = token({.battle = id_of(battle)});
   const auto read_at = [&](const std::string& credential, const std::string& time) {
-    std::string request = request_text("GET", battle + "/edges", credential);
-    request.insert(request.find("\r\n") + 2, fmt::format("Duelcast-Timestamp: {}\r\n", time));
-    return client->call(request);
+    return client->call(stamped(request_text("GET", battle + "/edges", credential), time));
   };
   // No other machine's clock is heard from here on.
   sim.crash(node_id("stage0"));

@@ -83,6 +83,7 @@ class Sim {
   Time now() const { return now_; }
   // The true wall time, which no step moves.
   WallMs wall_ms() const;
+  bool has_time_servers = false;
   std::mt19937_64& rng() { return rng_; }
   Duration between(Duration low, Duration high);
 

@@ -149,6 +149,12 @@ Claims check_token(const Keys& keys, std::string_view token, WallMs now) {
   try {
     Claims claims = read_claims(JsonReader(body), static_cast<double>(now) / 1000);
     claims.grant.key = key;
+    // An odd one is passed over, as nothing requires it.
+    if (const auto* iat = body.get_object().if_contains("iat"); iat != nullptr && iat->is_number()) {
+      const auto issued_s = iat->to_number<double>();
+      if (issued_s > 0 && issued_s < static_cast<double>(claims.expires_s))
+        claims.issued = static_cast<WallMs>(issued_s * 1000);
+    }
     const auto* sub = body.get_object().if_contains("sub");
     if (sub != nullptr && !sub->is_null() && *sub != "")
       claims.grant.person = person_of(sub->is_string() ? std::string(sub->get_string()) : json_text(*sub));

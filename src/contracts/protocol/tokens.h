@@ -25,6 +25,8 @@ struct Claims {
   Grant grant;
   // Seconds since 1970.
   int64_t expires_s = 0;
+  // By `iat`, or 0. It is only read.
+  WallMs issued = 0;
 
   // A host watches as a spectator does.
   Grant as_viewer() const {

@@ -1,5 +1,6 @@
 #include "edge/api/keyring.h"
 
+#include "common/clocks/platform_clock.h"
 #include "contracts/protocol/frame.h"
 #include "edge/api/wrapped_session.h"
 
@@ -44,12 +45,19 @@ std::unique_ptr<Session> Keyring::tie(uint64_t key, Socket& socket, std::unique_
 // This machine's clock comes first, since slow neighbours must not put a token's `nbf` in the future.
 Claims Keyring::check(std::string_view token) const {
   const WallMs own = node_.world().wall_ms();
+  const auto check_at = [&](WallMs now) {
+    Claims claims = check_token(keys_, token, now);
+    if (claims.issued != 0) edge_.platform_clock().has_reached(claims.issued);
+    return claims;
+  };
   try {
-    return check_token(keys_, token, own);
+    return check_at(own);
   } catch (const Refusal&) {
     const WallMs agreed = edge_.token_clock();
     if (agreed >= own) throw;
-    return check_token(keys_, token, agreed);
+    // Its own date may show that the platform is further on.
+    check_at(agreed);
+    return check_at(edge_.token_clock());
   }
 }
 

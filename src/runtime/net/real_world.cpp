@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
+#include <sys/timex.h>
 
 #include <boost/asio/post.hpp>
 #include <thread>
@@ -39,6 +40,13 @@ Time RealWorld::now() {
 }
 
 WallMs RealWorld::wall_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+// The kernel takes the daemon's word back when the clock is set by hand, or the daemon has long been silent.
+std::optional<WallMs> RealWorld::synchronized_ms() {
+  timex clock{};
+  if (adjtimex(&clock) < 0 || (clock.status & STA_UNSYNC) != 0) return std::nullopt;
+  return clock.time.tv_sec * 1000;
+}
 
 uint64_t RealWorld::random() {
   uint64_t value = 0;

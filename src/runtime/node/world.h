@@ -29,6 +29,8 @@ class World {
   // It includes `missed.total()`.
   virtual Time now() = 0;
   virtual WallMs wall_ms() = 0;
+  // The time, while a daemon keeps this machine's clock in step with time servers.
+  virtual std::optional<WallMs> synchronized_ms() = 0;
   virtual uint64_t random() = 0;
 
   // Opens a session if there is none. If that fails, or the link's queue is over its bound, the session ends.
