@@ -59,7 +59,7 @@ target_link_libraries(duelcast PRIVATE duelcast_commands)
 
 include(packaging/install.cmake)
 
-file(GLOB bench_common_sources CONFIGURE_DEPENDS bench/common/*.cpp)
+file(GLOB_RECURSE bench_common_sources CONFIGURE_DEPENDS bench/common/*.cpp)
 add_library(bench_common STATIC EXCLUDE_FROM_ALL ${bench_common_sources})
 target_include_directories(bench_common PUBLIC bench)
 target_compile_definitions(bench_common PRIVATE DUELCAST_SOURCE="${PROJECT_SOURCE_DIR}")

@@ -15,6 +15,12 @@ double median(std::vector<double> values) {
   return values.at(values.size() / 2);
 }
 
+double median_ratio(const std::vector<double>& above, const std::vector<double>& below) {
+  std::vector<double> ratios;
+  std::ranges::transform(above, below, std::back_inserter(ratios), std::divides());
+  return median(ratios);
+}
+
 std::string to_json(const Report& report) {
   std::vector<std::string> fields;
   for (const auto& [key, value] : report) {

@@ -7,9 +7,9 @@
 
 #include "client/net/network.h"
 #include "common/process.h"
+#include "common/sends/recording.h"
+#include "common/sends/sides.h"
 #include "fleet/self_signed.h"
-#include "recording.h"
-#include "sides.h"
 
 namespace duelcast::bench {
 namespace {

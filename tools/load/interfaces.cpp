@@ -66,15 +66,18 @@ std::string interface_towards(const std::string& address) {
   return name;
 }
 
-// It has no offloads unless it asks, so the kernel cuts each packet to size before it is read.
-Descriptor open_tun(const std::string& name, int packet_bytes) {
+Descriptor open_tun(const std::string& name, int packet_bytes, bool takes_bursts) {
   Descriptor device(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   require(static_cast<bool>(device), "open /dev/net/tun");
   const auto set = [&](const Descriptor& through, unsigned long command, ifreq request) {
     name.copy(request.ifr_name, IFNAMSIZ - 1);
     require(ioctl(through.get(), command, &request) == 0, "make the tun device " + name);
   };
-  set(device, TUNSETIFF, {.ifr_ifru = {.ifru_flags = IFF_TUN | IFF_NO_PI}});
+  set(device, TUNSETIFF,
+      {.ifr_ifru = {.ifru_flags =
+                        static_cast<short>(IFF_TUN | IFF_NO_PI | (takes_bursts ? IFF_VNET_HDR : 0))}});
+  if (takes_bursts)
+    require(ioctl(device.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4) == 0, "offload to " + name);
   for (const char* setting : {"route_localnet", "accept_local"})
     write_setting(fmt::format("/proc/sys/net/ipv4/conf/{}/{}", name, setting), "1");
   write_setting(fmt::format("/proc/sys/net/ipv4/conf/{}/rp_filter", name), "2");

@@ -12,8 +12,9 @@ namespace duelcast::load {
 std::string interface_towards(const std::string& address);
 
 // A tun device that is up, and goes with its descriptor. A packet that is written to it arrives as if from a
-// network, whatever its source.
-Descriptor open_tun(const std::string& name, int packet_bytes);
+// network, whatever its source. The kernel cuts each packet to size before it is read, unless the device
+// `takes_bursts`. Each packet then begins with an offload header.
+Descriptor open_tun(const std::string& name, int packet_bytes, bool takes_bursts = false);
 
 // Each takes its own language, and is looked for on the PATH and in /usr/sbin.
 void run_nft(const std::string& script);

@@ -38,10 +38,11 @@ PrivateNetwork::PrivateNetwork() {
   write_setting("/proc/sys/net/ipv4/conf/all/rp_filter", "0");
 }
 
-Descriptor PrivateNetwork::divert(const std::string& block, uint32_t number, int packet_bytes) {
+Descriptor PrivateNetwork::divert(const std::string& block, uint32_t number, int packet_bytes,
+                                  bool takes_bursts) {
   if (!in_private_network) throw std::logic_error("packets are diverted only in a private network");
   const std::string name = fmt::format("phones{}", number);
-  Descriptor device = open_tun(name, packet_bytes);
+  Descriptor device = open_tun(name, packet_bytes, takes_bursts);
   // An earlier try at seating the viewers leaves its rules behind.
   run_ip(fmt::format("rule flush table {}\n", 1000 + number));
   // `iif lo` matches what sockets send, and not what is written back.

@@ -15,7 +15,8 @@ class PrivateNetwork {
   PrivateNetwork();
   // Lets sockets bind to the addresses of `block`, and sends all that they send or are sent to the tun device
   // that it returns. A packet arrives once it is written back there. Each block needs its own `number`.
-  static Descriptor divert(const std::string& block, uint32_t number, int packet_bytes);
+  static Descriptor divert(const std::string& block, uint32_t number, int packet_bytes,
+                           bool takes_bursts = false);
 };
 
 }  // namespace duelcast::load

@@ -84,14 +84,16 @@ class Crowd::Thread {
     Viewer(Thread& thread, Layout layout)
         : thread(thread),
           layout(layout),
-          stream(thread.address_, *thread.tls_, {.spread = tools::random_number()}),
+          stream(thread.address_, *thread.tls_,
+                 {.spread = tools::random_number(), .source = thread.service_.source}),
           talk(thread.service_.talk(layout)) {}
 
     void tick(bool rests) {
       if (std::exchange(resting, rests) && !rests) next.reset();
+      if (!unsent.empty()) send({});
       rests ? talk->rest(*this) : talk->tick(*this);
     }
-    // Only a TLS handshake leaves anything unsent.
+    // Only a handshake leaves anything unsent.
     void send(std::string_view bytes) override {
       unsent += bytes;
       const std::optional<size_t> size = stream.write(unsent);

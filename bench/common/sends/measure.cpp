@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <deque>
 #include <fstream>
@@ -7,6 +6,7 @@
 #include "client/net/network.h"
 #include "common/process.h"
 #include "common/report.h"
+#include "common/whole_core.h"
 #include "sides.h"
 
 namespace duelcast::bench {
@@ -27,39 +27,31 @@ double own_memory_of(pid_t pid) {
   return kibibytes * 1024;
 }
 
-// The server gets a core in the middle, as the first and the last often take interrupts. This thread, and
-// those that it starts, get the others.
-void set_apart(pid_t server) {
-  static const cpu_set_t kAll = [] {
-    cpu_set_t all;
-    sched_getaffinity(0, sizeof all, &all);
-    return all;
-  }();
-  int middle = -1;
-  for (int left = CPU_COUNT(&kAll) / 2; left >= 0;) left -= CPU_ISSET(++middle, &kAll) ? 1 : 0;
-  cpu_set_t own{};
-  cpu_set_t others = kAll;
-  CPU_SET(middle, &own);
-  CPU_CLR(middle, &others);
-  if (sched_setaffinity(server, sizeof own, &own) != 0 || sched_setaffinity(0, sizeof others, &others) != 0) {
-    throw std::runtime_error("this benchmark needs two cores or more");
-  }
-}
-
 }  // namespace
 
-std::vector<Cost> measure(const std::vector<Side>& sides, size_t viewers, const Pass& pass) {
+double process_us(pid_t server) { return cpu_s_of(server) * 1e6; }
+
+std::vector<Cost> measure(const std::vector<Side>& sides, size_t viewers, const Pass& pass,
+                          const Meters& meters) {
   std::vector<Cost> costs(sides.size());
-  for (const Side& side : sides) set_apart(side.server);
+  for (const Side& side : sides) pin(side.server, Core::server);
+  pin(0, sides[0].service.source == 0 ? Core::others_and_path : Core::others);
   // These few never rest. They fill the first server's caches, which do not grow with the viewers.
-  Crowd first(sides[0].service, kRenditions);
+  // They stay on loopback, so that they cause no interrupts in another's turn, and count only if all do.
+  Service near = sides[0].service;
+  const bool first_count = std::exchange(near.source, 0) == 0;
+  Crowd first(near, kRenditions);
   pass(kArrive);
+  const auto give_turn = [&](size_t side) {
+    for (const Side& each : sides) each.on_turn(&each == &sides[side]);
+  };
   std::deque<Crowd> crowds;
   for (size_t side = 0; side < sides.size(); ++side) {
     if (side > 0) {
       crowds.back().set_resting(true);
       pass(kChange / 2);
     }
+    give_turn(side);
     const double memory = own_memory_of(sides[side].server);
     crowds.emplace_back(sides[side].service, viewers);
     pass(kArrive);
@@ -70,23 +62,27 @@ std::vector<Cost> measure(const std::vector<Side>& sides, size_t viewers, const 
   for (size_t window = 0; window < kWindows * sides.size(); ++window) {
     const size_t side = window % sides.size();
     for (size_t other = 0; other < sides.size(); ++other) crowds[other].set_resting(other != side);
+    give_turn(side);
     if (sides.size() > 1) pass(kChange);
+    const bool with_first = side == 0 && first_count;
     const auto served = [&] {
-      return static_cast<double>(crowds[side].segments() + (side == 0 ? first.segments() : 0));
+      return static_cast<double>(crowds[side].segments() + (with_first ? first.segments() : 0));
     };
     const Time start = client::steady_now();
-    const double cpu_s = cpu_s_of(sides[side].server);
+    std::map<std::string, double> began;
+    for (const auto& [name, meter] : meters) began[name] = meter(sides[side].server);
     const double before = served();
     pass(kWindow);
     const double segments = served() - before;
-    costs[side].cpu_us.push_back((cpu_s_of(sides[side].server) - cpu_s) * 1e6 / segments);
-    const double due = static_cast<double>(viewers + (side == 0 ? kRenditions : 0)) *
+    for (const auto& [name, meter] : meters)
+      costs[side].each_segment[name].push_back((meter(sides[side].server) - began[name]) / segments);
+    const double due = static_cast<double>(viewers + (with_first ? kRenditions : 0)) *
                        to_seconds(client::steady_now() - start) /
                        to_seconds(sides[side].service.media.segment());
     costs[side].delivered_share += segments / due / kWindows;
   }
   for (const Cost& cost : costs) {
-    fmt::print(stderr, "{:.1f} us a segment, {:.0f}% of those due\n", fmt::join(cost.cpu_us, ", "),
+    fmt::print(stderr, "{:.1f} us a segment, {:.0f}% of those due\n", fmt::join(cost.cpu_us(), ", "),
                100 * cost.delivered_share);
   }
   return costs;
@@ -94,6 +90,7 @@ std::vector<Cost> measure(const std::vector<Side>& sides, size_t viewers, const 
 
 Media media_with(size_t segment_bytes) {
   Media media{.fps = 8, .mix_cpu_us = 0};
+  media.segment_ms = 500;
   // In whole kbit/s, as the battle is created from JSON.
   const size_t kbit = (segment_bytes * 800 + media.segment_ms * 95UL - 1) / (media.segment_ms * 95UL);
   media.rung_bits_per_s.fill(kbit * 1000);

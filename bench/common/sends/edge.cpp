@@ -59,8 +59,8 @@ std::string spec_of(const Media& media) {
   for (size_t host = 0; host < kSeats; ++host)
     hosts.push_back(fmt::format(R"({{"id": "{0}", "room": "{0}"}})", host));
   return fmt::format(
-      R"({{"hosts": [{0}], "media": {{"fps": {1}, "rungs_kbit": [{2}, {2}, {2}, {2}], "mix_cpu_ms": 0}}}})",
-      fmt::join(hosts, ", "), media.fps, media.rung_bits_per_s.back() / 1000);
+      R"({{"hosts": [{0}], "media": {{"segment_ms": {3}, "fps": {1}, "rungs_kbit": [{2}, {2}, {2}, {2}], "mix_cpu_ms": 0}}}})",
+      fmt::join(hosts, ", "), media.fps, media.rung_bits_per_s.back() / 1000, media.segment_ms);
 }
 
 }  // namespace
@@ -78,7 +78,7 @@ void with_edge(const Case& setup, const std::function<void(const Side&, const Pa
   const auto edge = client::Address::resolve(cluster.file().edge_urls().at(0));
   const auto talk = [&](Layout layout) { return std::make_unique<Watching>(edge, keys, battle, layout); };
   const std::filesystem::path certificate = setup.tls ? cluster.file().client_tls->cert : "";
-  use({cluster.nodes().pid("edge0"), {edge.endpoint, media, talk, certificate}},
+  use({cluster.nodes().pid("edge0"), {edge.endpoint, media, talk, certificate, setup.source}},
       [&](Duration span) { cluster.gateway().run_until([] { return false; }, span); });
 }
 

@@ -43,6 +43,8 @@ struct Service {
   std::function<std::unique_ptr<Talk>(Layout)> talk;
   // The server's, if it has TLS.
   std::filesystem::path certificate;
+  // The IPv4 address that viewers connect from, or 0 for any on loopback.
+  uint32_t source = 0;
 };
 
 // Checks that every viewer gets a gapless run of whole, valid segments in its layout.

@@ -1,0 +1,12 @@
+// Each part has a real node and a bare probe take turns on one core, and adds its figures to the report.
+#pragma once
+
+#include "common/report.h"
+
+namespace duelcast::bench {
+
+void thin_sends(Report& report);
+void tls_sends(Report& report);
+void phone_sends(Report& report);
+
+}  // namespace duelcast::bench
