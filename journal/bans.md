@@ -10,9 +10,19 @@ The difficulty is that the next battle lives in another shard, may be named befo
 | The earlier battle's leader keeps offering its bans until the next exists | The viewer joins and votes in the gap, and the earlier battle must stay in memory for as long |
 | The calls carry it, and a shard keeps bans for a battle that it has yet to create | Chosen |
 
-Only the last was built. A ban commits in its battle, and the answer shows that battle's `next`. A call that names a next battle commits, and its answer shows the bans.
-Both are entries of one log, so the later sees the earlier. Its edge then bans down the chain before it answers, and a failure on the way is a 503, which the caller repeats.
-A caller that does not, because the battle shows its `next` already, leaves the bans behind. The manual says so.
+Only the last was built, and at first in the wrong order. A call committed in its own battle, and its edge then banned down the chain. A failure on the way was a 503, which the caller had to repeat.
+One that did not, because the battle showed its `next` already, left the bans behind.
+
+| Order | Why not, or why |
+|---|---|
+| Read the bans, pass them on, and then name the next | A ban that commits in between sees no next, and is confirmed without reaching it |
+| Name it, but hide it until the bans have arrived | A third state of `next`, which some leader must finish or undo |
+| The shard refuses the command until its caller says that it has passed on exactly the bans now due | Chosen |
+
+The refusal names the heir and the people, so the edge needs no read, and it comes only after every other check. A ban goes the same way, to the furthest battle first.
+So at every point of the log, a battle's next has all its bans. That has two costs. A call that fails may have banned somebody in a battle that never becomes the next.
+And while the next battle's shard is down or its list is full, a ban fails in this battle too, unless the platform clears `next`.
+
 Bans only add up, so they need no `If-Match` and a late copy does no harm. That is also why none can be lifted: an unban would need an order across shards.
 
 A battle holds a 64-bit hash for each `sub`, so its list cannot be read back. It travels with every change of the battle to every node that watches it, which is why it ends at 1,000, or 9 KB.

@@ -111,6 +111,29 @@ TEST_F(Bans, OneThatComesAfterTheEndGoesToTheNextBattleIfThereIsOne) {
               testing::HasSubstr("ended: the battle has ended"));
 }
 
+TEST_F(Bans, ACallThatCannotPassThemOnChangesNothing) {
+  const std::string full = mint();
+  create_at(full);
+  for (int sub = 0; sub < 1000; ++sub) ok("PUT", fmt::format("{}/bans/{}", at(full), sub));
+  const auto stuck = StartsWith("409 conflict: the bans have not reached battle " + full);
+
+  const std::string first = mint();
+  const std::string second = mint();
+  create_at(first, second);
+  ok("PUT", at(first) + "/bans/troll");
+  EXPECT_THAT(refusal("PUT", at(first) + "/next", kKey, next_is(full)), stuck);
+  EXPECT_EQ(ok("GET", at(first)).at("next"), second.c_str());
+  EXPECT_THAT(refusal("POST", at(first) + "/end", kKey, next_is(full)), stuck);
+  EXPECT_EQ(ok("GET", at(first)).at("next"), second.c_str());
+  EXPECT_ANY_THROW(create_at(second, full));
+  EXPECT_THAT(refusal("GET", at(second)), StartsWith("404"));
+
+  const std::string other = mint();
+  create_at(other, full);
+  EXPECT_THAT(refusal("PUT", at(other) + "/bans/troll"), stuck);
+  EXPECT_FALSE(keeps_out(other, "troll"));
+}
+
 TEST_F(Bans, BadOnesAreRefusedByNameAndChangeNothing) {
   const std::string id = mint();
   EXPECT_THAT(refusal("PUT", at(id) + "/bans/troll"), StartsWith("404 unknown_battle"));

@@ -24,11 +24,8 @@ class Bans : public testing::TestWithParam<uint64_t> {
     const NodeId edge = cluster.with_role(Role::edge)[cluster.draw(kSmallCluster.edges)];
     cluster.sim().after(1ms, edge, [=, this] {
       StageClient& stage = cluster.edge(edge)->edge.stage();
-      stage.run(first, command::Ban{{person}}, [person, &stage, this](const Result<BattlePtr>& battle) {
-        if (!battle) return;
-        api::ban_in_following(stage, **battle, {person}, [person, this](const Result<bool>& any) {
-          if (any) confirmed.insert(person);
-        });
+      api::run_with_legacy(stage, first, command::Ban{{person}}, {}, [person, this](const auto& ruling) {
+        if (ruling.result()) confirmed.insert(person);
       });
     });
   }
@@ -58,6 +55,35 @@ TEST_P(Bans, EachThatWasConfirmedHoldsFromTheNextBattlesCreationOn) {
   EXPECT_THAT((*cluster.command(second, command::Create{thin_battle()}))->banned,
               testing::ElementsAreArray(confirmed));
   EXPECT_THAT((*cluster.command(first, command::Read{}))->banned, testing::ElementsAreArray(confirmed));
+}
+
+// No call is repeated, and the edge that names the next battle dies at some point of its work.
+TEST_P(Bans, NoBattleShowsANextThatLacksItsBans) {
+  const NodeId naming = node_id("edge0");
+  const NodeId banning = node_id("edge1");
+  const auto send = [&](NodeId edge, const BattleId& battle, const command::Command& command) {
+    cluster.sim().after(cluster.sim().between(0ms, 100ms), edge, [=, this] {
+      api::run_with_legacy(cluster.edge(edge)->edge.stage(), battle, command, {}, [](const auto&) {});
+    });
+  };
+  std::set<bool> outcomes;
+  for (Duration life = 0ms; life < 400ms; life += 20ms) {
+    const BattleId battle = cluster.create();
+    const BattleId next = cluster.create();
+    ASSERT_TRUE(cluster.command(battle, command::Ban{{1}}));
+    send(naming, battle, command::NameNext{next});
+    for (uint64_t person = 2; person < 8; ++person)
+      send(person % 2 == 0 ? naming : banning, battle, command::Ban{{person}});
+    cluster.run_for(life);
+    cluster.crash(naming, Crash::power);
+    cluster.restart(naming);
+    cluster.run_for(2s);
+    const BattlePtr shown = *cluster.command(battle, command::Read{});
+    outcomes.insert(shown->next.has_value());
+    if (!shown->next) continue;
+    EXPECT_THAT((*cluster.command(next, command::Read{}))->banned, testing::IsSupersetOf(shown->banned));
+  }
+  EXPECT_EQ(outcomes.size(), 2);
 }
 
 }  // namespace

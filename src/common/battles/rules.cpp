@@ -281,6 +281,16 @@ bool add_bans(std::vector<uint64_t>& banned, std::span<const uint64_t> people) {
   return std::exchange(banned, {all.begin(), all.end()}).size() < all.size();
 }
 
+std::optional<command::Legacy> legacy_of(const Battle& battle, const command::Command& command) {
+  const auto* ban = std::get_if<command::Ban>(&command);
+  std::optional<BattleId> heir = ban != nullptr ? battle.next : std::nullopt;
+  if (const auto* naming = std::get_if<command::NameNext>(&command)) heir = naming->next;
+  if (const auto* end = std::get_if<command::End>(&command)) heir = end->next;
+  const std::vector<uint64_t>& people = ban != nullptr ? ban->people : battle.banned;
+  if (!heir || people.empty() || battle.phase == Phase::ended) return std::nullopt;
+  return command::Legacy{*heir, people};
+}
+
 const Host* find_host(const Battle& battle, std::string_view id) {
   const auto found = std::ranges::find_if(battle.hosts, [&](const Host& host) { return host.spec.id == id; });
   return found == battle.hosts.end() ? nullptr : &*found;

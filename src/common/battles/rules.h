@@ -39,10 +39,15 @@ bool wish_holds(Battle battle, const command::Command& command);
 
 inline Error no_such_battle() { return {Code::unknown_battle, "no battle has this ID"}; }
 
-// Null if the battle never had that host.
 // Keeps `banned` in order, and says whether it has grown. Throws Refusal(conflict) if it would be too long.
 bool add_bans(std::vector<uint64_t>& banned, std::span<const uint64_t> people);
 
+// Of a command that bans, or that names the next of a battle with bans. Until the caller has passed it on,
+// the shard refuses with kLegacyFirst. So no battle shows both a ban and a next battle that lacks it.
+std::optional<command::Legacy> legacy_of(const Battle& battle, const command::Command& command);
+inline constexpr Code kLegacyFirst = Code::superseded;
+
+// Null if the battle never had that host.
 const Host* find_host(const Battle& battle, std::string_view id);
 
 }  // namespace duelcast::stage

@@ -47,7 +47,8 @@ class StageClient::Calls {
 
   void run(Ask ask, std::function<void(const Ruling&)> reply) {
     start(std::move(ask), [reply = std::move(reply)](Result<Found> result) {
-      reply(result ? Ruling{result->refusal, result->battles.front(), result->tag} : Ruling{result.error()});
+      reply(result ? Ruling{result->refusal, result->battles.front(), result->tag, result->owed}
+                   : Ruling{result.error()});
     });
   }
 
@@ -110,6 +111,9 @@ class StageClient::Calls {
   bool needs(const LogId& shard) const { return has_route(watches_, shard) || lines_.contains(shard); }
 
   void receive(Answer answer) {
+    if (answer.owed)
+      return finish(answer.request,
+                    Found{.battles = {nullptr}, .refusal = answer.error, .owed = answer.owed});
     if (answer.battle)
       return finish(answer.request,
                     Found{.battles = {share(*answer.battle)}, .refusal = answer.error, .tag = answer.tag});
@@ -159,6 +163,7 @@ class StageClient::Calls {
     std::optional<BattleId> next;
     Error refusal{};
     command::Tag tag{};
+    std::optional<command::Legacy> owed{};
   };
   struct Watching {
     // The one that the watcher has.
@@ -352,8 +357,9 @@ void StageClient::mint(uint64_t nonce, Reply<BattleId> reply) {
 }
 
 void StageClient::run(const BattleId& battle, command::Command command,
-                      const std::optional<command::Tag>& seen, std::function<void(const Ruling&)> reply) {
-  calls_->run({battle, 0, std::move(command), seen}, std::move(reply));
+                      const std::optional<command::Tag>& seen, std::function<void(const Ruling&)> reply,
+                      std::optional<command::Legacy> passed) {
+  calls_->run({battle, 0, std::move(command), seen, std::move(passed)}, std::move(reply));
 }
 
 void StageClient::run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply) {

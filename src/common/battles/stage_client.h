@@ -25,6 +25,7 @@ class StageClient {
     // As committed after the command. See stage::Answer for refusals.
     BattlePtr battle{};
     command::Tag tag{};
+    std::optional<command::Legacy> owed{};
 
     Result<BattlePtr> result() const { return error.code == Code::ok ? Result<BattlePtr>(battle) : error; }
   };
@@ -43,9 +44,9 @@ class StageClient {
 
   // The ID with that nonce, on a shard near its home that works and has room. Nothing is stored.
   void mint(uint64_t nonce, Reply<BattleId> reply);
-  // Replies with `unavailable` after a few seconds at most. See stage::Ask for `seen`.
+  // Replies with `unavailable` after a few seconds at most. See stage::Ask for `seen` and `passed`.
   void run(const BattleId& battle, command::Command command, const std::optional<command::Tag>& seen,
-           std::function<void(const Ruling&)> reply);
+           std::function<void(const Ruling&)> reply, std::optional<command::Legacy> passed = {});
   // For a caller who needs no tag.
   void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply);
   // The battles that have not ended. A page of large ones has fewer than `limit`.

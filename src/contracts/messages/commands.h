@@ -67,6 +67,14 @@ struct Ban {
   bool ahead = false;
 };
 
+// Bans that a battle which follows must have before a command may run.
+struct Legacy {
+  BattleId heir;
+  std::vector<uint64_t> people;
+
+  bool operator==(const Legacy&) const = default;
+};
+
 using Command = std::variant<Create, Read, SeatHost, UnseatHost, BlankHost, Close, End, TakeDown, NameNext,
                              MuteHost, SignOff, Ban>;
 

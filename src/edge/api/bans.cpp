@@ -5,37 +5,60 @@
 namespace duelcast::api {
 namespace {
 
-struct Walk {
+using Ruling = StageClient::Ruling;
+// The battles on the way here, since battles may name each other.
+using Path = std::set<BattleId>;
+
+struct Errand {
   StageClient& stage;
-  command::Ban ban;
-  Reply<bool> reply;
-  // Battles may name each other.
-  std::set<BattleId> visited;
-  bool any = false;
+  BattleId battle;
+  command::Command command;
+  std::optional<command::Tag> seen;
+  Path path;
+  std::function<void(const Ruling&)> reply;
 };
 
-void go_on(const std::shared_ptr<Walk>& walk, const std::optional<BattleId>& next) {
-  if (!next || !walk->visited.insert(*next).second) return walk->reply(walk->any);
-  walk->stage.run(*next, walk->ban, [walk, id = *next](const Result<BattlePtr>& battle) {
-    if (battle) {
-      walk->any |= (*battle)->phase != Phase::ended || (*battle)->bans(walk->ban.people.front());
-      return go_on(walk, (*battle)->next);
+void pass_on(StageClient& stage, const command::Legacy& legacy, Path path, Reply<bool> reply);
+
+// The shard asks a second time only if another call has changed the bans or the next battle meanwhile.
+void run(const Errand& errand, std::optional<command::Legacy> passed = {}) {
+  const auto ruled = [errand](const Ruling& ruling) {
+    if (!ruling.owed) return errand.reply(ruling);
+    pass_on(errand.stage, *ruling.owed, errand.path, [errand, owed = ruling.owed](const Result<bool>& any) {
+      any ? run(errand, owed) : errand.reply({any.error()});
+    });
+  };
+  errand.stage.run(errand.battle, errand.command, errand.seen, ruled, std::move(passed));
+}
+
+void pass_on(StageClient& stage, const command::Legacy& legacy, Path path, Reply<bool> reply) {
+  if (!path.insert(legacy.heir).second) return reply(false);
+  const auto ruled = [&stage, legacy, path, reply = std::move(reply)](const Ruling& ruling) {
+    const auto& [code, message] = ruling.error;
+    if (code == Code::unknown_battle) return reply(true);
+    if (code != Code::ok) {
+      return reply(Error{code, "the bans have not reached battle " + to_string(legacy.heir) +
+                                   ", which follows: " + message});
     }
-    const auto& [code, message] = battle.error();
-    if (code == Code::unknown_battle) return walk->reply(true);
-    walk->reply(
-        Error{code, "the bans have not reached battle " + to_string(id) + ", which follows: " + message});
-  });
+    const Battle& battle = *ruling.battle;
+    if (battle.phase != Phase::ended || std::ranges::includes(battle.banned, legacy.people))
+      return reply(true);
+    battle.next ? pass_on(stage, {*battle.next, legacy.people}, path, reply) : reply(false);
+  };
+  run({stage, legacy.heir, command::Ban{legacy.people, /*ahead=*/true}, {}, path, ruled});
 }
 
 }  // namespace
 
+void run_with_legacy(StageClient& stage, const BattleId& battle, command::Command command,
+                     const std::optional<command::Tag>& seen, std::function<void(const Ruling&)> reply) {
+  run({stage, battle, std::move(command), seen, {battle}, std::move(reply)});
+}
+
 void ban_in_following(StageClient& stage, const Battle& battle, std::vector<uint64_t> people,
                       Reply<bool> reply) {
-  if (people.empty()) return reply(false);
-  go_on(
-      std::make_shared<Walk>(Walk{stage, {std::move(people), /*ahead=*/true}, std::move(reply), {battle.id}}),
-      battle.next);
+  if (!battle.next) return reply(false);
+  pass_on(stage, {*battle.next, std::move(people)}, {battle.id}, std::move(reply));
 }
 
 }  // namespace duelcast::api

@@ -1,10 +1,14 @@
-// Takes a battle's bans to those that follow it. Whichever call comes last, a ban or the naming of a next
-// battle, sees the other in its answer and does this before it answers. See journal/bans.md.
+// Takes a battle's bans to those that follow it, the furthest first. See journal/bans.md.
 #pragma once
 
 #include "common/battles/stage_client.h"
 
 namespace duelcast::api {
+
+// As StageClient::run, but it first passes on the bans that the shard asks for. See stage::legacy_of.
+void run_with_legacy(StageClient& stage, const BattleId& battle, command::Command command,
+                     const std::optional<command::Tag>& seen,
+                     std::function<void(const StageClient::Ruling&)> reply);
 
 // Bans these people in each battle that follows `battle` and has not ended, even one that is only named so
 // far. The reply says whether there was any.

@@ -28,22 +28,27 @@ Desk::Desk(Term& term, Bars& bars)
 }
 
 void Desk::ask(Ask request, std::function<void(Answer)> send) {
-  const auto answer = [this, id = request.battle, number = request.request,
-                       needs_tag = thing_of(request.command).has_value(),
+  const auto answer = [this, id = request.battle, number = request.request, command = request.command,
                        send = std::move(send)](const Result<const Battle*>& result, uint64_t ticket) {
     const Staged* staged = term_.state.find(id);
     // A stored result never changes, so any tag will do.
     const command::Tag tag = staged != nullptr ? staged->revisions.tag(id) : Revisions().tag(id);
     if (result) return send({number, {}, **result, ticket, tag});
-    if (staged == nullptr || !needs_tag || is_transient(result.error().code))
+    if (result.error().code == kLegacyFirst) {
+      return send({.request = number,
+                   .error = result.error(),
+                   .owed = staged != nullptr ? legacy_of(staged->battle, command)
+                                             : term_.state.books().early_bans.legacy_of(id, command)});
+    }
+    if (staged == nullptr || !thing_of(command) || is_transient(result.error().code))
       return send({number, result.error()});
     send({number, result.error(), staged->battle, 0, tag});
   };
-  run(request.battle, std::move(request.command), answer, request.seen);
+  run(request.battle, std::move(request.command), answer, request.seen, std::move(request.passed));
 }
 
 void Desk::run(const BattleId& id, command::Command command, Answered answered,
-               const std::optional<command::Tag>& seen) {
+               const std::optional<command::Tag>& seen, std::optional<command::Legacy> passed) {
   try {
     check_command(command);
   } catch (const Refusal& refusal) {
@@ -71,7 +76,11 @@ void Desk::run(const BattleId& id, command::Command command, Answered answered,
       answered(Error{Code::ended, "no more of the battle is served, but its stored result cannot say so"}, 0);
     };
   }
-  step::RunCommand step{.battle = id, .command = std::move(command), .seen = seen, .leader = term_.caller};
+  step::RunCommand step{.battle = id,
+                        .command = std::move(command),
+                        .seen = seen,
+                        .leader = term_.caller,
+                        .passed = std::move(passed)};
   if (term_.state.find(id) == nullptr) return search(std::move(step), std::move(answered));
   // If the battle is retired before this step applies, the step is refused and so starts nothing.
   step.searched = term_.state.books().retired;

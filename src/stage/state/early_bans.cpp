@@ -18,4 +18,12 @@ std::vector<uint64_t> EarlyBans::take(const BattleId& battle) {
   return entry ? std::move(entry.mapped().people) : std::vector<uint64_t>();
 }
 
+std::optional<command::Legacy> EarlyBans::legacy_of(const BattleId& battle,
+                                                    const command::Command& command) const {
+  const auto* create = std::get_if<command::Create>(&command);
+  const auto entry = battles.find(battle);
+  if (create == nullptr || !create->next || entry == battles.end()) return std::nullopt;
+  return command::Legacy{*create->next, entry->second.people};
+}
+
 }  // namespace duelcast::stage

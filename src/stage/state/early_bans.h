@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "contracts/model/battle.h"
+#include "contracts/messages/commands.h"
 
 namespace duelcast::stage {
 
@@ -20,6 +20,8 @@ struct EarlyBans {
   // Throws Refusal if there is no room.
   void add(const BattleId& battle, std::span<const uint64_t> people, WallMs now);
   std::vector<uint64_t> take(const BattleId& battle);
+  // As stage::legacy_of, for a battle that does not exist yet.
+  std::optional<command::Legacy> legacy_of(const BattleId& battle, const command::Command& command) const;
 
   absl::btree_map<BattleId, Entry> battles;
 };

@@ -392,6 +392,7 @@ class ShardState::Applier {
       books_.early_bans.add(step.battle, ban->people, wall_ms_);
     const auto* command = std::get_if<command::Create>(&step.command);
     if (command == nullptr) throw Refusal(Code::unknown_battle, no_such_battle().message);
+    require_passed(books_.early_bans.legacy_of(step.battle, step.command), step);
     BattleState state{new_battle(step.battle, command->spec, wall_ms_), {step.window}};
     state.battle.ballot = {{step.battle.shard, next_number(books_.last_serial)}, step.lanes, step.key};
     state.battle.ballot.kinds_apart = format_ >= 9;
@@ -424,8 +425,18 @@ class ShardState::Applier {
       throw Refusal(Code::unavailable, "the stage has restarted, and has yet to hear the battle's tally");
   }
 
+  static void require_passed(const std::optional<command::Legacy>& legacy, const step::RunCommand& step) {
+    if (legacy && legacy != step.passed)
+      throw Refusal(kLegacyFirst, "the next battle must have the bans first");
+  }
+
   void run_in_order(Staged& staged, const step::RunCommand& step) {
-    const auto run_it = [&] { run(staged, step.command); };
+    const auto run_it = [&] {
+      // No ban can be lifted, so a command that is refused anyway must pass none on.
+      const auto legacy = legacy_of(staged.battle, step.command);
+      if (legacy && !wish_holds(staged.battle, step.command)) require_passed(legacy, step);
+      run(staged, step.command);
+    };
     format_ >= 9 ? staged.revisions.guard(staged.battle, step.command, step.seen, step.leader, run_it)
                  : run_it();
   }

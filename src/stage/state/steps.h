@@ -54,6 +54,8 @@ struct RunCommand {
   std::optional<command::Tag> seen{};
   // A random number that the leader keeps for its term. See Revisions.
   uint64_t leader = 0;
+  // See Ask.
+  std::optional<command::Legacy> passed{};
 };
 // A majority of the members has the chunk in memory.
 struct TakeChunk {
