@@ -104,12 +104,16 @@ void Lane::forward(const LogId& shard, std::map<LaneState::Place, LaneState::Par
   }
 }
 
-// Orders get room that votes cannot use up. Any member knows a committed bar, but only a leader that another
-// epoch is over.
+// Orders get room that votes cannot use up. Any member knows a committed order, but only a leader that
+// another epoch is over.
 void Lane::take(NodeId from, const tally::Orders& orders) {
   const bool own = orders.lane == id();
   for (const Bar& bar : orders.orders.bar) {
     if (own ? state_.obeys(bar) : leads_) node_.send(from, tally::Barred{orders.lane, bar});
+  }
+  for (const Standing& seal : orders.orders.seal) {
+    if (seal.winners && (own ? state_.obeys(seal) : leads_))
+      node_.send(from, tally::Sealed{orders.lane, seal.poll});
   }
   if (!own) return;
   if (!leads_) return pass_on(from, pack(orders));

@@ -56,6 +56,8 @@ struct SavedLane {
     // By round.
     std::vector<Spill> spills{};
     std::vector<Reign> reigns{};
+    wire::Since<9> since9{};
+    std::optional<HostSet> winners{};
   };
   absl::btree_map<LogId, uint64_t> marks;
   std::vector<Box> battles;

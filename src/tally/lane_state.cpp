@@ -294,8 +294,7 @@ bool LaneState::sift(const LaneOrders& orders, LaneOrders& open) const {
     std::ranges::copy_if(from, std::back_inserter(to), needed);
     any |= to.size() > before;
   };
-  keep(orders.seal, open.seal,
-       [this](const Standing& order) { return status_of(order.poll) == Status::open; });
+  keep(orders.seal, open.seal, [this](const Standing& order) { return !obeys(order); });
   keep(orders.audit, open.audit, [this](const Standing& order) {
     const Box* box = find(order.poll);
     return status_of(order.poll) == Status::open && (box != nullptr ? box->position() : 0) < order.position;
@@ -317,6 +316,11 @@ bool LaneState::sift(const LaneOrders& orders, LaneOrders& open) const {
 bool LaneState::obeys(const Bar& bar) const {
   const Box* box = find(bar.poll);
   return !open(bar.poll) || (box != nullptr && (bar.hosts & ~box->barred) == 0);
+}
+
+bool LaneState::obeys(const Standing& seal) const {
+  const Status status = status_of(seal.poll);
+  return status == Status::sealed ? !seal.winners || find(seal.poll)->winners : status != Status::open;
 }
 
 void LaneState::bar(std::span<const Bar> bars) {
@@ -344,6 +348,7 @@ void LaneState::obey(const LaneOrders& orders) {
   for (const Standing& order : orders.seal) {
     Box* box = box_for(order.poll);
     if (box != nullptr && box->status == Status::open) seal(*box, order);
+    if (box != nullptr && box->status == Status::sealed && !box->winners) box->winners = order.winners;
   }
   for (const Poll& poll : orders.expire) {
     if (Box* box = box_for(poll)) drop_ids(*box);
@@ -439,8 +444,8 @@ tally::Obeyed LaneState::obeyed(const LogId& shard) const {
   for (auto at = boxes_.lower_bound({shard, 0}); at != boxes_.end() && at->first.shard == shard; ++at) {
     const auto& [poll, box] = *at;
     const bool expired = box.status == Status::expired;
-    if (expired || box.barred != 0 || box.shut)
-      obeyed.items.push_back({poll.serial, expired, box.barred, round_of(poll)});
+    if (expired || box.barred != 0 || box.shut || box.winners)
+      obeyed.items.push_back({poll.serial, expired, box.barred, round_of(poll), box.winners});
   }
   return obeyed;
 }
@@ -505,6 +510,7 @@ std::vector<Bytes> LaneState::snapshot() {
     if (const auto spill = spills_.find(poll); spill != spills_.end())
       saved.battles.back().spills = spill->second;
     saved.battles.back().reigns = box.reigns;
+    saved.battles.back().winners = box.winners;
   }
   pieces[0] = Bytes(wire::encode(kFormat, saved));
   return pieces;
@@ -537,6 +543,7 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
     box.shut = !battle.spills.empty();
     if (box.shut) spills_.emplace(battle.poll, battle.spills);
     box.reigns = battle.reigns;
+    box.winners = battle.winners;
     box.points.assign(battle.points.begin(), battle.points.end());
     uint32_t unknown = 0;
     for (size_t host = 0; version == 1 && host < std::min(box.points.size(), kMaxHosts); ++host) {

@@ -55,6 +55,7 @@ class LaneState {
   // Before the votes of the same entry, which may have been sent just after the host's removal.
   void bar(std::span<const Bar> bars);
   bool obeys(const Bar& bar) const;
+  bool obeys(const Standing& seal) const;
   void obey(const LaneOrders& orders);
   // Adds those of `orders` that would still change something to `open`, and says whether there were any.
   bool sift(const LaneOrders& orders, LaneOrders& open) const;
@@ -119,8 +120,9 @@ class LaneState {
     IdSet ids;
     Poll poll;
     std::vector<Reign> reigns;
-    // See Standing::flags.
+    // See Standing.
     uint8_t seal = 0;
+    std::optional<HostSet> winners;
     // How many limited votes have counted, by the sum of their viewer's hash and their round. A chain of
     // lanes may come here twice, and must take each off the quota once.
     absl::flat_hash_map<uint64_t, uint16_t> spent;

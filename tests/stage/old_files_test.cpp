@@ -259,6 +259,12 @@ class RestoredWinners : public Restored {
     for (int attempt = 0; attempt < 100 && !run(id_, command::UnseatHost{"host0", true}); ++attempt)
       sim.run_for(10ms);
   }
+  // What it was sent during its pause is lost.
+  void restart_tally() {
+    for (const NodeId member : tallies_) sim.crash(member);
+    for (const NodeId member : tallies_) sim.start<Tally>(member, disks[member]);
+    sim.run_for(5s);
+  }
   void restore_without_the_tally() {
     sim.run_for(1s);
     pause_tally(true);
@@ -292,6 +298,61 @@ TEST_F(RestoredWinners, LeaveOutAHostWhoIsRemovedMeanwhileIfThereWasNoFirstClose
   restore_without_the_tally();
   remove_host_0();
   expect_winner(final_once_the_tally_is_back(), 1);
+}
+
+TEST_F(RestoredWinners, LeaveOutAHostWhoseRemovalWasNeverAnswered) {
+  pause_tally(true);
+  EXPECT_EQ(refusal(id_, command::UnseatHost{"host0", true}).code, Code::unavailable);
+  must(id_, command::Close{});
+  restart_tally();
+  expect_winner(final_of(id_), 1);
+  restore_without_the_tally();
+  expect_winner(final_once_the_tally_is_back(), 1);
+}
+
+TEST_F(RestoredWinners, AreRecalledFromATallyThatAnswersAtOnce) {
+  pause_tally(true);
+  refusal(id_, command::UnseatHost{"host0", true});
+  must(id_, command::Close{});
+  restart_tally();
+  restore();
+  sim.run_for(3s);
+  expect_winner(final_of(id_), 1);
+}
+
+TEST_F(RestoredWinners, AreNotNamedWhileOnlyTheStageKnowsWhy) {
+  pause_tally(true);
+  EXPECT_EQ(refusal(id_, command::UnseatHost{"host0", true}).code, Code::unavailable);
+  EXPECT_EQ(final_of(id_).outcome, Outcome::pending);
+  kill_leader(id_);
+  sim.run_for(3s);
+  expect_winner(final_once_the_tally_is_back(), 1);
+}
+
+TEST_F(RestoredWinners, AwaitNoTallyThatHasTheRemoval) {
+  remove_host_0();
+  pause_tally(true);
+  expect_winner(final_of(id_), 1);
+}
+
+TEST_F(RestoredWinners, AwaitNoTallyThatHasBeenFoundedAnew) {
+  pause_tally(true);
+  refusal(id_, command::UnseatHost{"host0", true});
+  must(id_, command::Close{});
+  for (const NodeId member : tallies_) sim.crash(member);
+  for (const NodeId member : tallies_) sim.start<Tally>(member, disks[member] = {});
+  found_cell(sim, kTallyCell);
+  sim.run_for(3s);
+  expect_winner(final_of(id_), 1);
+}
+
+TEST_F(Restored, ABattleThatAForgottenGuestHasWonIsLost) {
+  old_ = disks;
+  must(id_, command::SeatHost{{"carl"}});
+  EXPECT_EQ(final_of(id_).winners(), 0b111);
+  restore();
+  sim.run_for(3s);
+  EXPECT_EQ(final_of(id_).outcome, Outcome::lost);
 }
 
 TEST_F(Restored, ALaneThatHasForgottenARemovalTakesNoVoteForHerBeforeItHearsTheStage) {

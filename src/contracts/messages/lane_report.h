@@ -77,6 +77,9 @@ struct Standing {
   uint8_t flags = 0;
   // The Reign that counted its last point, or 0.
   uint32_t reign = 0;
+  wire::Since<9> since9{};
+  // Of a seal, once no lane is unheard. A stage whose log has gone back takes them over.
+  std::optional<HostSet> winners{};
 
   // Whether a lane that has come this far did so with other votes.
   bool contradicts(std::span<const Reign> reigns) const {

@@ -104,6 +104,8 @@ struct Obeyed {
     // See Bar and Spill.
     uint32_t barred = 0;
     uint32_t shut_rounds = 0;
+    // See Standing.
+    std::optional<HostSet> winners{};
   };
   uint64_t forgotten_below = 0;
   // In rising order, without those that have had no such order.
@@ -160,6 +162,12 @@ struct Barred {
   static constexpr uint16_t kType = 332;
   LogId lane;
   Bar bar;
+};
+// The answer to a seal with winners that was not needed.
+struct Sealed {
+  static constexpr uint16_t kType = 339;
+  LogId lane;
+  Poll poll;
 };
 // Any member in which a lane works answers this.
 struct Probe {

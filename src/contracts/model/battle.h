@@ -227,15 +227,16 @@ struct Battle {
     for (size_t host = 0; host < hosts.size(); ++host) removed |= hosts[host].removed ? only_host(host) : 0;
     return removed;
   }
-  HostSet with_most_points(HostSet among) const {
-    std::vector<uint64_t> totals(points.size());
-    std::ranges::transform(points, totals.begin(), &Points::total);
+  // Those of `among` who would win with that score.
+  HostSet in_front(std::span<const Points> score, HostSet among) const {
+    std::vector<uint64_t> totals(score.size());
+    std::ranges::transform(score, totals.begin(), &Points::total);
     return with_most(totals, among);
   }
   // Several in a tie. None before the final, or if it is lost.
   HostSet winners() const {
     if (fixed_winners) return *fixed_winners;
-    return outcome == Outcome::pending ? 0 : with_most_points(~removed_hosts());
+    return outcome == Outcome::pending ? 0 : in_front(points, ~removed_hosts());
   }
   Duration window() const { return std::chrono::milliseconds(window_ms); }
   // Higher for a later copy, even if the log has gone back in between and uses versions again.

@@ -40,6 +40,12 @@ std::vector<Bar> Bars::due_in(const LogId& lane) const {
   return bars;
 }
 
+HostSet Bars::logged(const Battle& battle) const {
+  const auto found = entries_.find(battle.ballot.poll.serial);
+  if (found == entries_.end() || found->second.logged.size() < battle.ballot.lanes.size()) return 0;
+  return found->second.bar.hosts;
+}
+
 bool Bars::insist(const Battle& battle) {
   const auto found = entries_.find(battle.ballot.poll.serial);
   if (found == entries_.end()) return true;

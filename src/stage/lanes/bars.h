@@ -20,6 +20,8 @@ class Bars {
   std::vector<Bar> due_in(const LogId& lane) const;
   // Whether every lane has logged the battle's bar, if it has one. The others are sent it again.
   bool insist(const Battle& battle);
+  // The hosts whom every lane is known to refuse.
+  HostSet logged(const Battle& battle) const;
 
  private:
   struct Entry {

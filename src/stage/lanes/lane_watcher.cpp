@@ -23,6 +23,9 @@ LaneWatcher::LaneWatcher(Node& node, Leaders& leaders)
   node.on<tally::Barred>([this](NodeId /*from*/, const tally::Barred& barred) {
     if (Listener* shard = listener_of(barred.bar.poll.shard)) shard->on_barred(barred.lane, barred.bar);
   });
+  node.on<tally::Sealed>([this](NodeId /*from*/, const tally::Sealed& sealed) {
+    if (Listener* shard = listener_of(sealed.poll.shard)) shard->on_sealed(sealed);
+  });
   tick_timer_.set_soon();
 }
 

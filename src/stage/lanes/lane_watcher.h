@@ -28,6 +28,7 @@ class LaneWatcher : public Part {
     // The lane's cell has been founded anew. It is told again and again.
     virtual void on_lost(const LogId& lane) = 0;
     virtual void on_barred(const LogId& /*lane*/, const Bar& /*bar*/) {}
+    virtual void on_sealed(const tally::Sealed& /*sealed*/) {}
     // They may be of another epoch of the shard.
     virtual LaneOrders review(const tally::Holdings& holdings) = 0;
   };

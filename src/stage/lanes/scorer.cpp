@@ -1,7 +1,5 @@
 #include "stage/lanes/scorer.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 namespace duelcast::stage {
@@ -22,10 +20,7 @@ Time ids_kept_until(const Staged& staged, const CellSettings& settings) {
   return limits ? staged.final_at + 1ms * static_cast<int64_t>(limits->keep_vote_ids_ms) : kNever;
 }
 
-Scorer::Scorer(Term& term)
-    : term_(term),
-      lost_(term.node.metrics().counter("stage_finals_lost_total",
-                                        "Finals withheld because a tally cell lost counted votes")) {
+Scorer::Scorer(Term& term) : term_(term) {
   term_.services.lanes.watch(term_.shard, *this);
   doubts_ = term_.state.books().eras.in_doubt && !term_.state.battles().empty();
   if (!doubts_) return;
@@ -123,12 +118,15 @@ std::string Scorer::unsaid_reports(const tally::Counts::Group& whole) const {
          blank_reports(lane, LaneReport::State::open, of_format1);
 }
 
-// The winners of a close that the shard has forgotten stand, like its outcome.
+// The winners of a close that the shard has forgotten stand, like its outcome. Only the log knows which
+// battles are in doubt, since a lane can answer before DoubtCounts is applied.
 void Scorer::recall_closes(const tally::Counts::Group& whole) {
   for_each_report(whole.reports, [&](const LaneReport& report) {
     const Staged* staged = term_.state.find(report.serial);
-    if (report.state >= LaneReport::State::exact && staged != nullptr && term_.state.doubts(*staged))
-      term_.propose_later(step::RecallClose{report.serial, whole.obeyed->of(report.serial).barred});
+    if (staged == nullptr || staged->battle.outcome != Outcome::pending) return;
+    const tally::Obeyed::Item obeyed = whole.obeyed->of(report.serial);
+    if (report.state >= LaneReport::State::exact || obeyed.winners)
+      term_.propose_later(step::RecallClose{report.serial, obeyed.barred, obeyed.winners});
   });
 }
 
@@ -223,26 +221,16 @@ LaneOrders Scorer::abandon(const tally::Holdings& holdings) const {
 void Scorer::on_change(const Staged& staged) {
   const Battle& battle = staged.battle;
   const auto [found, added] = battles_.try_emplace(staged.serial());
-  auto& [lanes, finalizing] = found->second;
+  size_t& lanes = found->second;
   for (const LogId& lane : std::span(battle.ballot.lanes).subspan(lanes))
     term_.services.means.want(term_.shard.log, lane.cell);
   term_.services.lanes.add(battle.ballot, !added || battle.newest == 0,
                            std::exchange(lanes, battle.ballot.lanes.size()));
+  finals_.on_change(staged, bars_.logged(battle));
   bars_.on_change(battle);
   spills_.on_change(staged);
   doubts_ |= term_.state.doubts(staged);
   if (!staged.unheard.empty()) unheard_timer_.set_by(term_.node.now() + kLookAtUnheardEvery);
-
-  if (battle.outcome == Outcome::pending) {
-    if (battle.phase == Phase::voting || !staged.unheard.empty() || std::exchange(finalizing, true)) return;
-    term_.propose(step::Finalize{staged.serial(), term_.notifies()});
-  } else if (std::exchange(finalizing, false)) {
-    for (size_t lane = 0; lane < staged.maxima.size(); ++lane)
-      add_seal(staged, lane, term_.services.lanes.orders_for(battle.ballot.lanes[lane]));
-    if (battle.outcome != Outcome::lost) return;
-    ++lost_;
-    spdlog::error("battle {} has no final, because a tally cell lost counted votes", to_string(battle.id));
-  }
 }
 
 void Scorer::on_retire(const Staged& staged) {

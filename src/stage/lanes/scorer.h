@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "stage/lanes/finals.h"
 #include "stage/lanes/spills.h"
 
 namespace duelcast::stage {
@@ -27,6 +28,7 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   void on_reports(const tally::Counts::Group& group, bool urgent, LaneWatcher::Committed committed) override;
   std::optional<std::vector<uint64_t>> unspilled(const tally::Counts::Group& whole) const override;
   void on_barred(const LogId& lane, const Bar& bar) override { bars_.on_barred(lane, bar); }
+  void on_sealed(const tally::Sealed& sealed) override { finals_.on_sealed(sealed); }
   void on_outgrown(const tally::Outgrown& outgrown) override { spills_.on_outgrown(outgrown); }
   void on_vacancy(const tally::Vacancy& vacancy) override { spills_.on_vacancy(vacancy); }
   void on_lost(const LogId& lane) override;
@@ -54,17 +56,11 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   bool doubts_ = false;
   Bars bars_{term_};
   Spills spills_{term_, bars_};
-  struct Scored {
-    // So many of its lanes are watched.
-    size_t lanes = 0;
-    // Its final is proposed and not yet applied.
-    bool finalizing = false;
-  };
-  // Each battle in memory, by serial.
-  absl::flat_hash_map<uint64_t, Scored> battles_;
+  Finals finals_{term_};
+  // For each battle in memory, by serial: so many of its lanes are watched.
+  absl::flat_hash_map<uint64_t, size_t> battles_;
   // One for each Count step that is not applied yet, with its lane.
   std::deque<std::pair<LogId, LaneWatcher::Committed>> committed_;
-  uint64_t& lost_;
   // Runs while a battle may have unheard lanes.
   Timer unheard_timer_{term_.node, [this] { give_up_removed_lanes(); }};
 };

@@ -138,7 +138,11 @@ uint32_t BattleState::round_of(const LogId& lane) const {
 Standing BattleState::standing(size_t lane) const {
   uint8_t flags = capped ? Standing::kCapped : 0;
   if (unheard.empty()) flags |= forced ? Standing::kForced : Standing::kInTime;
-  return {battle.ballot.poll, position_of(maxima[lane]), flags, lane < reigns.size() ? reigns[lane] : 0};
+  return {.poll = battle.ballot.poll,
+          .position = position_of(maxima[lane]),
+          .flags = flags,
+          .reign = lane < reigns.size() ? reigns[lane] : 0,
+          .winners = unheard.empty() ? winners_of_close() : std::nullopt};
 }
 
 void BattleState::trace(const LogId& id, const LaneReport& report) {
@@ -162,14 +166,31 @@ void BattleState::note_contenders() {
   fix_winners();
 }
 
-void BattleState::recall_contenders(HostSet barred) {
-  removed_in_time |= barred;
+void BattleState::recall(const step::RecallClose& close) {
+  removed_in_time |= close.barred;
   contenders = all_but(removed_in_time);
+  if (!close.winners) return;
+  recalled_winners = close.winners;
+  lost |= (*close.winners & ~all_but(0)) != 0;
+}
+
+// The lanes know a guest only by her points.
+bool BattleState::lanes_imply_winners(HostSet barred) const {
+  const std::optional<HostSet> winners = winners_of_close();
+  const std::vector<Points> points = sum();
+  HostSet known = only_host(battle.spec.hosts.size()) - 1;
+  for (size_t host = 0; host < points.size(); ++host) known |= points[host].total() > 0 ? only_host(host) : 0;
+  return !winners || recalled_winners || winners == battle.in_front(points, known & ~barred);
+}
+
+std::optional<HostSet> BattleState::winners_of_close() const {
+  if (lost || !contenders) return std::nullopt;
+  return recalled_winners ? recalled_winners : battle.in_front(sum(), *contenders);
 }
 
 void BattleState::fix_winners() {
   if (contenders && battle.outcome != Outcome::pending && !battle.fixed_winners)
-    battle.fixed_winners = battle.with_most_points(*contenders);
+    battle.fixed_winners = winners_of_close().value_or(0);
 }
 
 HostSet BattleState::cannot_win() const {

@@ -50,6 +50,8 @@ struct BattleState {
   Roster roster{};
   // While its counts are in doubt, the hosts who were removed before any close that the log may have lost.
   HostSet removed_in_time = 0;
+  // Those of a close that the log has lost, by a lane's seal.
+  std::optional<HostSet> recalled_winners{};
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }
@@ -86,10 +88,14 @@ struct BattleState {
   void note_contenders();
   // See step::RecallClose. Removals since the log went back came after that close, unless the lanes knew
   // them.
-  void recall_contenders(HostSet barred);
+  void recall(const step::RecallClose& close);
+  // Whether the battle as created, its points and these removals lead to the winners of its close.
+  bool lanes_imply_winners(HostSet barred) const;
   void finalize();
 
  private:
+  // By the counts so far. Empty if it closed before format 9.
+  std::optional<HostSet> winners_of_close() const;
   void fix_winners();
   HostSet all_but(HostSet hosts) const { return (only_host(battle.hosts.size()) - 1) & ~hosts; }
   HostSet cannot_win() const;

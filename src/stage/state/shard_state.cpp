@@ -164,7 +164,7 @@ class ShardState::Applier {
     Staged* staged = find(step.serial);
     if (staged == nullptr || !shard_.doubts(*staged)) return;
     (*this)(step::CloseVoting{step.serial});
-    staged->recall_contenders(step.barred);
+    staged->recall(step);
   }
 
   void operator()(const step::Finalize& step) {

@@ -203,6 +203,8 @@ struct RecallClose {
   static constexpr Format kSince = 9;
   uint64_t serial = 0;
   HostSet barred = 0;
+  // See Standing.
+  std::optional<HostSet> winners{};
 };
 
 }  // namespace step

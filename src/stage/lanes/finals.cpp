@@ -1,0 +1,66 @@
+#include "stage/lanes/finals.h"
+
+#include <spdlog/spdlog.h>
+
+#include "stage/lanes/spills.h"
+
+namespace duelcast::stage {
+namespace {
+
+// A lane answers only a seal that it has logged before.
+constexpr Duration kSealAgainAfter = 100ms;
+
+}  // namespace
+
+Finals::Finals(Term& term)
+    : term_(term),
+      lost_(term.node.metrics().counter("stage_finals_lost_total",
+                                        "Finals withheld because a tally cell lost counted votes")) {}
+
+void Finals::on_change(const Staged& staged, HostSet barred) {
+  const Battle& battle = staged.battle;
+  const uint64_t serial = staged.serial();
+  if (battle.outcome != Outcome::pending) {
+    sealing_.erase(serial);
+    if (proposed_.erase(serial) == 0) return;
+    seal(staged);
+    if (battle.outcome != Outcome::lost) return;
+    ++lost_;
+    spdlog::error("battle {} has no final, because a tally cell lost counted votes", to_string(battle.id));
+  } else if (battle.phase != Phase::voting && staged.unheard.empty() && !proposed_.contains(serial)) {
+    if (staged.lanes_imply_winners(barred)) return propose(serial);
+    sealing_.insert(serial);
+    seal(staged);
+    timer_.set_by(term_.node.now() + kSealAgainAfter);
+  }
+}
+
+// A backup may not know the lanes that a spill has added.
+void Finals::on_sealed(const tally::Sealed& sealed) {
+  const uint64_t serial = sealed.poll.serial;
+  if (sealing_.contains(serial) &&
+      std::ranges::count(term_.state.find(serial)->battle.ballot.first_lanes(), sealed.lane) > 0)
+    propose(serial);
+}
+
+void Finals::propose(uint64_t serial) {
+  sealing_.erase(serial);
+  proposed_.insert(serial);
+  term_.propose(step::Finalize{serial, term_.notifies()});
+}
+
+void Finals::seal(const Staged& staged) {
+  for (size_t lane = 0; lane < staged.maxima.size(); ++lane)
+    add_seal(staged, lane, term_.services.lanes.orders_for(staged.battle.ballot.lanes[lane]));
+}
+
+// A restored stage calls a battle lost if its tally has been removed, so that names no other winners.
+void Finals::seal_again() {
+  for (const uint64_t serial : std::set(sealing_)) {
+    const Staged& staged = *term_.state.find(serial);
+    term_.services.means.removed(staged.battle.ballot.lanes.front().cell) ? propose(serial) : seal(staged);
+  }
+  if (!sealing_.empty()) timer_.set_in(kSealAgainAfter);
+}
+
+}  // namespace duelcast::stage

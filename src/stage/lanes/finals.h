@@ -1,0 +1,32 @@
+#pragma once
+
+#include "stage/term.h"
+
+namespace duelcast::stage {
+
+// Proposes each closed battle's final, and seals its lanes.
+//
+// A stage that is restored from a backup can learn the winners only from the lanes. So winners that do not
+// follow from what those hold already go into a seal first, and the final waits until one lane has logged it.
+class Finals {
+ public:
+  explicit Finals(Term& term);
+
+  // Every lane is known to refuse the `barred` hosts.
+  void on_change(const Staged& staged, HostSet barred);
+  void on_sealed(const tally::Sealed& sealed);
+
+ private:
+  void propose(uint64_t serial);
+  void seal(const Staged& staged);
+  void seal_again();
+
+  Term& term_;
+  // Serials of the battles that wait for a lane, and of those whose final is proposed and not yet applied.
+  std::set<uint64_t> sealing_;
+  std::set<uint64_t> proposed_;
+  uint64_t& lost_;
+  Timer timer_{term_.node, [this] { seal_again(); }};
+};
+
+}  // namespace duelcast::stage
