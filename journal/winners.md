@@ -28,4 +28,18 @@ The lanes know the answer, since a removal is answered only once they refuse tha
 So when a stage meets a seal that it has forgotten, `RecallClose` sets the contenders: all but those whom the backup had as removed, and those whom the lanes refuse.
 Ending such a battle `lost` was simpler, but removing any loser would then have cost the result. The tests are `RestoredWinners.*`.
 
-Out of reach: a removal that was never answered, and that neither the backup nor a lane has. Only the disks that were given up knew of it.
+## The seal names the winners
+
+We first called one case out of reach: a removal that was never answered, and that neither the backup nor a lane has. That was wrong, since the stage can keep back a final that only its own disks explain.
+
+| Option | Verdict |
+|---|---|
+| Bar the host after the close, and wait for that | Her votes would be answered `unknown_host` in place of `closed`, a restore would end `lost`, and each new rule would need an order of its own |
+| Every final waits for a seal | It costs each final a commit of the tally, and a close by a call would no longer give its final while the tally is down |
+| **The seal carries the winners, and a final waits only if the lanes could not explain them** | Chosen. It covers any rule, and an ordinary final costs nothing more |
+
+A restored stage takes the sealed winners over, and ends the battle `lost` if it has forgotten one of them. A final that waits is 100 ms later, since a lane answers only a seal that it has logged before.
+
+Writing the tests found two more cases. A guest without points could drop out of a tie. And with a tally that answered at once, the recall was skipped altogether: the leader asked whether the battle was in doubt before that step was applied. All earlier tests had paused the tally.
+
+A restore to before a close that no lane has heard of still reopens the battle, as the manual says.
