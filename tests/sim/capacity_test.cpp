@@ -192,36 +192,62 @@ TEST_F(ASlowerEdgeInAFinale, LosesNoPictureAndDelaysNoClose) {
   EXPECT_KNOWN_BUG(expect_every_promise(), "was sent a bridge");
 }
 
-// Lone votes fill these loops, and leave the timers on time.
-TEST_F(Capacity, ADeadEdgesViewersComeBeforeTheOthersLoneVotes) {
-  start({.edges = 3, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
-  const std::vector<SimViewer*> people = crowd(900);
-  bool voting = true;
-  const std::function<void()> vote = [&] {
-    if (!voting) return;
-    people[cluster->draw(people.size())]->vote(0);
-    cluster->sim().after(Duration(1s) / (3 * people.size()), vote);
-  };
-  vote();
-  make_busy(cluster->with_role(Role::edge), 0.85);
-  double writes = 0;
-  for (SimViewer* viewer : people) viewer->line().on_written = [&](size_t /*bytes*/) { ++writes; };
-  const auto writes_each_per_s = [&] {
-    writes = 0;
+// Lone votes keep these loops busy, and leave the timers on time.
+class EdgesBusyWithVotes : public Capacity {
+ protected:
+  void SetUp() override {
+    start({.edges = 3, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+    people = crowd(900);
+    vote();
+    make_busy(cluster->with_role(Role::edge), 0.85);
+    for (SimViewer* viewer : people) viewer->line().on_written = [this](size_t /*bytes*/) { ++writes_; };
+    cluster->run_for(1s);
+    EXPECT_GT(writes_each_per_s(), 4);
+  }
+
+  void TearDown() override {
+    for (SimViewer* viewer : people) viewer->line().on_written = {};
+    voting_ = false;
+    cluster->run_for(10ms);
+    Capacity::TearDown();
+  }
+
+  double writes_each_per_s() {
+    writes_ = 0;
     EXPECT_LT(longest_wait(people, 1s), 1500ms);
-    return writes / static_cast<double>(people.size());
-  };
-  cluster->run_for(1s);
-  EXPECT_GT(writes_each_per_s(), 4);
+    return writes_ / static_cast<double>(people.size());
+  }
+
+  std::vector<SimViewer*> people;
+
+ private:
+  void vote() {
+    if (!voting_) return;
+    people[cluster->draw(people.size())]->vote(0);
+    cluster->sim().after(Duration(1s) / (3 * people.size()), [this] { vote(); });
+  }
+
+  bool voting_ = true;
+  double writes_ = 0;
+};
+
+TEST_F(EdgesBusyWithVotes, PoolThemForADeadEdgesViewers) {
   cluster->crash(node_id("edge0"));
   EXPECT_LT(longest_wait(people, 2s), 1500ms);
   EXPECT_LT(writes_each_per_s(), 2.7);
   EXPECT_LT(longest_wait(people, 1s), 1500ms);
   for (const char* name : {"edge1", "edge2"})
     EXPECT_LT(cluster->sim().node(node_id(name)).cpu().share(), 0.85);
-  for (SimViewer* viewer : people) viewer->line().on_written = {};
-  voting = false;
-  cluster->run_for(10ms);
+}
+
+TEST_F(EdgesBusyWithVotes, PoolNothingForAFewWhoResume) {
+  make_busy(cluster->with_role(Role::edge), 0.85);
+  for (const bool offline : {true, false}) {
+    for (SimViewer* viewer : std::span(people).first(9)) viewer->go_offline(offline);
+    cluster->run_for(2s);
+  }
+  EXPECT_GT(cluster->sim().node(node_id("edge0")).cpu().share(), 0.8);
+  EXPECT_GT(writes_each_per_s(), 4);
 }
 
 class ASlowMixer : public Capacity {

@@ -157,9 +157,9 @@ bool Audience::admit(uint32_t bits_per_s, Newcomer who) {
   if (!room) turnstile_.note_refusal(node_.now());
   if (who != Newcomer::resuming) return room;
   if (room) turnstile_.note_resume();
-  // A dead edge's viewers come faster than the measure follows.
-  if (pressure_.busy_share() * static_cast<double>(runs_) > kFullBusyShare * pressure_.mean_runs())
-    pressure_.need_time();
+  // The runs of now would more than fill the loop. A dead edge's viewers come faster than the measure
+  // follows.
+  if (pressure_.busy_share() * static_cast<double>(runs_) > pressure_.mean_runs()) pressure_.need_time();
   return room;
 }
 
