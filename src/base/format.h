@@ -1,4 +1,5 @@
-// The fleet's format: one number for links, log files, entries, snapshots and stored results.
+// The fleet's format: one number for links, log files, entries, snapshots and stored results. It rises only
+// when the operator finalizes an upgrade. docs/architecture.md says what a new format must keep to.
 #pragma once
 
 #include <cstdint>
@@ -7,7 +8,11 @@ namespace duelcast {
 
 using Format = uint8_t;
 
-// What this program writes. Up to 0.8.0 each of those had a number of its own, and none was above 8.
+// The newest that this program has. Up to 0.8.0 each of those had a number of its own, and none was above 8.
 inline constexpr Format kFormat = 9;
+// The first in which two releases can run together. Data of earlier ones is only read.
+inline constexpr Format kFirstSharedFormat = 9;
+// What this program writes until the fleet is finalized. See Node::format.
+inline constexpr Format kOldestFormat = kFormat > kFirstSharedFormat ? kFormat - 1 : kFormat;
 
 }  // namespace duelcast

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/crypto.h"
+#include "fleet/upgrade_view.h"
 
 namespace duelcast {
 namespace {
@@ -29,7 +30,7 @@ Result<Epoch> read_founding(const Result<HttpAnswer>& answer) {
   return Error{Code::unavailable, message};
 }
 
-// Empty unless the status is that of a cell's member.
+// Empty unless it is a node's status.
 std::string challenge_in(const HttpAnswer& status) {
   boost::system::error_code unreadable;
   const boost::json::value body = boost::json::parse(status.body, unreadable);
@@ -37,10 +38,29 @@ std::string challenge_in(const HttpAnswer& status) {
   return challenge != nullptr && challenge->is_string() ? std::string(challenge->get_string()) : "";
 }
 
+boost::json::object report_of(const NodeEntry& node, const Result<HttpAnswer>& answer) {
+  boost::system::error_code unreadable;
+  const boost::json::value body =
+      answer ? boost::json::parse(answer->body, unreadable) : boost::json::value();
+  if (answer && answer->status == 200 && body.is_object()) return body.as_object();
+  return {{"name", node.member.name},
+          {"role", name_of(node.member.role)},
+          {"ready", false},
+          {"error", answer ? fmt::format("it answered {}", answer->status) : answer.error().message}};
+}
+
+std::string proof_of(std::string_view secret, const std::string& order) {
+  return "Proof " + absl::BytesToHexString(hmac_sha256(secret, order));
+}
+
 }  // namespace
 
 std::string founding_proof(std::string_view secret, std::string_view challenge) {
-  return "Proof " + absl::BytesToHexString(hmac_sha256(secret, fmt::format("found {}", challenge)));
+  return proof_of(secret, fmt::format("found {}", challenge));
+}
+
+std::string finalizing_proof(std::string_view secret, std::string_view challenge, Format format) {
+  return proof_of(secret, fmt::format("finalize {} {}", format, challenge));
 }
 
 std::vector<Result<HttpAnswer>> ask_nodes(const FleetFile& file, const std::vector<std::string>& names,
@@ -50,6 +70,16 @@ std::vector<Result<HttpAnswer>> ask_nodes(const FleetFile& file, const std::vect
   for (const std::string& name : names)
     calls.push_back({.url = file.node(name).admin_url() + target, .limit = limit});
   return call_http(calls);
+}
+
+boost::json::array ask_statuses(const FleetFile& file, const std::string& query) {
+  std::vector<std::string> names;
+  names.reserve(file.nodes.size());
+  for (const NodeEntry& node : file.nodes) names.push_back(node.member.name);
+  const std::vector<Result<HttpAnswer>> answers = ask_nodes(file, names, "/status" + query);
+  boost::json::array reports;
+  for (size_t i = 0; i < names.size(); ++i) reports.push_back(report_of(file.nodes[i], answers[i]));
+  return reports;
 }
 
 void repeat_until_done(Duration limit, const std::function<std::string()>& attempt) {
@@ -90,6 +120,36 @@ std::map<CellNumber, Epoch> found_cells(const FleetFile& file, std::vector<CellN
     return trouble;
   });
   return epochs;
+}
+
+Format finalize_fleet(const FleetFile& file, Duration limit) {
+  const UpgradeView before(file, ask_statuses(file));
+  if (const std::string obstacle = before.obstacle(); !obstacle.empty())
+    throw std::runtime_error("cannot finalize: " + obstacle);
+  const Format format = before.newest_format();
+  repeat_until_done(limit, [&]() -> std::string {
+    const boost::json::array reports = ask_statuses(file);
+    std::vector<HttpCall> calls;
+    std::vector<std::string> behind;
+    for (size_t i = 0; i < reports.size(); ++i) {
+      const boost::json::object& report = reports[i].as_object();
+      if (!report.contains("format") || report.at("format") == format || report.at("newest_format") != format)
+        continue;
+      const std::string proof =
+          finalizing_proof(file.secrets.node, report.at("challenge").as_string(), format);
+      calls.push_back({file.nodes[i].admin_url() + "/finalize", "", {{"Authorization", proof}}, 3s});
+      // A cell that is not founded writes nothing.
+      if (report.at("format") != 0) behind.push_back(file.nodes[i].member.name);
+    }
+    for (const Result<HttpAnswer>& answer : call_http(calls)) {
+      if (answer && answer->status == 401)
+        return "cannot finalize: the nodes have another node secret than this file";
+    }
+    if (behind.empty() && UpgradeView(file, reports).format() == format) return "";
+    return fmt::format("format {} is not confirmed by {}, so run this again", format,
+                       behind.empty() ? "any cell" : fmt::to_string(fmt::join(behind, ", ")));
+  });
+  return format;
 }
 
 }  // namespace duelcast

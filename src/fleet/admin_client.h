@@ -1,8 +1,10 @@
 // The operator's side of the nodes' admin ports.
 #pragma once
 
+#include <boost/json/array.hpp>
 #include <map>
 
+#include "base/format.h"
 #include "fleet/fleet_file.h"
 #include "runtime/net/http_call.h"
 
@@ -11,6 +13,8 @@ namespace duelcast {
 // A GET on each of these nodes, many at a time.
 std::vector<Result<HttpAnswer>> ask_nodes(const FleetFile& file, const std::vector<std::string>& names,
                                           const std::string& target, Duration limit = 2s);
+// Each node's /status, in the file's order. Of one that gave none, only its name, its role and an "error".
+boost::json::array ask_statuses(const FleetFile& file, const std::string& query = "");
 
 // Calls `attempt` until it gives an empty text. After the limit it throws the last text.
 void repeat_until_done(Duration limit, const std::function<std::string()>& attempt);
@@ -18,8 +22,13 @@ void repeat_until_done(Duration limit, const std::function<std::string()>& attem
 std::map<CellNumber, Epoch> found_cells(
     const FleetFile& file, std::vector<CellNumber> cells, Duration limit,
     const std::function<void()>& check = [] {});
+// Gives the fleet the newest format of its nodes' programs, and returns that once every member that answers
+// has it on its disk. Throws, with nothing changed, unless all nodes run and have that format.
+Format finalize_fleet(const FleetFile& file, Duration limit);
 
 // The Authorization header of POST /found, which shows the node secret without giving it away.
 std::string founding_proof(std::string_view secret, std::string_view challenge);
+// Likewise of POST /finalize.
+std::string finalizing_proof(std::string_view secret, std::string_view challenge, Format format);
 
 }  // namespace duelcast

@@ -14,20 +14,19 @@ class CellView {
  public:
   // Each member's /status, by name. That of a member which gave none has no "logs".
   using Reports = std::map<std::string, boost::json::object>;
+  using Names = std::set<std::string>;
 
   CellView(Cell cell, const Reports& reports);
 
   // The cell's lines in `duelcast status`.
   std::string text() const;
+  Names unsafe_to_stop() const;
 
  private:
-  using Names = std::set<std::string>;
-
   void read_log(size_t number, const Reports& reports);
   std::string verdict() const;
   std::string on_epochs() const;
   bool can_elect(const Names& voters) const;
-  Names unsafe_to_stop() const;
 
   Cell cell_;
   // Those that answer, and those among them that have data, by its epoch.

@@ -66,6 +66,9 @@ LocalCluster::LocalCluster(const Options& options)
     cells.reserve(file_.cells.size());
     for (const Cell& cell : file_.cells) cells.push_back(cell.number);
     found_cells(file_, cells, kFoundingLimit, [this] { throw_if_one_died(*children_); });
+    wait_until_ready();
+    // A new fleet has no release to go back to.
+    finalize_fleet(file_, kFoundingLimit);
     remove(folder_ / kUnfounded);
   }
   wait_until_ready();

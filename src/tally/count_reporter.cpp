@@ -130,7 +130,7 @@ void CountReporter::confirm(NodeId from, const tally::Confirm& confirm) {
   for (const tally::Confirm::Item& item : confirm.items) {
     Lane* lane = find(item.reach.pair.lane);
     if (lane == nullptr) continue;
-    lane->leads() ? lane->take(item) : lane->pass_on(from, pack(tally::Confirm{{item}}));
+    lane->leads() ? lane->take(item) : lane->pass_on(from, node_.pack(tally::Confirm{{item}}));
   }
 }
 

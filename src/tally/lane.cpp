@@ -3,7 +3,6 @@
 #include "contracts/messages/vote_batch.h"
 #include "tally/count_reporter.h"
 #include "tally/tally.h"
-#include "tally/thaw.h"
 
 namespace duelcast {
 namespace {
@@ -11,15 +10,6 @@ namespace {
 constexpr Duration kStuckAfter = 500ms;
 // The log never splits an entry, and its pulses would wait behind a larger one.
 constexpr size_t kLargeEntryBytes = 64 << 10;
-
-tally::EntryHead read_head(Format format, wire::Reader& reader) {
-  if (format == 1) return frozen::thaw(reader.get<frozen::format1::LaneHead>());
-  if (format == 2) return frozen::thaw(reader.get<frozen::format2::LaneHead>());
-  if (format == 3) return frozen::thaw(reader.get<frozen::format3::LaneHead>());
-  if (format == 4) return frozen::thaw(reader.get<frozen::format4::LaneHead>());
-  invariant(format >= 5 && format <= kFormat, "this release can read the lane's log");
-  return reader.in_format(format).get<tally::EntryHead>();
-}
 
 }  // namespace
 
@@ -116,7 +106,7 @@ void Lane::take(NodeId from, const tally::Orders& orders) {
       node_.send(from, tally::Sealed{orders.lane, seal.poll});
   }
   if (!own) return;
-  if (!leads_) return pass_on(from, pack(orders));
+  if (!leads_) return pass_on(from, node_.pack(orders));
   if (backlog() < 2 * kMaxBacklogBytes && state_.sift(orders.orders, orders_)) tally_.gathered(0);
 }
 
@@ -161,10 +151,11 @@ void Lane::propose() {
     std::ranges::stable_sort(senders, {}, &Sender::round);
   for (auto next = senders.begin(); next != senders.end() || !orders_.empty();) {
     const uint32_t round = next != senders.end() ? next->round : 0;
-    std::string entry = wire::encode(kFormat, tally::EntryHead{.orders = std::exchange(orders_, {}),
-                                                               .pause = tally_.headroom().pause_for(*this),
-                                                               .round = round,
-                                                               .reign = reign_});
+    std::string entry = wire::encode_in(node_.format(), node_.format(),
+                                        tally::EntryHead{.orders = std::exchange(orders_, {}),
+                                                         .pause = tally_.headroom().pause_for(*this),
+                                                         .round = round,
+                                                         .reign = reign_});
     entry.reserve(entry.size() + std::min(batch_bytes_, 2 * kLargeEntryBytes));
     Proposal proposal{.made = node_.now(), .number = next_proposal_++};
     for (; next != senders.end() && next->round == round && entry.size() < kLargeEntryBytes; ++next) {
@@ -178,13 +169,7 @@ void Lane::propose() {
 }
 
 void Lane::apply(LogIndex index, const Bytes& entry) {
-  wire::Reader reader(entry);
-  const auto format = reader.get<uint8_t>();
-  const tally::EntryHead head = read_head(format, reader);
-  answers_.clear();
-  state_.bar(head.orders.bar);
-  state_.count(format <= 4 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head, answers_);
-  state_.obey(head.orders);
+  const tally::EntryHead head = state_.apply(entry, answers_);
   tally_.applied(answers_.size());
   if (proposals_.empty() || proposals_.front().index != index) return;
   tally_.committed(node_.now() - proposals_.front().made);

@@ -50,7 +50,7 @@ class Lane : public Machine {
   const HeldAnswers& held() const { return held_; }
 
   void apply(LogIndex index, const Bytes& entry) override;
-  std::vector<Bytes> snapshot() override { return state_.snapshot(); }
+  std::vector<Bytes> snapshot() override { return state_.snapshot(node_.format()); }
   void restore(std::vector<Bytes> pieces) override;
   void on_reopened() override;
   bool keep_restoring() override { return state_.keep_restoring(); }

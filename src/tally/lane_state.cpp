@@ -22,7 +22,27 @@ LaneReport::State sealed_as(uint8_t flags) {
   return (flags & Standing::kCapped) != 0 ? LaneReport::State::capped : LaneReport::State::exact;
 }
 
+tally::EntryHead read_head(Format format, wire::Reader& reader) {
+  if (format == 1) return frozen::thaw(reader.get<frozen::format1::LaneHead>());
+  if (format == 2) return frozen::thaw(reader.get<frozen::format2::LaneHead>());
+  if (format == 3) return frozen::thaw(reader.get<frozen::format3::LaneHead>());
+  if (format == 4) return frozen::thaw(reader.get<frozen::format4::LaneHead>());
+  invariant(format >= 5 && format <= kFormat, "this release can read the lane's log");
+  return reader.in_format(format).get<tally::EntryHead>();
+}
+
 }  // namespace
+
+tally::EntryHead LaneState::apply(const Bytes& entry, std::vector<VoteAnswer>& answers) {
+  wire::Reader reader(entry);
+  const auto format = reader.get<Format>();
+  tally::EntryHead head = read_head(format, reader);
+  answers.clear();
+  bar(head.orders.bar);
+  count(format <= 4 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head, answers);
+  obey(head.orders);
+  return head;
+}
 
 const LaneReport& LaneState::Box::report(LaneReport& report) const {
   report.serial = poll.serial;
@@ -494,7 +514,7 @@ bool LaneState::holds(const LogId& shard) const {
   return first != boxes_.end() && first->first.shard == shard;
 }
 
-std::vector<Bytes> LaneState::snapshot() {
+std::vector<Bytes> LaneState::snapshot(Format format) {
   finish_restoring();
   std::vector<Bytes> pieces(1);
   tally::SavedLane saved{marks_};
@@ -512,7 +532,7 @@ std::vector<Bytes> LaneState::snapshot() {
     saved.battles.back().reigns = box.reigns;
     saved.battles.back().winners = box.winners;
   }
-  pieces[0] = Bytes(wire::encode(kFormat, saved));
+  pieces[0] = Bytes(wire::encode_in(format, format, saved));
   return pieces;
 }
 

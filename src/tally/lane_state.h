@@ -37,6 +37,8 @@ class LaneState {
   // `key` is this replica's secret for its ID sets.
   explicit LaneState(uint64_t key) : key_(key) {}
 
+  // Applies an entry of the log, and gives its head. `answers` is left with one for each of its votes.
+  tally::EntryHead apply(const Bytes& entry, std::vector<VoteAnswer>& answers);
   // Appends one answer for each vote of an entry's batch. A battle that wants over its `share` of IDs is full
   // for good, so that no copy of a refused vote can count once there is room again.
   void count(std::string_view batch, const tally::EntryHead& head, std::vector<VoteAnswer>& answers);
@@ -87,7 +89,7 @@ class LaneState {
   std::set<Poll>& refused() { return refused_; }
   size_t polls() const { return boxes_.size(); }
 
-  std::vector<Bytes> snapshot();
+  std::vector<Bytes> snapshot(Format format = kFormat);
   // The counts are there at once. The IDs follow in shares, or all at once when a call needs them.
   void restore(const std::vector<Bytes>& pieces);
   // Takes in one share, and says whether more are left.

@@ -161,7 +161,7 @@ TEST(Links, PingsStopOnALinkThatIsNoLongerInUse) {
 }
 
 struct Notice {
-  static constexpr uint16_t kType = 9001 | kNotice;
+  static constexpr uint16_t kType = 901 | kNotice;
 };
 
 TEST(Links, ANoticeIsFollowedByPingsOnlyUntilThePeerIsHeard) {
@@ -301,7 +301,7 @@ TEST(Links, AWrongProofOrAStrayClientDisplacesNobody) {
     return "DUEL" + wire::encode(version, kAna, kBo) + std::string(16, 'n');
   };
   for (const std::string& bytes :
-       {hello(net::kLinkVersion) + std::string(32, 'p'), hello(net::kLinkVersion + 1),
+       {hello(net::kLinkVersion) + std::string(32, 'p'), hello(net::kLinkVersion + 2),
         std::string("GET /metrics HTTP/1.1\r\nHost: example\r\n\r\n")}) {
     net::asio::io_context io;
     net::asio::ip::tcp::socket socket(io);

@@ -13,7 +13,7 @@
 namespace duelcast::test {
 
 struct Note {
-  static constexpr uint16_t kType = 9000;
+  static constexpr uint16_t kType = 900;
   std::string text;
 };
 

@@ -12,6 +12,7 @@ void add_node(CLI::App& app);
 void add_machine(CLI::App& app);
 void add_fleet(CLI::App& app);
 void add_found(CLI::App& app);
+void add_finalize(CLI::App& app);
 void add_status(CLI::App& app);
 void add_inspect(CLI::App& app);
 void add_host(CLI::App& app);

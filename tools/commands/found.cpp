@@ -29,9 +29,7 @@ void add_found(CLI::App& app) {
   auto options = std::make_shared<FoundOptions>();
   command.add_option("cells", options->cells, "Cell numbers; all by default");
   add_fleet_option(command, options->fleet);
-  command.add_option("--wait", options->wait_s, "Seconds to keep trying")
-      ->check(CLI::Range(0, 86'400))
-      ->capture_default_str();
+  add_wait_option(command, options->wait_s);
   command.callback([options] { found(*options); });
 }
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "app/replay.h"
 #include "base/files.h"
 #include "base/wire.h"
 #include "commands/commands.h"
@@ -22,6 +23,7 @@ namespace {
 struct InspectOptions {
   std::filesystem::path path;
   bool all = false;
+  bool replay = false;
   bool accept_loss = false;
 };
 
@@ -139,6 +141,8 @@ void inspect(const InspectOptions& options) {
     }
     OpenedFolder folder(options.path);
     fmt::print("{}", describe_logs(folder, options.all));
+    if (options.replay)
+      fmt::print("{}", replay_logs(folder, exists(options.path / "results") ? Role::stage : Role::tally));
     return;
   }
   const Bytes bytes(read_whole_file(options.path));
@@ -157,6 +161,8 @@ void add_inspect(CLI::App& app) {
   auto options = std::make_shared<InspectOptions>();
   command.add_option("path", options->path, "The file or folder")->required();
   command.add_flag("--all", options->all, "List every frame, or every log entry");
+  command.add_flag("--replay", options->replay,
+                   "Apply a folder's logs in memory, and give a digest of each state");
   command.add_flag("--accept-loss", options->accept_loss,
                    "Let a stopped node go on without the entries that its damaged disk has lost");
   command.callback([options] { inspect(*options); });

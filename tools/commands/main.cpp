@@ -20,6 +20,7 @@ void add_commands(CLI::App& app) {
   add_machine(app);
   add_fleet(app);
   add_found(app);
+  add_finalize(app);
   add_status(app);
   add_inspect(app);
   add_host(app);

@@ -24,4 +24,10 @@ void add_shape_options(CLI::App& command, FleetShape& shape) {
   add("--lanes", shape.lanes, "Logs of each new tally cell", CLI::Range(1, 256));
 }
 
+void add_wait_option(CLI::App& command, double& seconds) {
+  command.add_option("--wait", seconds, "Seconds to keep trying")
+      ->check(CLI::Range(0, 86'400))
+      ->capture_default_str();
+}
+
 }  // namespace duelcast

@@ -13,5 +13,6 @@ inline constexpr const char* kDefaultData = "duelcast-data";
 void add_fleet_option(CLI::App& command, std::filesystem::path& path);
 // --edges, --relays and so on.
 void add_shape_options(CLI::App& command, FleetShape& shape);
+void add_wait_option(CLI::App& command, double& seconds);
 
 }  // namespace duelcast

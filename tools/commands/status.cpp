@@ -8,6 +8,7 @@
 #include "fleet/admin_client.h"
 #include "fleet/cell_view.h"
 #include "fleet/fleet_edits.h"
+#include "fleet/upgrade_view.h"
 
 namespace duelcast {
 namespace {
@@ -21,17 +22,6 @@ struct StatusOptions {
   std::string battle;
   bool as_json = false;
 };
-
-// A node's /status, or only its name, role and "error" if it gave none.
-json::object report_of(const NodeEntry& node, const Result<HttpAnswer>& answer) {
-  boost::system::error_code unreadable;
-  const json::value body = answer ? json::parse(answer->body, unreadable) : json::value();
-  if (answer && answer->status == 200 && body.is_object()) return body.as_object();
-  return {{"name", node.member.name},
-          {"role", name_of(node.member.role)},
-          {"ready", false},
-          {"error", answer ? fmt::format("it answered {}", answer->status) : answer.error().message}};
-}
 
 std::string joined(const json::value& texts) {
   return fmt::to_string(fmt::join(json::value_to<std::vector<std::string>>(texts), ", "));
@@ -107,15 +97,16 @@ void print_nodes(const FleetFile& file, const json::array& reports, bool with_ba
   }
 }
 
-void print_cells(const FleetFile& file, const json::array& reports) {
+std::vector<CellView> view_cells(const FleetFile& file, const json::array& reports) {
   std::map<CellNumber, CellView::Reports> members;
   for (size_t i = 0; i < reports.size(); ++i) {
     const Member& member = file.nodes[i].member;
     if (member.cell != 0) members[member.cell][member.name] = reports[i].as_object();
   }
-  fmt::print("\n");
+  std::vector<CellView> views;
   const FleetPtr fleet = file.fleet();
-  for (const auto& [number, cell] : fleet->cells()) fmt::print("{}", CellView(cell, members[number]).text());
+  for (const auto& [number, cell] : fleet->cells()) views.emplace_back(cell, members[number]);
+  return views;
 }
 
 void print_short_machines(const FleetFile& file, const json::array& reports) {
@@ -128,16 +119,6 @@ void print_short_machines(const FleetFile& file, const json::array& reports) {
   for (const auto& [machine, nodes] : machines)
     fmt::print("{} is short of CPU ({}), and hands on work if others have room\n", machine,
                fmt::join(nodes, ", "));
-}
-
-json::array ask_all(const FleetFile& file, const std::string& query) {
-  std::vector<std::string> names;
-  names.reserve(file.nodes.size());
-  for (const NodeEntry& node : file.nodes) names.push_back(node.member.name);
-  const std::vector<Result<HttpAnswer>> answers = ask_nodes(file, names, "/status" + query);
-  json::array reports;
-  for (size_t i = 0; i < names.size(); ++i) reports.push_back(report_of(file.nodes[i], answers[i]));
-  return reports;
 }
 
 // Each as the names of a node and of one that it cannot reach, though both are needed.
@@ -162,36 +143,48 @@ bool a_link_stays_broken(const FleetFile& file, const json::array& reports) {
   const auto before = broken_links(file, reports);
   if (before.empty()) return false;
   std::this_thread::sleep_for(kLinkPatience);
-  return std::ranges::any_of(broken_links(file, ask_all(file, "")),
+  return std::ranges::any_of(broken_links(file, ask_statuses(file)),
                              [&](const auto& link) { return before.contains(link); });
+}
+
+bool all_nodes_are_well(const FleetFile& file, const json::array& reports) {
+  const std::string digest = file.digest();
+  for (size_t i = 0; i < reports.size(); ++i) {
+    // Even a node that drains honours the keys of its file.
+    if (has_another_file(reports[i], digest)) return false;
+    // A node that has refused its files would not start again.
+    const bool well =
+        reports[i].at("ready").as_bool() && !faulty(reports[i]) && reports[i].at("fleet_file_error") == "";
+    // A cell counts on a member that drains, too.
+    const Member& member = file.nodes[i].member;
+    if (!well && (!member.draining || member.cell != 0)) return false;
+  }
+  return true;
 }
 
 void status(const StatusOptions& options) {
   const FleetFile file = FleetFile::load(options.fleet);
   const std::string query =
       options.battle.empty() ? "" : "?battle=" + to_string(parse_battle_id(options.battle));
-  const json::array reports = ask_all(file, query);
+  const json::array reports = ask_statuses(file, query);
   const std::vector<std::string> idle_roles = roles_out_of_service(file);
+  const bool well =
+      all_nodes_are_well(file, reports) && idle_roles.empty() && !a_link_stays_broken(file, reports);
   if (options.as_json) {
     fmt::print("{}\n", json_text(reports));
   } else {
     print_nodes(file, reports, !query.empty());
-    print_cells(file, reports);
+    fmt::print("\n");
+    std::set<std::string> needed;
+    for (const CellView& cell : view_cells(file, reports)) {
+      fmt::print("{}", cell.text());
+      needed.merge(cell.unsafe_to_stop());
+    }
+    fmt::print("{}", UpgradeView(file, reports).text(well, needed));
     print_short_machines(file, reports);
     for (const std::string& role : idle_roles) fmt::print("NO {} takes new work\n", role);
   }
-  const std::string digest = file.digest();
-  for (size_t i = 0; i < reports.size(); ++i) {
-    // Even a node that drains honours the keys of its file.
-    if (has_another_file(reports[i], digest)) throw CLI::RuntimeError(1);
-    // A node that has refused its files would not start again.
-    const bool well =
-        reports[i].at("ready").as_bool() && !faulty(reports[i]) && reports[i].at("fleet_file_error") == "";
-    // A cell counts on a member that drains, too.
-    const Member& member = file.nodes[i].member;
-    if (!well && (!member.draining || member.cell != 0)) throw CLI::RuntimeError(1);
-  }
-  if (!idle_roles.empty() || a_link_stays_broken(file, reports)) throw CLI::RuntimeError(1);
+  if (!well) throw CLI::RuntimeError(1);
 }
 
 }  // namespace

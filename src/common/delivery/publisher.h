@@ -5,7 +5,7 @@
 namespace duelcast::delivery {
 
 // Serves a mixer's or a relay's streams to the nodes below it. While it is short of CPU it asks them to take
-// a few of those elsewhere in each period.
+// a few of those elsewhere in each period, and before it stops all of them.
 class Publisher : public Part {
  public:
   // `requested` is called for each subscription and fetch. `overfull` tells of a shortage that the event loop
@@ -16,6 +16,8 @@ class Publisher : public Part {
   ~Publisher() override;
 
   void on_peer_reset(NodeId peer) override;
+  void on_drain() override;
+  bool drained() const override;
   uint64_t load_of(const BattleId& battle) const override { return streams_.readers_of(battle); }
   void add_loads(Loads& loads) const override { streams_.add_readers(loads); }
 
@@ -42,6 +44,8 @@ class Publisher : public Part {
       due_;
   Timer push_;
   Time pushed_;
+  // While it drains: when it gives up on those who have found no other node.
+  std::optional<Time> stops_at_;
   absl::btree_map<Key, std::unique_ptr<Subscription>> subscriptions_;
   // A segment goes to all its subscribers in a row, so it is packed once.
   std::pair<Rendition, Index> packed_for_;

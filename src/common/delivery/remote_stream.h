@@ -4,7 +4,9 @@
 //   A refusal, reset or ring  It walks on through its choices (walk.h).
 //   Lateness                  The second wins a race (race.h).
 //   A better choice           While it is on time, that stands by, and takes over once it is current.
-//   A crowded upstream        Likewise a near choice with CPU to spare, if there is one.
+//   A crowded upstream        Likewise a near choice with CPU to spare, if there is one. If the upstream is
+//   about
+//                             to stop, any choice with room.
 #pragma once
 
 #include "common/delivery/race.h"
@@ -75,6 +77,8 @@ class RemoteStream : public Stream {
   NodeId second_ = NodeId::none;
   // The second was asked only to relieve the upstream.
   bool relieving_ = false;
+  // The upstream has said that it is about to stop.
+  bool deserted_ = false;
   // The best healthy choice when the stream last tried for one. When that changes, it tries again.
   NodeId tried_ = NodeId::none;
   Time settled_at_;

@@ -127,6 +127,8 @@ struct Via {
 struct Crowded {
   static constexpr uint16_t kType = 417;
   Rendition rendition;
+  // It is about to stop, so any node with room will do, not only one with CPU to spare.
+  bool stopping = false;
 };
 struct Pong {
   static constexpr uint16_t kType = 413 | kReply;

@@ -27,7 +27,7 @@ void Log::send_patch(Peer& peer, Position previous) {
   }
   if (patch.entries.empty()) return;
   patch.serial = context_.next_serial();
-  context_.send(peer, patch.serial, pack(patch));
+  context_.send(peer, patch.serial, node_.pack(patch));
 }
 
 void Log::receive(Peer& /*from*/, const Patch& patch) {

@@ -64,8 +64,9 @@ uint16_t version_of(const std::string& name, std::string_view first_head) {
   if (type != 0) return kStorageVersion;
   if (version >= frozen::log1::kVersion && version <= kStorageVersion) return version;
   throw Refusal(Code::unsupported,
-                fmt::format("{} has storage version {}, and this build reads up to version {}", name, version,
-                            kStorageVersion));
+                fmt::format("{} has storage version {}, and this build reads up to version {}: the upgrade "
+                            "to a later release has been finalized, so install that one",
+                            name, version, kStorageVersion));
 }
 
 }  // namespace

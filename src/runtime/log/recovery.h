@@ -35,6 +35,8 @@ struct StoredLog {
 struct Stored {
   // Its epoch is 0 if the disk is empty, and its cell is 0 if no file's head can be read.
   FileHead head;
+  // The newest of any file, or 0.
+  Format format = 0;
   std::vector<StoredLog> logs;
   std::vector<WalFile> files;
   // The bytes of the last of them, whose end may never have been synced.

@@ -75,6 +75,8 @@ class Replica : public Part {
 
   // Its epoch is 0 until this node knows that the cell is founded.
   LogId id(LogNumber log) const;
+  // The format that its disk would tell after a crash, or 0 while that is empty.
+  Format saved_format() const;
   // True between on_lead and on_follow. A leader that is cut off believes so for up to an election timeout.
   bool leads(LogNumber log) const;
   // Whether this node has caught up since it started, and so may hand out committed state.

@@ -90,7 +90,8 @@ void Log::encode_entries(LogIndex first, size_t room) {
   }
   std::string bytes;
   bytes.reserve(sizeof message + entries_.offset(last) - start);
-  wire::Writer(bytes).put(std::tie(Append::kType, message));
+  const uint16_t type = node_.fleet_format().stamp(Append::kType);
+  wire::Writer(bytes, node_.format()).put(std::tie(type, message));
   encoded_ = {first, last, message.serial, Bytes(std::move(bytes))};
 }
 
@@ -126,7 +127,7 @@ void Log::send_snapshot(Peer& peer) {
     SnapshotPart part = progress.snapshot->next(std::min(most, peer.flow.room()));
     std::tie(part.epoch, part.log, part.term) = std::tuple(context_.epoch(), number_, term());
     part.serial = context_.next_serial();
-    context_.send(peer, part.serial, pack(part));
+    context_.send(peer, part.serial, node_.pack(part));
   }
 }
 

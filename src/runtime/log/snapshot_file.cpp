@@ -24,8 +24,10 @@ void SnapshotFile::save(Snapshot snapshot, Term term, std::function<void()> save
   idle_from_ = kNever;
   const size_t bytes = snapshot.bytes();
   const Roll& roll = snapshot.roll;
+  FileHead head = wal_.head();
+  head.version = node_.format();
   std::vector<Record> records{
-      {wal_.head()},
+      {head},
       {SnapshotHead{log_, snapshot.last, term, snapshot.pieces.size(), roll.seats, roll.replaced},
        Bytes(wire::encode(roll.lineage))}};
   for (Bytes& piece : snapshot.pieces) records.push_back({PieceHead{}, std::move(piece)});

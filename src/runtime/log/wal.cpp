@@ -52,6 +52,7 @@ Wal::Wal(Node& node, Disk& disk, const Stored& stored, std::function<void()> cha
       disk_(disk),
       changed_(std::move(changed)),
       head_(stored.head),
+      saved_format_(stored.format),
       files_(stored.files),
       inherited_(stored.last_file) {
   for (const StoredLog& log : stored.logs) {
@@ -82,7 +83,8 @@ Ticket Wal::write(LogNumber log, Position previous, const Entry& entry) {
 
 // An idle disk that was slow gets empty batches, until one shows that it has recovered.
 void Wal::flush() {
-  const bool first = next_ticket_ == kFirstTicket;
+  // Each process and each format begins a file, so no entry lies under the head of an earlier format.
+  const bool first = next_ticket_ == kFirstTicket || head_.version != node_.format();
   if (batch_ || head_.epoch == 0 || (waiting_.empty() && !first && quick())) return;
   batch_ = std::make_shared<Batch>();
   if (!inherited_.empty()) {
@@ -113,6 +115,7 @@ void Wal::flush() {
 void Wal::start_file(Batch& batch) {
   files_.push_back({files_.empty() ? 1 : files_.back().number + 1});
   mark_bytes_ = 0;
+  head_.version = node_.format();
   batch.records.push_back({head_});
   for (LogNumber log = 0; log < head_.logs; ++log)
     batch.records.emplace_back().head = BallotHead{log, ballots_[log]};
@@ -132,6 +135,7 @@ void Wal::finish_batch(const std::string& error) {
   if (error.empty()) {
     ++saved_;
     ++syncs_;
+    saved_format_ = head_.version;
     mark_bytes_ = batch_->mark_bytes;
     files_.back().bytes = batch_->mark.offset + mark_bytes_;
     written_ += files_.back().bytes - batch_->offset;

@@ -12,6 +12,7 @@ class Wal {
   Wal(Node& node, Disk& disk, const Stored& stored, std::function<void()> changed);
 
   const FileHead& head() const { return head_; }
+  Format saved_format() const { return saved_format_; }
   // Nothing is written while the epoch is 0.
   void set_epoch(Epoch epoch) { head_.epoch = epoch; }
 
@@ -58,6 +59,7 @@ class Wal {
   Disk& disk_;
   std::function<void()> changed_;
   FileHead head_;
+  Format saved_format_;
   std::vector<Ballot> ballots_;
   std::vector<Position> covered_;
   std::vector<Position> written_ends_;

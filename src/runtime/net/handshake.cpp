@@ -78,8 +78,10 @@ asio::awaitable<Hello> read_hello(AsyncSocket& stream, NodeId self) {
   if (reader.take(kMagic.size()) != kMagic) {
     throw Refusal(Code::malformed, "it is not a Duelcast node, or it uses TLS and this node does not");
   }
-  if (const auto version = reader.get<uint16_t>(); version != kLinkVersion) {
-    throw Refusal(Code::unsupported, fmt::format("its link version is {}, not {}", version, kLinkVersion));
+  if (const auto version = reader.get<uint16_t>(); version < kOldestFormat || version > kFormat + 1) {
+    throw Refusal(
+        Code::unsupported,
+        fmt::format("its release has format {}, which cannot run beside this one's {}", version, kFormat));
   }
   reader.get(hello.peer);
   if (reader.get<NodeId>() != self) throw Refusal(Code::not_found, "it expects another node at this address");

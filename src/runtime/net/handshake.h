@@ -18,6 +18,7 @@
 
 namespace duelcast::net {
 
+// The newest format of the dialler's program. Two programs share one if theirs are at most one apart.
 inline constexpr uint16_t kLinkVersion = kFormat;
 inline constexpr char kWelcome = 'W';
 inline constexpr char kYield = 'Y';

@@ -1,5 +1,7 @@
 #include "runtime/node/node.h"
 
+#include <spdlog/spdlog.h>
+
 #include "runtime/node/complaints.h"
 
 namespace duelcast {
@@ -29,12 +31,28 @@ Node::Node(World& world, FleetPtr fleet, NodeId id) : world_(world), fleet_(std:
   hearing_.set_fleet(*fleet_, id_);
   metrics_.gauge("in_doubt", "1 while so many peers are or were silent that this node moves no work",
                  [this] { return in_doubt() ? 1 : 0; });
+  metrics_.gauge("format", "The fleet's format, as far as this node knows", [this] { return format(); });
+}
+
+void Node::raise_format(Format format) {
+  if (format > kFormat) return on_outdated(format);
+  if (format <= kFirstSharedFormat || format < format_.number) return;
+  if (format > format_.number) spdlog::info("the fleet has format {}", format);
+  format_ = {format, true};
 }
 
 void Node::receive(NodeId from, const Bytes& message) {
   wire::Reader reader(message);
-  const auto handler = handlers_.find(reader.get<uint16_t>());
-  if (handler != handlers_.end()) handler->second(from, reader);
+  const auto type = reader.get<uint16_t>();
+  const FleetFormat theirs = FleetFormat::of(type);
+  if (theirs.finalized) raise_format(theirs.number);
+  const auto handler = handlers_.find(type & ~FleetFormat::kTypeBits);
+  if (handler == handlers_.end()) return;
+  if (theirs.number < kOldestFormat || theirs.number > kFormat) {
+    throw Refusal(Code::unsupported, fmt::format("it writes format {}, and this release works in {} to {}",
+                                                 theirs.number, kOldestFormat, kFormat));
+  }
+  handler->second(from, reader.in_format(theirs.number));
 }
 
 Time Node::next_timer() {

@@ -8,6 +8,7 @@
 #include "base/prefetch.h"
 #include "base/wire.h"
 #include "runtime/node/cpu_load.h"
+#include "runtime/node/fleet_format.h"
 #include "runtime/node/metrics.h"
 #include "runtime/node/world.h"
 
@@ -80,8 +81,8 @@ class Part {
 // A message between nodes is a struct with a `static constexpr uint16_t kType`. The hundreds tell its owner:
 // 0 node, 1 log, 2 stage, 3 tally, 4 delivery, 5 edge.
 template <class Message>
-Bytes pack(const Message& message) {
-  return Bytes(wire::encode(Message::kType, message));
+Bytes pack(const Message& message, FleetFormat format = {}) {
+  return Bytes(wire::encode_in(format.number, format.stamp(Message::kType), message));
 }
 
 class Node {
@@ -107,6 +108,18 @@ class Node {
   const CpuLoad& cpu() const { return cpu_; }
   Metrics& metrics() { return metrics_; }
 
+  // What it writes to its peers and its disk. It never falls. Whatever a format adds waits until it is here.
+  Format format() const { return format_.number; }
+  FleetFormat fleet_format() const { return format_; }
+  // The fleet has been finalized with that format.
+  void raise_format(Format format);
+  // Hears of a format that this program lacks. The node is of no more use then.
+  std::function<void(Format)> on_outdated = [](Format) {};
+
+  template <class Message>
+  Bytes pack(const Message& message) const {
+    return duelcast::pack(message, format_);
+  }
   template <class Message>
   void send(NodeId to, const Message& message) {
     world_.send(to, pack(message));
@@ -115,6 +128,7 @@ class Node {
   // Names the one handler of a message type: handler(NodeId from, Message message).
   template <class Message, class Handler>
   void on(Handler handler) {
+    static_assert((Message::kType & FleetFormat::kTypeBits) == 0);
     const auto unpack = [handler](NodeId from, wire::Reader& reader) {
       handler(from, reader.get<Message>());
     };
@@ -148,6 +162,7 @@ class Node {
   World& world_;
   FleetPtr fleet_;
   NodeId id_;
+  FleetFormat format_;
   Metrics metrics_;
   Hearing hearing_;
   Duration busy_{};

@@ -54,6 +54,10 @@ void Desk::run(const BattleId& id, command::Command command, Answered answered,
   } catch (const Refusal& refusal) {
     return answered(refusal.error(), 0);
   }
+  // Members of the earlier release would apply it otherwise, and its mixers could not mix it.
+  if (const auto* create = std::get_if<command::Create>(&command);
+      create != nullptr && create->spec.media.codec_version > newest_codec_version(term_.node.format()))
+    return answered(Error{Code::unsupported, "that codec_version needs the upgrade to be finalized"}, 0);
   if (id.shard != term_.shard) return answered(no_such_battle(), 0);
   if (term_.went_back())
     return answered(Error{Code::unavailable, "the shard's log is behind its stored results"}, 0);

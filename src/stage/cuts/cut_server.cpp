@@ -166,8 +166,9 @@ void CutServer::refuse(const BattleId& id, const Battle* battle) {
 }
 
 void CutServer::add_to(std::vector<Bytes>& pieces) const {
-  std::string piece = wire::encode(uint8_t{kReels + kFormat});
-  for (const auto& [id, timed] : reels_) wire::Writer(piece).put(std::tie(id, timed.reel));
+  const Format format = services_.node.format();
+  std::string piece = wire::encode(static_cast<uint8_t>(kReels + format));
+  for (const auto& [id, timed] : reels_) wire::Writer(piece, format).put(std::tie(id, timed.reel));
   pieces.emplace(pieces.begin(), std::move(piece));
 }
 

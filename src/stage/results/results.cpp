@@ -19,7 +19,6 @@ using stage::StoreMark;
 // Rows stay in the format that they were written in, and begin with it. One of format 1 begins with its
 // battle's epoch instead, which is never 0.
 using RowHead = std::pair<Epoch, Format>;
-constexpr RowHead kRowHead{0, kFormat};
 
 // The ledger of a deleted result is kept from 0, and so from before this.
 constexpr WallMs kDue = 1;
@@ -78,12 +77,22 @@ bool has_column(sqlite::Database& file, std::string_view table, std::string_view
                  .c_str()) > 0;
 }
 
+bool is_marked(sqlite::Database& file, Format least) {
+  return std::ranges::any_of(std::array{"PRAGMA user_version", "PRAGMA application_id"},
+                             [&](const char* mark) {
+                               const uint64_t format = file.number(mark);
+                               return format >= least && format <= kFormat;
+                             });
+}
+
+void mark_with(sqlite::Database& file, Format format) {
+  file.execute(fmt::format("PRAGMA user_version = {0}; PRAGMA application_id = {0}", format));
+}
+
 // Goes by the tables, since the numbers of the format have no checksum.
 void bring_up_to_date(sqlite::Database& file) {
   const bool has_floors = has_column(file, "marks", "checksum");
-  const bool marked =
-      file.number("PRAGMA user_version") == kFormat || file.number("PRAGMA application_id") == kFormat;
-  if (marked && has_floors && has_column(file, "marks", "era")) return;
+  if (is_marked(file, kOldestFormat) && has_floors && has_column(file, "marks", "era")) return;
   const bool empty = file.number("SELECT count(*) FROM sqlite_schema") == 0;
   file.execute(empty ? absl::StrCat("PRAGMA auto_vacuum = INCREMENTAL; BEGIN;", kResultTables) : "BEGIN");
   if (file.number("SELECT count(*) FROM sqlite_schema WHERE name = 'gifts'") == 0)
@@ -94,7 +103,8 @@ void bring_up_to_date(sqlite::Database& file) {
       file.execute(fmt::format("ALTER TABLE {} ADD COLUMN {} INT", table, column));
   }
   if (!has_floors) stage::add_floors(file);
-  file.execute(fmt::format("PRAGMA user_version = {0}; PRAGMA application_id = {0}; COMMIT", kFormat));
+  mark_with(file, kOldestFormat);
+  file.execute("COMMIT");
 }
 
 }  // namespace
@@ -128,6 +138,7 @@ void ResultStore::change(const std::function<void()>& statements) {
   if (database().read_only()) database_.reset();
   database().execute("BEGIN");
   try {
+    if (format_ > kOldestFormat && !is_marked(database(), format_)) mark_with(database(), format_);
     statements();
     database().execute("COMMIT");
   } catch (const std::runtime_error&) {
@@ -194,9 +205,9 @@ void ResultStore::keep_from(const LogId& shard, const std::map<uint64_t, WallMs>
 
 void ResultStore::insert(const StoredResult& result) {
   const auto& [sequence, battle, kept_from, gifts] = result;
-  const auto row = std::tie(kRowHead, battle);
+  const std::string row = wire::encode_in(format_, RowHead{0, format_}, battle);
   Query(database(), "REPLACE INTO results VALUES (?, ?, ?, ?, ?, ?)", battle.id, battle.id.shard, sequence,
-        kept_from, row, checksum_of_result(wire::encode(row), sequence, kept_from))
+        kept_from, sqlite::Encoded{row}, checksum_of_result(row, sequence, kept_from))
       .step();
   if (battle.ledger != Ledger::stored) return;
   Query(database(), "REPLACE INTO ledgers (battle, kept_from, serial, closed_ms) VALUES (?, ?, ?, ?)",
@@ -377,8 +388,8 @@ void ResultStore::drop_earlier_ledger(const BattleId& battle, uint64_t serial, W
 void ResultStore::insert_gifts(const BattleId& battle, std::span<const GiftPage> pages) {
   Query query(database(), "REPLACE INTO gifts VALUES (?, ?, ?, ?)");
   for (const GiftPage& page : pages) {
-    const auto row = std::tie(kFormat, page);
-    query.run_with(battle, page.from, row, checksum_of_page(battle, wire::encode(row)));
+    const std::string row = wire::encode_in(format_, format_, page);
+    query.run_with(battle, page.from, sqlite::Encoded{row}, checksum_of_page(battle, row));
   }
 }
 

@@ -89,6 +89,9 @@ class ResultStore {
   // A store in memory with the same contents.
   ResultStore copy() const;
 
+  // Rows are written in this format from now on.
+  void write_in(Format format) { format_ = format; }
+
   // Throws Refusal for the file of a later release.
   std::map<LogId, ResultsMark> marks() const;
   // Adds the results and raises the shard's mark to at least that, in one durable step. A result takes the
@@ -158,6 +161,7 @@ class ResultStore {
   void give_space_back();
 
   std::string path_;
+  Format format_ = kOldestFormat;
   uint64_t scrubbed_row_ = 0;
   // Where the next row's ledger goes on.
   VoteId scrubbed_gift_;

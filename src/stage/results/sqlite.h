@@ -11,6 +11,11 @@ struct sqlite3_stmt;
 
 namespace duelcast::sqlite {
 
+// A parameter that is stored as it is.
+struct Encoded {
+  std::string_view bytes;
+};
+
 // Trying again will not help.
 struct DamagedFile : std::runtime_error {
   using std::runtime_error::runtime_error;
@@ -63,6 +68,7 @@ class Query {
   void prepare(const char* sql);
   void reset();
   void bind(uint64_t number);
+  void bind(const Encoded& value) { bind_bytes(value.bytes); }
   void bind(const auto& value) { bind_bytes(wire::encode(value)); }
   void bind_bytes(std::string_view bytes);
 

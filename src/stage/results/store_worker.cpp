@@ -98,8 +98,9 @@ void StoreWorker::start_long() {
 void StoreWorker::start(Task task, size_t cost) {
   ++jobs_;
   auto failure = std::make_shared<std::exception_ptr>();
-  const auto guarded = [job = std::move(task.job), failure] {
+  const auto guarded = [job = std::move(task.job), failure, &store = store_, format = node_.format()] {
     try {
+      store.write_in(format);
       job();
     } catch (const std::runtime_error&) {
       *failure = std::current_exception();

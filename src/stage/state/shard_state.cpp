@@ -15,7 +15,9 @@ Staged* look_up(const auto& index, const auto& key) {
   return found == index.end() ? nullptr : found->second;
 }
 
-void write(std::string& snapshot, const BattleState& state) { wire::Writer(snapshot).put(state); }
+void write(std::string& snapshot, const BattleState& state, Format format) {
+  wire::Writer(snapshot, format).put(state);
+}
 
 Format read_format(wire::Reader& reader) {
   const auto format = reader.get<Format>();
@@ -520,26 +522,26 @@ void ShardState::apply(const Bytes& entry, Time now, std::span<Observer* const> 
   if (format < 9) books_.retention.inherited = books_.settled;
 }
 
-std::vector<Bytes> ShardState::snapshot() const {
-  std::string piece = wire::encode(kFormat, books_);
-  for (const auto& [serial, staged] : battles_) write(piece, staged);
+std::vector<Bytes> ShardState::snapshot(Format format) const {
+  std::string piece = wire::encode_in(format, format, books_);
+  for (const auto& [serial, staged] : battles_) write(piece, staged, format);
   return {Bytes(std::move(piece))};
 }
 
-Outline ShardState::outline() {
+Outline ShardState::outline(Format format) {
   struct LeftOut {
     uint64_t serial = 0;
     Index last_cut = 0;
     ChunkNumber last_chunk = 0;
   };
   std::vector<LeftOut> left_out;
-  std::string head = wire::encode(kFormat, books_);
+  std::string head = wire::encode_in(format, format, books_);
   for (auto& [serial, staged] : battles_) {
     Timeline& timeline = staged.timeline;
     left_out.push_back({serial, staged.battle.newest.value_or(0), timeline.last_chunk});
     auto cuts = std::exchange(timeline.cuts, {});
     auto chunks = std::exchange(timeline.chunks, {});
-    write(head, staged);
+    write(head, staged, format);
     timeline.cuts = std::move(cuts);
     timeline.chunks = std::move(chunks);
   }

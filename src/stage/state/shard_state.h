@@ -88,9 +88,9 @@ class ShardState {
   void apply(const Bytes& entry, Time now, std::span<Observer* const> observers, Time proposed = kLongAgo);
   // The log has had an election by all.
   void doubt() { books_.eras.in_doubt = true; }
-  std::vector<Bytes> snapshot() const;
+  std::vector<Bytes> snapshot(Format format = kFormat) const;
   // Without the cuts and digests, which are in the log already. It is ripe once they have left the window.
-  Outline outline();
+  Outline outline(Format format = kFormat);
   void restore(std::vector<Bytes> pieces, Time now);
 
   const Staged* find(const BattleId& id) const;
