@@ -35,6 +35,12 @@ foreach(folder ${test_files})
     PROPERTIES LABELS ${folder} PROCESSORS ${cores})
 endforeach()
 
+add_custom_command(OUTPUT all_messages.cpp
+  COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/formats/list-messages.py ${PROJECT_SOURCE_DIR}/src all_messages.cpp
+  DEPENDS formats/list-messages.py ${checked_files})
+target_sources(formats_test PRIVATE all_messages.cpp)
+set_source_files_properties(all_messages.cpp PROPERTIES COMPILE_OPTIONS "-w;-O0")
+
 # With sanitizers these take minutes each, so they start first, and the seeds in parts.
 foreach(test ${long_tests})
   add_test(NAME ${test} COMMAND sim_test --gtest_filter=${test})

@@ -4,6 +4,8 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
+#include <set>
+
 #include "base/wire.h"
 
 namespace duelcast {
@@ -59,5 +61,19 @@ std::string shape(Format format) {
     return absl::StrCat("{", shapes_in(std::type_identity<Fields>(), format, " "), "}");
   }
 }
+
+// A line for each that the format has, in the order of their types.
+template <class... Messages>
+std::string message_shapes(Format format) {
+  std::multiset<std::pair<uint16_t, std::string>> all;
+  ((wire::exists_in<Messages>(format) ? void(all.emplace(Messages::kType, shape<Messages>(format))) : void()),
+   ...);
+  std::string text;
+  for (const auto& [type, line] : all) absl::StrAppend(&text, "message ", type, ": ", line, "\n");
+  return text;
+}
+
+// Of all messages between nodes. list-messages.py writes it.
+std::string describe_messages(Format format);
 
 }  // namespace duelcast

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "base/files.h"
 #include "contracts/model/gift.h"
 #include "formats/shape.h"
 #include "runtime/log/records.h"
@@ -30,12 +31,33 @@ std::string describe(Format format) {
   add("a page of gifts", shape<GiftPage>(format));
   add("a lane's entry", shape<tally::EntryHead>(format));
   add("a lane's snapshot", shape<tally::SavedLane>(format));
-  return text;
+  return format >= kFirstSharedFormat ? text + describe_messages(format) : text;
 }
 
-TEST(StoredFormats, Format8IsAsReleased) {
-  std::ifstream file(DUELCAST_SOURCE_DIR "/tests/formats/8.txt");
-  EXPECT_EQ(describe(8), std::string(std::istreambuf_iterator<char>(file), {}));
+std::string description_path(Format format) {
+  return fmt::format(DUELCAST_SOURCE_DIR "/tests/formats/{}.txt", format);
+}
+
+// The newest format is free to change until it has a description.
+TEST(StoredFormats, EachIsAsReleased) {
+  for (Format format = 8; format < kFormat || std::filesystem::exists(description_path(format)); ++format)
+    EXPECT_EQ(describe(format), read_whole_file(description_path(format))) << "format " << +format;
+}
+
+// Run it once, at a release, with --gtest_also_run_disabled_tests.
+TEST(StoredFormats, DISABLED_ReleaseTheNewest) {
+  ASSERT_FALSE(std::filesystem::exists(description_path(kFormat)));
+  std::ofstream(description_path(kFormat)) << describe(kFormat);
+}
+
+// These are encoded once, and then passed on or stored without their format. Before one of them changes, its
+// bytes must be converted wherever they enter something of another format.
+TEST(StoredFormats, WhatTravelsAsBytesIsAlikeInBothThatAreWritten) {
+  const auto in = [](Format format) {
+    return shapes<LaneReport, stage::BareCut, decltype(raft::Record::head), raft::Admission, BattleId,
+                  VoteId>(format, "\n");
+  };
+  EXPECT_EQ(in(kFormat), in(kOldestFormat));
 }
 
 }  // namespace
