@@ -423,7 +423,7 @@ It made 23 recorded runs on fresh seeds, with 2,316,919 votes and 318 faults, on
 
 Then 300 random battles were played against both 0.8.0 and the roster, with groups cut off, leavers, renewed and shared tokens, and faults of the fleet. The count was never too low.
 Timely votes were missing in 67, against 64 in 0.8.0, and 5 were `forced`, against 8. The roster lost more voters' votes in 12 battles, and fewer in 9.
-Eight of the 12 had leavers who outnumbered a group that had just been cut off, which has since been mended for those who leave before zero. In one such battle, 12 of 20 voters without a picture are still not awaited, as they were in 0.8.0.
+Eight of the 12 had leavers who outnumbered a group that had just been cut off, which has since been mended for those who leave before zero. In one such battle, 12 of 20 voters without a picture were still not awaited, as they had been in 0.8.0. [That is mended too](roster.md#the-wait-against-080s).
 When 60 of the battles were replayed after that on overloaded cores, seven with ten leavers each were `forced`. We think that their sockets were reset, as they had unread bytes. With less load, none of 40 was.
 
 A battle that ran across the upgrade had an empty roster. With its 12 voters kept out for 24 s, it closed after 7.7 s as `exact` without their votes, where 0.8.0 waited.

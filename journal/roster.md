@@ -66,6 +66,33 @@ and one look by the wait 7 to 16 ms. No run of real processes has had enough vot
 - It found, too, that one device's sign-off over HTTP cleared all devices with its `sub`. We first wrote that down as an assumption, which fixed nothing. Keying by the token would not do either: two devices that sign in within a second get the same bytes, and every renewed token would stay unheard. One device that votes twice and signs off sends the same requests as two that vote once each, of which one signs off, so only the client can tell. It now names its visit, and a sign-off without one is refused.
 - The test for the Join's wait passed with that wait taken out, since the report still left before the edge died. The edge now has no way out.
 
+## The wait against 0.8.0's
+
+A review left one battle in which 0.8.0 awaited voters whom the roster did not. To find its kin, a throwaway program played the same random battles in both releases' simulators. In 3,000 of them a group was cut off across the close, while
+up to three other groups stayed, left or vanished. A third of those also lost an edge or the stage's leader. Three causes came out:
+
+| Cause | Now |
+|---|---|
+| A goodbye after zero counted against voters who had vanished a second before | Every goodbye counts as heard 6.5 s earlier |
+| An outage that spread over a few seconds split a quiet group in two, if their ping fell into it | A voter's trouble may have begun 6.5 s before it was last heard |
+| Sockets that broke just before their edge was lost did not count as that edge's | They do |
+
+Another 600 battles had no fault. Their 3 to 25 viewers all went sooner or later, 30% of them without a word. In two thirds of these battles, nearly nobody was left at the close.
+
+| Rule | Battles that lack a timely vote | More voters lack one than in 0.8.0, and fewer | Of the 600, `forced` |
+|---|---|---|---|
+| 0.8.0 | 881 | | 36 |
+| The roster as first built | 863 | 56, 73 | 50 |
+| The first two mends | 765 | 9, 124 | 84 |
+| **All three** | **760** | **6, 127** | **84** |
+| The first alone † | | 15, 122 | 71 |
+| The first two, and a ping every 5 s where an edge has at most 64 voters † | | 8, 118 | 65 |
+
+† Only on the 180 battles in which the first three rules differed, and the 600.
+
+The six were read, not traced. Each seems to lie at a threshold, where 0.8.0's ping phases joined two groups that were over 6.5 s apart, or where it lost a goodbye with an edge. The price of the mends is in the last column:
+an audience that drains away completely is more often taken for one that is cut off. No battle was forced whose viewers mostly stayed. Faster pings would win back part of that, but every small battle would pay for them all the time.
+
 ## What stays
 
 - A cut-off minority's votes still miss an `exact` result, which now counts their voters. A majority that vanishes still forces the close.

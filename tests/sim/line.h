@@ -21,6 +21,7 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   void lose_client() { client_gone_ = true; }
   void lose_address() { address_gone_ = true; }
   void lose_edge();
+  void reset_at_edge();
 
   void send(std::string_view frames, const SharedFrame* shared) override;
   size_t unsent() override;
@@ -93,6 +94,10 @@ class Line final : public client::Transport {
   // Nothing passes on its present connections ever again, not even their close.
   void lose_address() {
     for (const auto& [slot, pipe] : pipes_) pipe->lose_address();
+  }
+  // Its edges see its connections break, and the client does not.
+  void reset_at_edges() {
+    for (const auto& [slot, pipe] : pipes_) pipe->reset_at_edge();
   }
 
   // Nothing passes either way, and nothing is closed.

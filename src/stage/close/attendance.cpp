@@ -29,7 +29,7 @@ struct Span {
   Stamp to;
 };
 
-// It vanished within the span.
+// What made it vanish may have begun at any time in the span.
 struct Missing : Span {
   // Where it was last heard. Null for an HLS player.
   const Roster::Life* life = nullptr;
@@ -118,15 +118,18 @@ struct Attendance::Audience {
     Stamp pictured = kStillHeard;
     bool began = false;
     bool through = false;
-    const auto speaks = [&](const Entry& entry) {
-      return entry.has(Entry::kTraceable) && (roster.halvings == 0 || !entry.has(Entry::kRenews));
+    // For a lost edge, whose sockets may have broken before its reports stopped.
+    const auto speaks = [&](const Entry& entry, const Roster::Life& life) {
+      const bool just_missed = entry.state == Entry::State::silent && *entry.missed >= *life.told - kTogether;
+      return moment.now > life.lapses() && (entry.connected() || just_missed) &&
+             entry.has(Entry::kTraceable) && (roster.halvings == 0 || !entry.has(Entry::kRenews));
     };
     for (const auto& [key, entry] : entries) {
       if (entry.state == Entry::State::none) continue;
       const Roster::Life& life = roster.lives.at(key.second);
       const bool lost = moment.now > life.lapses();
       const Stamp when = !entry.connected() ? *entry.heard : lost ? *life.told : kStillHeard;
-      if (entry.connected() && lost && speaks(entry)) ++had[key.second];
+      if (speaks(entry, life)) ++had[key.second];
       if (last == nullptr || std::pair(when, entry.state) > std::pair(last_heard, last->state))
         std::tie(last, last_life, last_heard) = std::tuple(&entry, &life, when);
       came = std::min(came, *entry.came);
@@ -140,14 +143,14 @@ struct Attendance::Audience {
       return pending.push_back(came);
     if (last_heard == kStillHeard) return heard.push_back({came, kStillHeard});
     if (last->state == Entry::State::left || through) {
-      // One who left just after others vanished, and before zero, says nothing of the way in the finale.
-      const Stamp early = last_heard < moment.zero ? kTogether : Stamp(0);
+      // One who left just after others vanished might have been the next.
+      const Stamp early = last->state == Entry::State::left ? kTogether : Stamp(0);
       return heard.push_back({came - early, std::max(came, last_heard - kReportDelay) - early});
     }
     const bool stranded = last->connected();
     const Stamp to = std::max(came, stranded ? last_life->lapses() : *last->missed);
-    const Stamp from = std::min(last_heard - stamp_of(stranded ? roster::kQuiet : 0us), to - kTogether);
-    missing.push_back({{std::max(came, from), to}, last_life, stranded, stranded && speaks(*last)});
+    const Stamp from = last_heard - stamp_of(stranded ? roster::kQuiet : 0us) - kTogether;
+    missing.push_back({{std::max(came, from), to}, last_life, stranded, speaks(*last, *last_life)});
     heard.push_back({came, missing.back().from});
   }
 
