@@ -78,7 +78,10 @@ TEST(Bridge, DependsOnNeitherChunksNorSimd) {
     EXPECT_TRUE(bridge == mix_afresh(bare, {kBridgeFocus, size}));
   }
   // A change that alters it needs a new codec version.
-  EXPECT_EQ(hash64(mix_afresh(crowded_cut(kVideo), {kBridgeFocus, 0}).view()), 0x39ca85c4d319cdb6);
+  Cut fixed = crowded_cut(kVideo);
+  EXPECT_EQ(hash64(mix_afresh(fixed, {kBridgeFocus, 0}).view()), 0xa349f0b5f0dffc0);
+  fixed.media.codec_version = 4;
+  EXPECT_EQ(hash64(mix_afresh(fixed, {kBridgeFocus, 0}).view()), 0x39ca85c4d319cdb6);
 }
 
 TEST(Bridge, ShowsEachHostsBarAndSaysWhenTheClockIsStopped) {

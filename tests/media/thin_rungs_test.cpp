@@ -18,8 +18,10 @@ Cut thin_cut(uint16_t segment_ms, uint8_t fps, uint16_t version = Media().codec_
   const std::array names = {"Alexandria Montgomery", "王小明的直播间欢迎你", "محمد عبد الرحمن",
                             "Nguyễn Thị Minh",       "Зоя Космодемьянская",  "สมชาย ใจดี"};
   Cut cut = cut_of(media, std::vector<Bytes>(kSeats));
+  Media feed = kSlowVideo;
+  feed.codec_version = version;
   for (Seat seat = 0; seat < kSeats; ++seat) {
-    cut.tiles[seat] = {TileState::live, names[seat], test_chunk(kSlowVideo, (seat + 1) % kSeats)};
+    cut.tiles[seat] = {TileState::live, names[seat], test_chunk(feed, (seat + 1) % kSeats)};
     cut.header.counts[seat] = uint64_t{1234} << (2 * seat);
   }
   cut.media.rung_bits_per_s.fill(100'000);
@@ -73,6 +75,21 @@ TEST(ThinRungs, BattlesOfVersion3KeepTheirBytes) {
     for (const Size size : {0, 1, 6}) hash = hash64(mix_afresh(cut, {kGridFocus, size}).view(), hash);
   }
   EXPECT_EQ(hash, 9429271251082946309U);
+}
+
+// The hash is that of 0.8.0.
+TEST(ThinRungs, BattlesOfVersion4KeepTheirBytesAtAnyBitrate) {
+  uint64_t hash = 0;
+  for (const auto& [segment_ms, fps] : {std::pair<uint16_t, uint8_t>{250, 60}, {500, 30}}) {
+    Cut cut = thin_cut(segment_ms, fps, 4);
+    if (segment_ms == 500) cut.media.rung_bits_per_s = {300'000, 600'000, 1'200'000, 2'500'000};
+    for (const Layout layout :
+         {Layout{kGridFocus, 0}, {seat_focus(1), 2}, {kGridFocus, 7}, {kBridgeFocus, 1}}) {
+      hash = hash64(mix_afresh(cut, layout).view(), hash);
+      hash = hash64(find_codec(cut.media)->init_segment(cut.media, layout.size).view(), hash);
+    }
+  }
+  EXPECT_EQ(hash, 14125994869944979530U);
 }
 
 }  // namespace

@@ -1,9 +1,8 @@
 #pragma once
 
+#include "common/media/h264/encoder.h"
 #include "contracts/protocol/messages.h"
 #include "ingest/media/source.h"
-
-struct x264_t;
 
 namespace duelcast::ingest {
 
@@ -17,18 +16,9 @@ class ChunkEncoder {
   Bytes encode(const Take& take, protocol::FeedSize size);
 
  private:
-  // The picture will be encoded a second time, so it is as fine as the bitrate allows, up to this.
-  static constexpr int kFinest = 18;
-
-  void prepare(h264::Rect bounds);
-  std::string encode_frame(const h264::Picture& picture, bool first, int quantiser);
-
   Media media_;
-  std::shared_ptr<x264_t> encoder_;
+  std::unique_ptr<h264::Encoder> encoder_;
   h264::Rect bounds_;
-  // The quantiser with which the next chunk starts.
-  int finest_ = kFinest;
-  int64_t frames_ = 0;
 };
 
 }  // namespace duelcast::ingest

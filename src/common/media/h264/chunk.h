@@ -6,6 +6,8 @@
 
 namespace duelcast::h264 {
 
+Encoding chunk_encoding(int fps, Rect bounds);
+
 // Pictures of one size, encoded as a chunk of about the top rung's bytes at most. The sound is a span,
 // or empty.
 Bytes make_chunk(const Media& media, const Clip& pictures, const sound::Samples& sound = {});

@@ -16,6 +16,9 @@ constexpr const char* kOptions =
 // AAC-LC, 48 kHz, mono.
 constexpr std::string_view kAacSetup = "\x11\x88";
 
+// Its one unit follows four bytes of length.
+bool is_keyframe(std::string_view frame) { return (frame.at(4) & 0x1f) == 5; }
+
 // FFmpeg's MP4 muxer, writing to memory.
 class Muxer {
  public:
@@ -67,7 +70,7 @@ class Muxer {
       packet->size = frames[k].size();
       packet->pts = packet->dts = time_of(k);
       packet->duration = time_of(k + 1) - time_of(k);
-      packet->flags = k == 0 || sound ? AV_PKT_FLAG_KEY : 0;
+      packet->flags = sound || is_keyframe(frames[k]) ? AV_PKT_FLAG_KEY : 0;
       av::check(av_write_frame(format_, packet.get()), "write a fragment");
     }
     av::check(av_write_frame(format_, nullptr), "end a fragment");

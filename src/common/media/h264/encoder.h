@@ -1,10 +1,11 @@
-// x264, set up so that its bytes depend only on its input.
+// H.264 encoders whose bytes depend only on their input.
 #pragma once
 
 #include <functional>
 #include <string>
 
 #include "common/media/h264/picture.h"
+#include "contracts/model/cut.h"
 
 namespace duelcast::h264 {
 
@@ -20,17 +21,26 @@ struct Encoding {
   int sharp_rows = 0;
   // The lowest quantiser to use. A high one leaves room for a sudden change of scene.
   int finest = 26;
+  Effort effort = Effort::standard;
+  // Whether more runs of frames will follow the keyframe's.
+  bool chained = false;
+  uint16_t codec_version = Media().codec_version;
 };
 
 // Gives frame `k`. The picture may be overwritten by the next call.
 using FrameSource = std::function<Picture(size_t k)>;
 
-// A keyframe and its followers, one string each, from a fresh encoder. Together they take less than `bytes`
-// as a rule, but the caller must check.
-std::vector<std::string> encode(const Encoding& encoding, size_t frames, size_t bytes,
-                                const FrameSource& source);
+class Encoder {
+ public:
+  virtual ~Encoder() = default;
+  // A run of frames, one string each. The first run begins with a keyframe, and so does each of a chunk.
+  // Together they take less than `bytes` as a rule, but the caller must check.
+  virtual std::vector<std::string> encode(size_t frames, size_t bytes, const FrameSource& source) = 0;
+};
 
-// The SPS and PPS in Annex B, which do not depend on the frames or the bytes.
-std::string parameter_sets(Encoding encoding);
+std::unique_ptr<Encoder> open_encoder(const Encoding& encoding);
+
+// The SPS and PPS in Annex B, which are the same at every effort.
+std::string parameter_sets(const Encoding& encoding);
 
 }  // namespace duelcast::h264

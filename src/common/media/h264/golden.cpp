@@ -45,17 +45,22 @@ uint64_t golden_hash() {
     cut->tiles[host].chunk = Bytes(wire::encode(tracks));
   }
   const Layout layout{seat_focus(0), 0};
-  return hash64(make_segment(*codec().open(cut), *cut, layout).view(),
-                hash64(codec().init_segment(cut->media, layout.size).view()));
+  uint64_t hash = hash64(codec().init_segment(cut->media, layout.size).view());
+  for (const Effort effort : {Effort::lean, Effort::standard, Effort::high}) {
+    cut->effort = effort;
+    hash = hash64(make_segment(*codec().open(cut), *cut, layout).view(), hash);
+  }
+  return hash;
 }
 
 uint64_t overflow_hash() {
   Picture noise = Picture::allocate(64, 64);
   auto frames =
-      encode({.width = 64, .height = 64, .packing = Packing::chunk, .finest = 10}, 3, 1 << 20, [&](size_t k) {
-        for (int at = 0; at < 64 * 64 * 3 / 2; ++at) noise.planes[0].data[at] = mix64(k, at);
-        return noise;
-      });
+      open_encoder({.width = 64, .height = 64, .packing = Packing::chunk, .finest = 10, .codec_version = 4})
+          ->encode(3, 1 << 20, [&](size_t k) {
+            for (int at = 0; at < 64 * 64 * 3 / 2; ++at) noise.planes[0].data[at] = mix64(k, at);
+            return noise;
+          });
   // The same PPS with scaling lists of 255 in place of 16, which make every coefficient too large.
   boost::replace_first(frames[0], "\x68\xef\x3c\xb0", "\x68\xef\x3c\xe1\x34\x42\x68\x84\xd4\x26\xb0");
   uint64_t hash = 0;

@@ -1,33 +1,46 @@
 // Picks each frame's quantiser so that a short run of frames stays within its bytes. x264's own control has
 // no history in a fresh encoder: it spends a keyframe's bits on the first rows, and starves the rest.
+//
+// Before each frame it finds the finest *level* at which the rest of the run is likely to fit. A keyframe has
+// the level as its quantiser. The others only borrow from it, and are a little coarser. None is left out.
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace duelcast::h264 {
 
+inline constexpr int kCoarsestQuantiser = 51;
+
 class RateControl {
  public:
-  RateControl(size_t frames, size_t bytes, int finest)
-      : frames_left_(frames), bytes_left_(bytes), finest_(finest), quantiser_(finest) {}
+  // `finest` is the lowest level. A chain's keyframe serves many runs.
+  RateControl(int finest, bool chained) : finest_(finest), chained_(chained), level_(finest) {}
 
-  // For the next frame.
+  void begin(size_t frames, size_t bytes, bool keyframe);
+
+  // These two are about the next frame.
+  bool keyframe() const { return keyframe_; }
   int quantiser() const;
-  // Whether the next frame must repeat the last picture, which takes almost no bytes.
-  bool freezes() const { return frozen_; }
 
-  // False if the keyframe is too large. It must then be made again, by a fresh encoder.
-  bool take_keyframe(size_t size);
-  void take_frame(size_t size);
+  // False for a keyframe that is too large, and must be made again.
+  bool take(size_t size);
 
  private:
-  void spend(size_t size);
+  size_t keyframe_target() const;
+  bool fits() const;
+  void plan();
 
-  size_t frames_left_;
-  size_t bytes_left_;
   int finest_;
-  int quantiser_;
-  bool frozen_ = false;
+  bool chained_;
+  int level_;
+  size_t frames_ = 0;
+  size_t next_ = 0;
+  size_t bytes_left_ = 0;
+  bool keyframe_ = false;
+  // What frames of late would have taken at level 0.
+  uint64_t keyframe_load_ = 0;
+  uint64_t frame_load_ = 0;
 };
 
 }  // namespace duelcast::h264

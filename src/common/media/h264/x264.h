@@ -1,0 +1,25 @@
+// x264, set up so that its bytes depend only on its input. The caller picks each frame's quantiser.
+#pragma once
+
+#include "common/media/h264/encoder.h"
+
+struct x264_t;
+
+namespace duelcast::h264 {
+
+class X264 {
+ public:
+  explicit X264(const Encoding& encoding);
+
+  std::string encode(const Picture& picture, bool keyframe, int quantiser);
+  // The SPS and PPS in Annex B.
+  std::string parameter_sets();
+
+ private:
+  std::unique_ptr<x264_t, void (*)(x264_t*)> encoder_;
+  // Of the quantiser, for each macroblock, row by row.
+  std::vector<float> offsets_;
+  int64_t frames_ = 0;
+};
+
+}  // namespace duelcast::h264
