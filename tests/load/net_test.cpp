@@ -53,6 +53,31 @@ TEST_F(ClientNet, AnUntrustedCertificateStopsTheViewer) {
             Code::unauthorized);
 }
 
+TEST_F(ClientNet, AViewerResumesItsTlsUnderANameThatTheCertificateCovers) {
+  Network network(io_, trusting_);
+  static int certificates_checked;
+  certificates_checked = 0;
+  SSL_CTX_set_verify(network.tls().native_handle(), SSL_VERIFY_PEER, [](int sound, X509_STORE_CTX*) {
+    ++certificates_checked;
+    return sound;
+  });
+  Address address = Address::resolve(cluster_.file().edge_urls().front());
+  PolledSocket::Ticket ticket;
+  const auto is_answered = [&] {
+    PolledSocket socket(address, network.tls(), {.ticket = ticket});
+    std::optional<size_t> size = 0;
+    while (size == 0) size = socket.write("GET / HTTP/1.1\r\n\r\n");
+    if (!size) return false;
+    for (std::array<char, 1> byte{}; socket.read(byte) == 0;) std::this_thread::yield();
+    ticket = socket.ticket();
+    return true;
+  };
+  for (int visit = 0; visit < 3; ++visit) EXPECT_TRUE(is_answered());
+  EXPECT_EQ(certificates_checked, 1);
+  address.host = "other.example";
+  EXPECT_FALSE(is_answered());
+}
+
 TEST_F(ClientNet, HttpNamesRefusalsAndOutlivesAKeptConnection) {
   Network network(io_, trusting_);
   HttpClient http(network);

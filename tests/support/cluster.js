@@ -101,14 +101,18 @@ export class Cluster {
     return child;
   }
 
+  save() {
+    writeFileSync(`${this.fleetPath}.new`, stringify(this.fleet));
+    renameSync(`${this.fleetPath}.new`, this.fleetPath);
+  }
+
   /** Lets `change` alter the fleet file, and waits until every node has taken it up. */
   async edit(change) {
     const logOf = ({ name }) => readFileSync(join(dirname(this.fleetPath), `${name}.log`), "utf8");
     const reloads = () => this.fleet.node.map((node) => logOf(node).split("took up the edited fleet file").length);
     const before = reloads();
     change(this.fleet);
-    writeFileSync(`${this.fleetPath}.new`, stringify(this.fleet));
-    renameSync(`${this.fleetPath}.new`, this.fleetPath);
+    this.save();
     await until("the edit", () => reloads().every((count, place) => count > before[place]));
   }
 

@@ -6,6 +6,7 @@
 
 #include "runtime/http/http_connection.h"
 #include "runtime/http/listener.h"
+#include "runtime/http/tickets.h"
 #include "runtime/net/resends.h"
 #include "runtime/net/tls.h"
 
@@ -45,11 +46,9 @@ int ask_for_cheap_key(SSL* session, int* /*alert*/, void* lobby) {
   return SSL_CLIENT_HELLO_SUCCESS;
 }
 
-// Clients resume with tickets, so the server keeps nothing for those that have left.
 TlsContext load_tls(const Certificate& certificate, Lobby& lobby) {
   TlsContext context = server_tls(certificate.chain_file, certificate.key_file);
-  SSL_CTX_set_session_cache_mode(context->native_handle(), SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_num_tickets(context->native_handle(), 1);
+  give_tickets(context->native_handle(), certificate.ticket_secret);
   SSL_CTX_set_client_hello_cb(context->native_handle(), ask_for_cheap_key, &lobby);
   return context;
 }

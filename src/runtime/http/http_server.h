@@ -63,10 +63,12 @@ using Respond = std::function<void(HttpResponse)>;
 // A Refusal that it throws becomes the response.
 using HttpHandler = std::function<void(const HttpRequest&, const Respond&)>;
 
-// PEM files.
 struct Certificate {
+  // PEM files.
   std::string chain_file;
   std::string key_file;
+  // See give_tickets.
+  std::string ticket_secret{};
 };
 
 struct HttpOptions {

@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 #include <openssl/err.h>
+#include <openssl/x509v3.h>
 
 #include "runtime/net/tls.h"
 
@@ -26,9 +27,19 @@ void bind_source(int descriptor, uint32_t address) {
   std::ignore = bind(descriptor, source.data(), source.size());
 }
 
+// OpenSSL spoils a connection's own session when that connection breaks.
+PolledSocket::Ticket copy_of(const SSL_SESSION* session) {
+  return {SSL_SESSION_dup(session), SSL_SESSION_free};
+}
+
+bool covers(X509* certificate, const std::string& host) {
+  return X509_check_ip_asc(certificate, host.c_str(), 0) == 1 ||
+         X509_check_host(certificate, host.data(), host.size(), 0, nullptr) == 1;
+}
+
 }  // namespace
 
-PolledSocket::PolledSocket(const Address& address, boost::asio::ssl::context& tls, Tuning tuning)
+PolledSocket::PolledSocket(const Address& address, boost::asio::ssl::context& tls, const Tuning& tuning)
     : descriptor_(
           socket(address.endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
   if (descriptor_ < 0) return;
@@ -53,6 +64,8 @@ PolledSocket::PolledSocket(const Address& address, boost::asio::ssl::context& tl
   SSL_set_fd(session_, descriptor_);
   SSL_set_connect_state(session_);
   expect_host(session_, address.host);
+  if (tuning.ticket && covers(SSL_SESSION_get0_peer(tuning.ticket.get()), address.host))
+    SSL_set_session(session_, copy_of(tuning.ticket.get()).get());
 }
 
 PolledSocket::~PolledSocket() {
@@ -96,6 +109,10 @@ std::optional<size_t> PolledSocket::outcome(ssize_t result) const {
   if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return 0;
   ERR_clear_error();
   return std::nullopt;
+}
+
+PolledSocket::Ticket PolledSocket::ticket() const {
+  return session_ ? copy_of(SSL_get0_session(session_)) : nullptr;
 }
 
 std::optional<std::string> PolledSocket::certificate_problem() const {

@@ -11,6 +11,7 @@ namespace duelcast::client {
 // A non-blocking TCP connection, with TLS if its address asks for it.
 class PolledSocket {
  public:
+  using Ticket = std::shared_ptr<SSL_SESSION>;
   struct Tuning {
     // The kernel's receive buffer, or 0 for its default.
     uint32_t receive_buffer = 0;
@@ -18,10 +19,12 @@ class PolledSocket {
     uint64_t spread = 0;
     // An IPv4 address to connect from, or 0.
     uint32_t source = 0;
+    // Resumes that TLS session, if its certificate covers this address too.
+    Ticket ticket{};
   };
 
   // Starts to connect. If the process has no descriptor left, it has -1 and is gone at once.
-  PolledSocket(const Address& address, boost::asio::ssl::context& tls, Tuning tuning);
+  PolledSocket(const Address& address, boost::asio::ssl::context& tls, const Tuning& tuning);
   PolledSocket(const PolledSocket&) = delete;
   PolledSocket& operator=(const PolledSocket&) = delete;
   ~PolledSocket();
@@ -38,6 +41,8 @@ class PolledSocket {
   bool reads_in_records() const { return session_ != nullptr; }
   // The last write waits for the other side's part of the TLS handshake.
   bool write_needs_input() const { return session_ && SSL_in_init(session_) && SSL_want_read(session_); }
+  // With TLS, there is one once anything has been read.
+  Ticket ticket() const;
   // Why the other side's certificate was refused, if it was.
   std::optional<std::string> certificate_problem() const;
 

@@ -62,7 +62,7 @@ class WebSocket final : public Transport {
 
   // An attempt, or the connection once it has no upgrade.
   struct Link {
-    Link(Network& network, EdgeNumber to, PolledSocket::Tuning tuning)
+    Link(Network& network, EdgeNumber to, const PolledSocket::Tuning& tuning)
         : stream(network.address(to), network.tls(), tuning), edge(to), turn(network.address(to).turn) {}
     void flush();
 
@@ -95,6 +95,7 @@ class WebSocket final : public Transport {
   std::string_view path_;
   std::string token_;
   std::array<std::unique_ptr<Link>, kSlots> links_;
+  PolledSocket::Ticket ticket_;
   Alarm alarm_;
   Time next_trickle_;
   // Counts each slot's links that are gone, to tell whether a callback has ended this one.
