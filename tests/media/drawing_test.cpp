@@ -78,6 +78,20 @@ TEST(Scaler, AnyRatioGivesTheSamePixelsWithAndWithoutSimd) {
   }
 }
 
+TEST(Scaler, EveryWidthNearItsVectorsLimitsGivesTheSamePixels) {
+  for (const int from : {30, 32, 62, 64, 66, 130}) {
+    const Picture source = noise(from, 22, from);
+    for (int to = 2; to < 3 * from; to += 2) {
+      const Picture target = Picture::allocate(to, 2 + to % 30);
+      stretch(source, target);
+      const std::string with_simd = pixels_of(target);
+      const NoSimd plain;
+      stretch(source, target);
+      EXPECT_TRUE(pixels_of(target) == with_simd) << from << " to " << to;
+    }
+  }
+}
+
 TEST(Scaler, ItKeepsTheCentreAndTheShape) {
   const Picture source = Picture::allocate(400, 100);
   source.fill(kBlack);

@@ -13,9 +13,11 @@ Picture halved(const Picture& source);
 // Fills `target` with all of `source`, whatever their shapes.
 void stretch(const Picture& source, const Picture& target);
 
-// Fills `target` with the largest part of `source` that has its shape: the middle, but higher, where heads
-// are. It is bilinear, so a source of
-// more than twice the size should be halved first.
+// The largest part of `source` that has the shape of `target`: the middle, but higher, where heads are.
+Rect part_that_fills(Rect source, Rect target);
+
+// Fills `target` with that part. It is bilinear, so a source of more than twice the size should be halved
+// first.
 void scale_to_fill(const Picture& source, const Picture& target);
 
 // Fills each square of the picture's grid, as far as it lies in `rect`, with its mean colour.
