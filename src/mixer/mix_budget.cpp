@@ -19,6 +19,13 @@ double insisted_share(Need need) {
 
 int64_t per_second(const Media& media, Duration cost) { return cost.count() * 1000 / media.segment_ms; }
 
+MixBudget::Use together(const MixBudget::Use& a, const MixBudget::Use& b) {
+  if (a.interest.resting != b.interest.resting) return a.interest.resting ? b : a;
+  return {a.copies + b.copies,
+          {a.interest.viewers + b.interest.viewers, a.interest.fixed || b.interest.fixed, a.interest.resting,
+           a.interest.standby && b.interest.standby}};
+}
+
 }  // namespace
 
 double MixCost::share_of(MixLimits limits) const {
@@ -55,12 +62,14 @@ bool MixBudget::admits(const Rendition& rendition, const Media& media, Duration 
   const auto found = accounts_.find(rendition.battle);
   const bool first = found == accounts_.end();
   const Account& account = first ? none : found->second;
-  const size_t rung = rendition.layout.rung();
+  const Layout plain = rendition.layout.plain();
+  if (account.uses.contains(plain)) return true;
+  const size_t rung = plain.rung();
   const bool enlarging = demand.need == Need::enlarging;
   if (enlarging && rung > account.top_rung) return false;
 
   // Viewers who move down free more than they take, however full the mixer is.
-  for (Layout larger = rendition.layout; demand.need == Need::running && larger.rung() < kRungs - 1;) {
+  for (Layout larger = plain; demand.need == Need::running && larger.rung() < kRungs - 1;) {
     ++larger.size;
     const auto use = account.uses.find(larger);
     if (use != account.uses.end() && !use->second.interest.fixed && rung <= account.top_rung &&
@@ -71,11 +80,11 @@ bool MixBudget::admits(const Rendition& rendition, const Media& media, Duration 
   // It will go to as many nodes as the battle's other renditions do.
   int64_t copies = first ? 1 : 0;
   for (const auto& [layout, use] : account.uses) copies += use.copies;
-  MixCost added{per_second(media, cost_of(media, rendition.layout) + (first ? decoding : 0us)),
+  MixCost added{per_second(media, cost_of(media, plain) + (first ? decoding : 0us)),
                 copies * media.rung_bits_per_s[rung] / std::max<int64_t>(std::ssize(account.uses), 1)};
   // Viewers who move up free the size that they leave, which a raise of their limit has counted on.
   if (enlarging && rung > 0) {
-    const Layout smaller{rendition.layout.focus, static_cast<Size>(rendition.layout.size - 1)};
+    const Layout smaller{plain.focus, static_cast<Size>(plain.size - 1)};
     const auto use = account.uses.find(smaller);
     if (use != account.uses.end() && !use->second.interest.fixed && !use->second.interest.resting) {
       added = added - MixCost{per_second(media, cost_of(media, smaller)),
@@ -88,7 +97,8 @@ bool MixBudget::admits(const Rendition& rendition, const Media& media, Duration 
     // Decoding delays all the layouts alike, so it is no part of the burst. To a viewer who switches from the
     // burst's first segment to its last, that one must not be late.
     const Duration burst = Duration(own.cpu_us * media.segment_ms / 1000) - account.decoding;
-    return used <= kSpareShare && (first || burst <= deadline::kLateUpstream * limits.threads);
+    return (total_ + added + MixCost{chains_us_}).share_of(limits) <= kSpareShare &&
+           (first || burst <= deadline::kLateUpstream * limits.threads);
   }
   // An idle mixer takes anything, or a costly rendition could never be watched. What can shrink can be taken
   // back.
@@ -99,22 +109,46 @@ bool MixBudget::admits(const Rendition& rendition, const Media& media, Duration 
 
 void MixBudget::set(const Rendition& rendition, const Media& media, Duration decoding, Use use) {
   Account& account = accounts_[rendition.battle];
-  const auto [place, added] = account.uses.try_emplace(rendition.layout, use);
+  const auto [place, added] = account.forms.try_emplace(rendition.layout, use);
   if (!added && place->second == use && account.decoding == decoding) return;
   place->second = use;
   account.media = media;
   account.decoding = decoding;
-  settle(account);
+  settle(account, rendition.layout);
 }
 
 void MixBudget::remove(const Rendition& rendition) {
   Account& account = accounts_.at(rendition.battle);
-  account.uses.erase(rendition.layout);
-  settle(account);
+  account.forms.erase(rendition.layout);
+  if (const auto chain = account.chains_us.extract(rendition.layout)) chains_us_ -= chain.mapped();
+  settle(account, rendition.layout);
   if (account.uses.empty()) accounts_.erase(rendition.battle);
 }
 
-void MixBudget::settle(Account& account) {
+bool MixBudget::spend_on_chain(const Rendition& rendition, MixLimits limits) {
+  Account& account = accounts_.at(rendition.battle);
+  const auto plain = account.forms.find(rendition.layout.plain());
+  const bool alone = plain == account.forms.end() || plain->second.interest.mixes_nothing();
+  const Duration paid = alone ? cost_of(account.media, rendition.layout.plain()) : 0us;
+  const int64_t more =
+      per_second(account.media, std::max(cost_of(account.media, rendition.layout) - paid, 0us));
+  int64_t& spent = account.chains_us[rendition.layout];
+  chains_us_ -= spent;
+  const bool fits = more == 0 || MixCost{total_.cpu_us + chains_us_ + more}.share_of(limits) <=
+                                     insisted_share(Need::switching);
+  spent = fits ? more : 0;
+  chains_us_ += spent;
+  return fits;
+}
+
+void MixBudget::settle(Account& account, Layout changed) {
+  account.uses.erase(changed.plain());
+  for (const Layout layout : {changed.plain(), changed.chain()}) {
+    const auto form = account.forms.find(layout);
+    if (form == account.forms.end()) continue;
+    const auto [use, first] = account.uses.try_emplace(changed.plain(), form->second);
+    if (!first) use->second = together(use->second, form->second);
+  }
   const MixCost before = std::exchange(account.cost, account.cost_at(kRungs - 1));
   total_ = total_ + account.cost - before;
   account.viewers = 0;

@@ -33,6 +33,9 @@ struct MixCost {
 //
 // A battle that insists may have only a multiple of the room that is left, which grows with its audience. So
 // busy battles end up with shares in that proportion, and there is room for one that has yet to come.
+//
+// A layout is admitted once for both its forms, at the cost of the plain one. What a chain costs beyond that,
+// as when both are watched, comes out of the room that is left. So chains never keep a viewer out.
 class MixBudget {
  public:
   struct Use {
@@ -46,7 +49,11 @@ class MixBudget {
   struct Account {
     Media media;
     Duration decoding{};
+    // By rendition, and with both forms of a layout under the plain one.
+    absl::btree_map<Layout, Use> forms;
     absl::btree_map<Layout, Use> uses;
+    // What each chain takes of a second beyond `cost`.
+    absl::btree_map<Layout, int64_t> chains_us;
     MixCost cost;
     double viewers = 0;
     // For automatic sizes. SizeLimits sets these.
@@ -70,15 +77,18 @@ class MixBudget {
   // Adds a rendition, or brings its figures up to date.
   void set(const Rendition& rendition, const Media& media, Duration decoding, Use use);
   void remove(const Rendition& rendition);
+  // Whether an admitted chain has room for its next segment, which is then set aside.
+  bool spend_on_chain(const Rendition& rendition, MixLimits limits);
 
   MixCost total() const { return total_; }
   absl::btree_map<BattleId, Account>& accounts() { return accounts_; }
 
  private:
-  void settle(Account& account);
+  void settle(Account& account, Layout changed);
 
   absl::btree_map<BattleId, Account> accounts_;
   MixCost total_;
+  int64_t chains_us_ = 0;
 };
 
 }  // namespace duelcast::delivery

@@ -17,6 +17,9 @@ class Mixer {
 
   void on_battle_moved(const BattleId& battle, Code code);
   void on_audit(NodeId from, const delivery::Audit& audit);
+  // Mixes the audit's chain from that index on.
+  void audit_from(Index index, const delivery::Audit& audit, const std::shared_ptr<Chain>& chain,
+                  const std::function<void(Code, Bytes)>& reply);
   void count_request();
   delivery::MixLimits limits() const;
 
@@ -35,6 +38,7 @@ class Mixer {
   uint64_t& requests_;
   uint64_t& mixed_;
   uint64_t& bridged_;
+  uint64_t& chained_;
   uint64_t& audited_;
   uint64_t& declined_;
   delivery::Streams streams_;

@@ -11,6 +11,7 @@ Crowd::Crowd(Cluster& cluster) : cluster_(cluster) {
   current_.fill(cluster.create(spec));
   start_short_battle();
   for (const size_t series : {0, 0, 0, 1, 1}) add_watcher(series);
+  watchers_.front().viewer->refuse_chains();
   every(150ms, [this] { vote(); });
   every(900ms,
         [this] { cluster_.gift(current_[cluster_.draw(2)], cluster_.draw(2), 2 + cluster_.draw(999)); });
@@ -119,7 +120,9 @@ void Crowd::compare_mixers() {
   const SimViewer& viewer = anyone();
   if (!viewer.client().watching()) return;
   const Segment& last = viewer.segments.back();
-  cluster_.compare_mixers({viewer.client().battle(), last.layout}, last.header.index);
+  cluster_.compare_mixers(
+      {viewer.client().battle(), viewer.chained.back() ? last.layout.chain() : last.layout},
+      last.header.index);
 }
 
 void Crowd::change_roster() {

@@ -22,6 +22,7 @@ SimViewer::SimViewer(Machines& machines, check::Recorder& recorder, client::Edge
             [grant = Grant{grant.battle, std::move(grant.room), std::move(grant.host), seed_}](
                 Edge& door, Socket& socket) { return door.open_viewer(socket, grant); }),
       viewer_(line_, edges_from(machines, edge), seed_, *this, &witness_) {
+  viewer_.take_chains(true);
   witness_.follow(viewer_);
 }
 
@@ -76,14 +77,16 @@ void SimViewer::go_offline(bool offline) {
 
 void SimViewer::on_segment(Time now, const client::Arrival& segment) {
   segments.push_back(wire::decode<Segment>(segment.bytes.substr(1)));
+  segments.back().layout = segment.layout;
+  chained.push_back(segment.chained);
   if (!segment.layout.is_bridge()) last_picture = now;
   if (after_segment) after_segment();
   if (!spdlog::should_log(spdlog::level::debug)) return;
   const CutHeader& header = segments.back().header;
-  trace(fmt::format("has {} in {}, {} ms after its cut, with {}",
-                    check::describe(viewer_.battle(), header.index), to_string(segment.layout),
-                    static_cast<int64_t>(machines_.sim().wall_ms() - header.cut_ms),
-                    fmt::join(header.counts, ":")));
+  trace(fmt::format(
+      "has {} in {}, {} ms after its cut, with {}", check::describe(viewer_.battle(), header.index),
+      to_string(segment.chained ? segment.layout.chain() : segment.layout),
+      static_cast<int64_t>(machines_.sim().wall_ms() - header.cut_ms), fmt::join(header.counts, ":")));
 }
 
 void SimViewer::on_run_ended(Time /*now*/, Code code, std::optional<BattleId> next) {

@@ -24,6 +24,8 @@ class SimViewer final : private client::ViewerListener {
   // Sends a vote that was first sent elsewhere, or a duplicate.
   void resend(const client::Cast& cast);
   void close();
+  // Like a client of a release before 0.9.0.
+  void refuse_chains() { viewer_.take_chains(false); }
   // It stops reading, with the connection open.
   void stall(bool stalled);
   // It drops off the network without closing. Back on it, it connects anew.
@@ -33,8 +35,9 @@ class SimViewer final : private client::ViewerListener {
   Line& line() { return line_; }
   check::Witness& witness() { return witness_; }
 
-  // In order of arrival.
+  // In order of arrival, each under its plain layout, and whether it was chained.
   std::vector<Segment> segments;
+  std::vector<bool> chained;
   std::vector<Code> switches;
   std::vector<Code> run_ends;
   // As the last of those named it.

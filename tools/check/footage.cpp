@@ -158,11 +158,16 @@ void verify_footage(const Media& media, Layout layout, const CutHeader& header, 
   const std::vector<std::string_view> slices = slices_in(box(fragment, "mdat"));
   require(big_endian(box(track, "tfdt"), 4, 8) == header.index * media.segment_ms * h264::kTicksPerMs,
           "its fragment does not start at its index");
-  require(!slices.empty() && (slices[0][0] & 0x1f) == 5, "it does not start with a keyframe");
+  const Index keyframe_every = std::exchange(layout, layout.plain()).chained() ? media.group() : 1;
+  const bool stands_alone = header.index % keyframe_every == 0;
+  require(!slices.empty() && (!stands_alone || (slices[0][0] & 0x1f) == 5),
+          "it does not start with a keyframe");
   require(big_endian(box(track, "trun"), 4, 4) == slices.size() &&
               (layout.is_bridge() || slices.size() == media.frames_in(header.index)),
           "it has the wrong number of frames");
-  if (layout.is_bridge() || (header.index + layout.focus) % kDecodeEvery != 0) return;
+  if (layout.is_bridge() || !stands_alone ||
+      (header.index / keyframe_every + layout.focus) % kDecodeEvery != 0)
+    return;
 
   const h264::Rect bounds = h264::picture_bounds(layout.size);
   const std::vector<std::string> keyframe = {h264::parameter_sets({bounds.width, bounds.height, media.fps}) +

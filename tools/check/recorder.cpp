@@ -188,7 +188,8 @@ IndexRecord* Recorder::receive(Time now, const BattleId& id, BattleRecord& battl
       place = battle.indexes.emplace(segment.index, IndexRecord{std::move(header), wall(now)}).first;
     }
     IndexRecord& index = place->second;
-    if (add_copy(id, index, copy_of(segment.layout, segment.bytes), record_.scores)) {
+    if (add_copy(id, index, copy_of(segment.chained ? segment.layout.chain() : segment.layout, segment.bytes),
+                 record_.scores)) {
       verify(id, media, segment.bytes, index);
       date_cut(index, place == battle.indexes.begin() ? nullptr : &std::prev(place)->second, media.segment_ms,
                believes_stated_times_);
@@ -205,8 +206,7 @@ void Recorder::verify(const BattleId& id, const Media& media, std::string_view s
   wire::Reader reader(segment.substr(1));
   const auto layout = reader.get<Layout>();
   const auto header = reader.get<CutHeader>();
-  if (layout.focus > kBridgeFocus || layout.size >= kSizes)
-    throw Refusal(Code::malformed, "its layout does not exist");
+  if (!layout.exists()) throw Refusal(Code::malformed, "its layout does not exist");
   if (header != index.header) {
     record_.scores.violate(Promise::identical, describe(id, header.index) + " has two different headers", 1,
                            {id, index.first_received});

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "common/media/synthetic/frames.h"
 #include "contracts/model/deadlines.h"
 
 namespace duelcast::check {
@@ -189,6 +190,7 @@ void Witness::on_segment(Time now, const client::Arrival& segment) {
     timings.auto_bits_given += segment.layout.is_bridge() ? 0 : rate_.bits_per_s;
   }
   if (client_ != nullptr && client_->wanted_layout() == client_->layout()) top_rung_asked_ = layout_.rung();
+  check_chain(segment);
   check_order(segment);
   last_segment_ = now;
 }
@@ -291,6 +293,21 @@ void Witness::check_order(const client::Arrival& segment) {
   });
   last_index_ = segment.index;
   saw_last_ = (segment.flags & CutHeader::kLast) != 0;
+}
+
+void Witness::check_chain(const client::Arrival& segment) {
+  const auto before = std::exchange(chain_, {});
+  if (!segment.chained) return;
+  const bool has_links = media_->codec == CodecKind::synthetic;
+  const synthetic::Link link = has_links ? synthetic::link_in(segment.bytes) : 0;
+  chain_ = {segment.layout, has_links ? synthetic::link_to(segment.bytes) : 0};
+  const bool playable = media_->starts_group(segment.index)
+                            ? link == 0
+                            : last_index_ && before == std::pair(segment.layout, link);
+  if (!playable)
+    violate(Promise::gapless, describe(battle_, segment.index) + " goes on from one that did not come");
+  if (client_ != nullptr && !client_->takes_chains())
+    violate(Promise::gapless, describe(battle_, segment.index) + " is chained, which its viewer cannot play");
 }
 
 void Witness::time_segment(Time now, Player::Showing showing, const IndexRecord& index) {

@@ -96,6 +96,7 @@ class Witness final : public client::ViewerListener {
   void take_picture(Time now, const client::Arrival& segment, IndexRecord& index);
   void take_bridge(Time now, IndexRecord& index);
   void check_order(const client::Arrival& segment);
+  void check_chain(const client::Arrival& segment);
   void check_switch(Time now, const client::Arrival& segment, Time displayed);
   void check_answer(Time now, const client::Tap& tap, Code code);
   void check_way_back(Time now);
@@ -156,6 +157,8 @@ class Witness final : public client::ViewerListener {
   std::vector<Stall> stalls_;
   std::optional<client::Intent> joining_;
   std::optional<Index> last_index_;
+  // Of the last segment, if that was chained: its layout, and the link that a synthetic one asks of the next.
+  std::optional<std::pair<Layout, uint32_t>> chain_;
   std::optional<client::Tap> switching_;
   // Taps are timed once their segments have been displayed, or the run has ended.
   std::vector<TimedTap> answered_;

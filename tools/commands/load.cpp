@@ -26,6 +26,7 @@ struct LoadOptions {
   fs::path report;
   uint16_t segment_ms = Media().segment_ms;
   bool picture_first = false;
+  bool plain = false;
 
   fs::path data;
   fs::path out;
@@ -142,6 +143,7 @@ void run(const CLI::App& command, LoadOptions& options) {
   load::Scenario scenario = load::read_scenario(options.scenario, options.scale);
   scenario.media.segment_ms = options.segment_ms;
   scenario.picture_first = options.picture_first;
+  scenario.plain = options.plain;
   find_codec(scenario.media)->check_media(scenario.media);
   const bool own_fleet = !options.fleet.machines.empty();
   if (!options.local && !own_fleet && options.run.machine.empty()) {
@@ -239,6 +241,7 @@ void add_load(CLI::App& app) {
   command.add_option("--report", options->report, "Write the report here as JSON");
   command.add_flag("--picture-first", options->picture_first,
                    "Viewers who have never had a picture do not tap");
+  command.add_flag("--plain", options->plain, "Viewers take no chained segments");
   command.add_option("--segment-ms", options->segment_ms, "Every battle's segment length")
       ->capture_default_str();
   command.add_option("--data", options->data, "Keep the logs, disks and records in this empty folder");

@@ -304,9 +304,11 @@ class Part {
     const size_t mixers = record_.run.nodes[Role::mixer];
     const std::optional<ViewerPool::Seen> seen = pool_.sample(random_);
     if (!seen || mixers < 2) return;
+    const bool chained =
+        context_.scenario.media.has_chains() && !context_.scenario.plain && random_.chance(0.5);
+    const Layout layout = chained ? seen->layout.chain() : seen->layout;
     for (const size_t rank : {0U, options_.machine.empty() ? 1 + random_.below(mixers - 1) : 1}) {
-      const std::string rest =
-          fmt::format("/segments/{}/{}?mixer={}", to_string(seen->layout), seen->index, rank);
+      const std::string rest = fmt::format("/segments/{}/{}?mixer={}", to_string(layout), seen->index, rank);
       platform_.api().call_once(platform_.request("GET", seen->battle, rest), [this, seen](auto answer) {
         if (!answer) return context_.note(fmt::format("samples refused as {}", name_of(answer.error().code)));
         recorder_.sample(platform_.id(seen->battle), answer->body, answer->headers["duelcast-mixer"]);

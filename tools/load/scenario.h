@@ -130,6 +130,8 @@ struct Scenario {
   uint64_t hash = 0;
   // No key of the file. A run that turns viewers away sets it, to time the taps of those who watch.
   bool picture_first = false;
+  // Viewers take no chains.
+  bool plain = false;
   uint64_t seed = 1;
   double scale = 1;
   Duration duration = 60s;

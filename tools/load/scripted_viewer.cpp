@@ -28,6 +28,7 @@ ScriptedViewer::ScriptedViewer(ViewerPool& pool, const Action& arrival)
   const Scenario& scenario = context_.scenario;
   socket_.drive(viewer_, this);
   viewer_.set_vote_timeout(scenario.votes.timeout);
+  viewer_.take_chains(!scenario.plain);
   witness_.follow(viewer_);
   witness_.divert_taps([this](const check::TimedTap& timed) { log_tap(timed); });
   if (context_.phones != nullptr)

@@ -25,8 +25,9 @@ Site::Site(const Scenario& scenario, const RunOptions& options)
 }
 
 uint64_t Site::digest() const {
-  std::string agreed = wire::encode(scenario_.hash, scenario_.media.segment_ms, scenario_.picture_first,
-                                    options_.running, options_.roster, std::string_view(DUELCAST_VERSION));
+  std::string agreed =
+      wire::encode(scenario_.hash, scenario_.media.segment_ms, scenario_.picture_first, scenario_.plain,
+                   options_.running, options_.roster, std::string_view(DUELCAST_VERSION));
   return std::hash<std::string>()(agreed + options_.fleet.digest());
 }
 

@@ -13,6 +13,8 @@ export const BRIDGE = 38;
 export const OWN_ROOM = 255;
 /** Added to a size: the edge picks the rung, up to that one. */
 export const AUTO = 128;
+/** Added to the size in a chained segment. */
+export const CHAINED = 64;
 
 /** @param {number} seat */
 export const seatFocus = (seat) => 1 + seat;

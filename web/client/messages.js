@@ -1,5 +1,5 @@
 // A viewer's and a host's WebSocket messages, as docs/protocol.md defines them.
-import { BRIDGE } from "./layouts.js";
+import { BRIDGE, CHAINED } from "./layouts.js";
 import { id, joined, Reader, u16, u32, varint } from "./wire.js";
 
 /**
@@ -9,6 +9,7 @@ import { id, joined, Reader, u16, u32, varint } from "./wire.js";
  * @typedef {object} Segment
  * @property {Layout} layout
  * @property {boolean} bridge It stands in for a picture that came too late. A player passes over it.
+ * @property {boolean} chained It may go on from the segment before it, with no keyframe of its own.
  * @property {number} index
  * @property {string} phase "voting", "counting", "result" or "ended"
  * @property {boolean} stale Part of the tally is silent, so the counts may be frozen.
@@ -34,6 +35,7 @@ const CODECS = /** @type {const} */ (["synthetic", "h264"]);
 const NO_HOST = 255;
 const NO_LAST_SEGMENT = 65535;
 const REPORTS = 1;
+const CHAINS = 1;
 const VOTES_IN_MESSAGE = 7;
 
 /** @param {string} code A code or a verdict. */
@@ -49,10 +51,12 @@ const age = (ms) => u16(Math.min(Math.floor(ms), NO_LAST_SEGMENT));
  * @param {Layout} layout
  * @param {number | undefined} nextIndex
  * @param {number} lastSegmentAgeMs Infinity if there was none.
+ * @param {boolean} chains
  */
-export function encodeJoin(request, battle, { focus, size }, nextIndex, lastSegmentAgeMs) {
+export function encodeJoin(request, battle, { focus, size }, nextIndex, lastSegmentAgeMs, chains = false) {
   const resume = nextIndex === undefined ? [0] : [1, ...varint(nextIndex)];
-  return Uint8Array.of(16, ...u16(request), ...id(battle), focus, size, ...resume, ...age(lastSegmentAgeMs), REPORTS);
+  const able = chains ? [REPORTS, CHAINS] : [REPORTS];
+  return Uint8Array.of(16, ...u16(request), ...id(battle), focus, size, ...resume, ...age(lastSegmentAgeMs), ...able);
 }
 
 /**
@@ -131,7 +135,7 @@ export const encodeChunk = (number, tracks) => joined([[33], u32(number), sized(
  * @returns {Segment}
  */
 function readSegment(reader) {
-  const layout = readLayout(reader);
+  const { focus, size } = readLayout(reader);
   const index = reader.varint();
   const phase = PHASES[reader.uint(1)] ?? "unknown";
   const flags = reader.uint(1);
@@ -141,8 +145,9 @@ function readSegment(reader) {
   const tracks = reader.list(() => ({ kind: reader.uint(1), data: reader.take(reader.varint()) }));
   const video = tracks.find((track) => track.kind === 0)?.data;
   return {
-    layout,
-    bridge: layout.focus === BRIDGE,
+    layout: { focus, size: size & ~CHAINED },
+    bridge: focus === BRIDGE,
+    chained: !!(size & CHAINED),
     index,
     phase,
     stale: !!(flags & 1),

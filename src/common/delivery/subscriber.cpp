@@ -26,7 +26,8 @@ Subscriber::Subscriber(Node& node)
 }
 
 std::vector<NodeId> Subscriber::choices_for(const Rendition& rendition) const {
-  return upstream_choices(node_.fleet(), node_.self(), rendition);
+  // Both forms of a layout take one way, since they share their room on a mixer.
+  return upstream_choices(node_.fleet(), node_.self(), {rendition.battle, rendition.layout.plain()});
 }
 
 void Subscriber::on_peer_reset(NodeId peer) {

@@ -10,6 +10,8 @@
 namespace duelcast {
 namespace {
 
+constexpr std::string_view kChainEnding = ".chain";
+
 std::optional<Seat> leading_seat(const Seating& seating, std::span<const uint64_t> counts) {
   const auto points = [&](Seat seat) { return seating[seat] < counts.size() ? counts[seating[seat]] : 0; };
   std::optional<Seat> leader;
@@ -69,7 +71,8 @@ Size parse_size(std::string_view name) {
 }
 
 std::string to_string(Layout layout) {
-  return focus_name(layout.focus) + "." + size_name(layout.plain().size) + (layout.chained() ? ".chain" : "");
+  return focus_name(layout.focus) + "." + size_name(layout.plain().size) +
+         (layout.chained() ? kChainEnding.data() : "");
 }
 
 Layout parse_layout(std::string_view name) {
@@ -78,8 +81,10 @@ Layout parse_layout(std::string_view name) {
     throw Refusal(Code::unknown_layout, "a layout is FOCUS.SIZE, such as seat0.portrait2");
   }
   const std::string_view focus = name.substr(0, dot);
-  return {focus == focus_name(kBridgeFocus) ? kBridgeFocus : parse_focus(focus),
-          parse_size(name.substr(dot + 1))};
+  const std::string_view size = name.substr(dot + 1);
+  if (focus == focus_name(kBridgeFocus)) return {kBridgeFocus, parse_size(size)};
+  if (!size.ends_with(kChainEnding)) return {parse_focus(focus), parse_size(size)};
+  return Layout{parse_focus(focus), parse_size(size.substr(0, size.size() - kChainEnding.size()))}.chain();
 }
 
 }  // namespace duelcast

@@ -83,7 +83,7 @@ std::string size_name(Size size);
 Focus parse_focus(std::string_view name);
 Size parse_size(std::string_view name);
 // "seat2.portrait1", or "bridge.portrait1", although `parse_focus` does not take "bridge". A chain is
-// "seat2.portrait1.chain", which `parse_layout` does not take.
+// "seat2.portrait1.chain".
 std::string to_string(Layout layout);
 Layout parse_layout(std::string_view name);
 

@@ -12,4 +12,7 @@ struct Segment {
   std::vector<Track> tracks;
 };
 
+// Of an encoded segment. A chain's stream may also carry plain ones: see mixer/open_chains.h.
+inline bool is_chained(std::string_view segment) { return wire::decode<Layout>(segment.substr(1)).chained(); }
+
 }  // namespace duelcast

@@ -28,6 +28,8 @@ void segment(const Call& call) {
   };
   const Reply<Edge::Fetched> reply = then<Edge::Fetched>(call.respond, answer);
   if (!mixer) {
+    if (rendition.layout.chained())
+      throw Refusal(Code::unknown_layout, "over HTTP, only ?mixer= gives a chain");
     const auto fetch = [&edge = call.edge, rendition, index, reply] { edge.fetch(rendition, index, reply); };
     // Even the battle's own token may be a banned viewer's.
     return call.from_platform() ? fetch()

@@ -129,7 +129,7 @@ void Fetches::begin(const Rendition& rendition, Reply<Edge::Fetched> reply, Dura
     return reply(Error{Code::overloaded, "too many segments are being fetched"});
   const uint64_t number = next_number_++;
   requests_[number] = std::make_unique<Request>(*this, number, std::move(reply), wait);
-  const Layout layout = rendition.layout;
+  const Layout layout = rendition.layout.plain();
   const Battles::Test served = [layout](const Battle& battle) {
     return layout.is_bridge() ? (battle.spec.sizes >> layout.size & 1U) != 0 : offers(battle, layout);
   };

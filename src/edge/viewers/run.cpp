@@ -23,11 +23,16 @@ uint64_t version_of(const delivery::Stored& segment) {
   return std::get<CutHeader>(wire::Reader(payload).get<std::tuple<uint8_t, Layout, CutHeader>>()).version;
 }
 
+bool is_chained(const delivery::Stored& segment) {
+  return duelcast::is_chained(protocol::frame_payload(segment.frame.bytes).view());
+}
+
 }  // namespace
 
 void Run::Feed::on_change() {
-  // A run that knows when it sends next needs no news, unless it is about a switch.
-  if (run_.next_send_ == kNever || this == &run_.target_) run_.wake_.set_soon();
+  // A run that knows when it sends next needs no news, unless it is about a switch or a chain.
+  if (run_.next_send_ == kNever || this == &run_.target_ || this == &run_.chain_ || run_.chain_is_due())
+    run_.wake_.set_soon();
 }
 
 Index Run::Feed::oldest_wanted() const {
@@ -125,6 +130,7 @@ bool Run::can_shrink(Layout layout, bool automatic) const {
 void Run::follow(Layout layout, Need need) {
   current_.open(audience_.streams, {join_.battle, layout},
                 {need, false, next_.value_or(0), {1, !can_shrink(layout, size_.automatic() != nullptr)}});
+  group_to_enter_ = join_.chains && media().has_chains() && !layout.chained() ? media().group() : 0;
   outlet_.pacer().set_rendition(media(), layout.rung());
   place_.set_bits_per_s(bits_per_s(layout));
 }
@@ -199,8 +205,44 @@ void Run::settle_target(Time now) {
 
 // Once a mixer has taken the target on, the old layout is made again only if the target's segment is late.
 Time Run::rests_until() const {
+  if (chain_.stream() != nullptr && chain_.stream()->current()) return kNever;
   const bool leaving = started_ && target_.stream() != nullptr && target_.stream()->current();
   return leaving ? needed_at_ - kPlayerBuffer + deadline::kLateUpstream : Time();
+}
+
+// The newest cut is the last of its group. However far the viewer is behind, the mixer then has a period to
+// hear that the next segment is wanted chained, and not plain.
+bool Run::chain_is_due() const {
+  if (group_to_enter_ == 0) return false;
+  const auto& head = current_.stream()->head();
+  return head && !head->last && (head->newest + 1) % group_to_enter_ == 0;
+}
+
+// No segment waits for a chain. If that is late or refused, the run stays plain for another group.
+void Run::enter_chain() {
+  if (tap_ || target_.stream() != nullptr || bridge_.stream() != nullptr) return chain_.close();
+  if (chain_.stream() == nullptr) {
+    if (!chain_is_due()) return;
+    chain_from_ = current_.stream()->head()->newest + 1;
+    chain_.open(audience_.streams, {join_.battle, current_.layout().chain()},
+                {Need::switching, false, chain_from_, {1, current_.interest().fixed}});
+  }
+  if (*next_ > chain_from_) return chain_.close();
+  if (*next_ < chain_from_ || !chain_.stream()->current()) return;
+  current_.set_interest({1, current_.interest().fixed, /*resting=*/true});
+  follow(current_.layout().chain(), Need::running);
+  chain_.close();
+}
+
+// Leaves a chain that goes on from a segment which this viewer has not had.
+void Run::mind_chain() {
+  if (group_to_enter_ != 0) return enter_chain();
+  if (linked_ || !current_.chained() || media().starts_group(*next_)) return;
+  const delivery::Stream& stream = *current_.stream();
+  const delivery::Stored* segment = stream.find(*next_);
+  if (segment == nullptr && stream.head() && stream.head()->newest > *next_)
+    segment = stream.find(stream.head()->newest);
+  if (segment != nullptr && is_chained(*segment)) follow(current_.layout(), Need::running);
 }
 
 void Run::answer_tap(Code code) {
@@ -330,8 +372,10 @@ Time Run::advance(Time now) {
   if (current_.stream()->refusal() == Code::overloaded &&
       can_shrink(current_.layout(), size_.automatic() != nullptr)) {
     bridge_.close();
+    chain_.close();
     follow(choose(Occasion::refusal, size_.asked(current_.layout().focus)), need_to_go_on());
   }
+  if (started_) mind_chain();
   const auto& head = current_.stream()->head();
   const Index index = next_.value_or(head ? head->newest : delivery::kNoIndex);
   if (const Code code = obstacle(index); code != Code::ok) {
@@ -496,6 +540,7 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, Feed& fro
   if (const auto lost = outlet_.steering().fresh_loss_share())
     audience_.pressure().jams().note_loss(now, *lost);
   next_ = index + 1;
+  linked_ = from.chained() && is_chained(segment);
   // Following afresh also makes a joining viewer a running one.
   if (switching || !started_) follow(picture ? from.layout() : current_.layout(), Need::running);
   outlet_.receipts().sent();

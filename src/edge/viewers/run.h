@@ -3,6 +3,9 @@
 // A run has a slot every segment duration, in the phase of its join, which spreads the edge's sends. A switch
 // is decided here alone: the old layout goes on until the new one's segment for the next unsent index is in
 // hand. An index that has become too old to show goes as a bridge, until the run is nearly live again.
+//
+// A join, a switch and the way back from a bridge all land on plain segments. A viewer that can play chains
+// moves to its layout's chain at the start of the next group.
 #pragma once
 
 #include "edge/sending/outlet.h"
@@ -56,7 +59,8 @@ class Run {
   class Feed : public delivery::Reader {
    public:
     explicit Feed(Run& run) : run_(run) {}
-    Layout layout() const { return stream()->rendition().layout; }
+    Layout layout() const { return stream()->rendition().layout.plain(); }
+    bool chained() const { return stream()->rendition().layout.chained(); }
 
    private:
     void on_change() override;
@@ -83,6 +87,9 @@ class Run {
   bool can_shrink(Layout layout, bool automatic) const;
   bool waits_out_trouble() const { return next_ || in_outage_; }
   Time rests_until() const;
+  bool chain_is_due() const;
+  void enter_chain();
+  void mind_chain();
   Layout choose(SizeChoice::Occasion occasion, Layout asked) const;
   bool aim_at(Layout layout, delivery::Need need);
   Time refuse_at() const;
@@ -122,14 +129,21 @@ class Run {
   std::optional<Tap> tap_;
   // Open from the first bridge until the next picture.
   Feed bridge_{*this};
+  // Open from the last cut of a group until the run has reached the next, which starts at that index.
+  Feed chain_{*this};
+  Index chain_from_ = 0;
   // The segments are ahead of this edge's copy of the battle.
   Time awaits_news_since_ = kNever;
   Time bridging_since_;
-  // These three are together, as each new segment has them read for all its viewers.
+  // These four are together, as each new segment has them read for all its viewers.
   Feed current_{*this};
   std::optional<Index> next_;
   // When the next segment is to go, or kNever if it is overdue.
   Time next_send_ = kNever;
+  // Media::group while the run could move to a chain, and otherwise 0.
+  uint8_t group_to_enter_ = 0;
+  // The last segment was chained, so the next may go on from it.
+  bool linked_ = false;
   Time slot_;
   // When a player with the usual buffer runs out, if the next segment has not come.
   Time needed_at_;

@@ -20,6 +20,14 @@ constexpr Duration kFixedCost = 3us;
 constexpr size_t kBytesPerMicrosecond = 3000;
 // Of bitrate x duration. With larger bridges, the way back to live would take over a third of the gap.
 constexpr size_t kMostBridgePercent = 24;
+// What H.264 makes of real footage in a chain, in percent of a plain segment's budget: at the start of a
+// group, and after it. See journal/chains.md.
+constexpr size_t kFirstPercent = 135;
+constexpr size_t kLaterPercent = 59;
+
+struct SyntheticChain final : ChainState {
+  Link next = 0;
+};
 
 Duration configured_cost(const Media& media, Layout layout) {
   return Duration(uint64_t{media.mix_cpu_us} * media.segment_ms * media.rung_bits_per_s[layout.rung()] /
@@ -42,26 +50,44 @@ class SyntheticScene final : public Scene {
 
   std::vector<Track> mix(Layout layout, size_t budget) override {
     if (layout.is_bridge()) return {{TrackKind::video, Bytes(bridge_track(layout, cut_->header))}};
+    return {{TrackKind::video, Bytes(make_track(layout, track_room(budget), track_room(budget)))}};
+  }
+
+  std::vector<Track> mix_chained(Layout layout, size_t budget, Chain& chain) override {
+    const Media& media = cut_->media;
+    const size_t most = media.segment_budget(layout, cut_->header.index);
+    const size_t usual = media.segment_budget(layout.rung()) * (chain ? kLaterPercent : kFirstPercent) / 100;
+    const size_t unused = most - std::min(most, usual) + sizeof(Link);
+    const size_t room = track_room(budget);
+    std::string track = make_track(layout, room, room - std::min(room, unused));
+    if (!chain) chain = std::make_unique<SyntheticChain>();
+    Link& link = static_cast<SyntheticChain&>(*chain).next;
+    wire::Writer(track).put(link);
+    link = link_to(track);
+    return {{TrackKind::video, Bytes(std::move(track))}};
+  }
+
+ private:
+  using Payloads = boost::container::static_vector<std::string_view, kSeats>;
+
+  // The frames that fit in `room`, with payloads that bring them to `size` bytes.
+  std::string make_track(Layout layout, size_t room, size_t size) {
     std::call_once(verified_, [this] { verify_chunks(); });
     spend_cpu(configured_cost(cut_->media, layout));
 
-    const size_t room = track_room(budget);
     MixedFrame frame = empty_frame(layout, cut_->header);
     const size_t overhead = frame_overhead(frame);
     const size_t frames = frames_that_fit(cut_->media, cut_->header, frame, room);
     std::string track = wire::encode(uint64_t{frames});
     track.reserve(room);
     for (size_t k = 0; k < frames; ++k) {
-      const size_t share = (room - std::min(room, track.size())) / (frames - k);
+      const size_t share = (size - std::min(size, track.size())) / (frames - k);
       const Payloads payloads = show(frame, k, frames);
       append_mixed_frame(track, frame, bytes_within(share - std::min(share, overhead)),
                          [&](std::span<char> payload) { compose(payload, payloads); });
     }
-    return {{TrackKind::video, Bytes(std::move(track))}};
+    return track;
   }
-
- private:
-  using Payloads = boost::container::static_vector<std::string_view, kSeats>;
 
   void verify_chunks() {
     for (Seat seat = 0; seat < kSeats; ++seat) {

@@ -137,6 +137,10 @@ void verify_mixed_track(const Media& media, Layout layout, const CutHeader& head
           "a segment has the wrong number of frames");
 }
 
+Link link_in(std::string_view track) { return wire::decode<Link>(track.substr(track.size() - sizeof(Link))); }
+
+Link link_to(std::string_view track) { return crc32(track.substr(track.size() - 2 * sizeof(Link))); }
+
 std::string bridge_track(Layout layout, const CutHeader& header) {
   const std::string seal = wire::encode(crc32(wire::encode(header)));
   std::string track = wire::encode(uint64_t{1});
@@ -162,7 +166,8 @@ size_t frame_overhead(const MixedFrame& frame) {
 }
 
 size_t frames_that_fit(const Media& media, const CutHeader& header, const MixedFrame& frame, size_t room) {
-  const size_t fit = room == 0 ? 0 : (room - 1) / (frame_overhead(frame) + 1);
+  const size_t around = 1 + (frame.layout.chained() ? sizeof(Link) : 0);
+  const size_t fit = (room - std::min(room, around)) / (frame_overhead(frame) + 1);
   return std::min(std::max<size_t>(fit, 1), media.frames_in(header.index));
 }
 

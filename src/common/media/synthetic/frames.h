@@ -59,6 +59,12 @@ size_t read_mixed_track(std::string_view track, FrameVisitor visit);
 void verify_mixed_track(const Media& media, Layout layout, const CutHeader& header, std::string_view track,
                         FrameVisitor visit);
 
+// A chained track ends in a link to the track before it, or in 0 at the start of a group.
+using Link = uint32_t;
+// Both take a chained track, or anything that ends in one.
+Link link_in(std::string_view track);
+Link link_to(std::string_view track);
+
 // One frame with no tiles. The vote bar is in the header, and the payload is that header's checksum.
 std::string bridge_track(Layout layout, const CutHeader& header);
 
