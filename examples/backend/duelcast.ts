@@ -13,13 +13,19 @@ export interface Host {
 export interface Battle {
   id: string;
   reference: string;
-  phase: "voting" | "counting" | "result" | "ended";
+  phase: "lobby" | "voting" | "counting" | "result" | "ended";
   outcome: "pending" | "exact" | "capped" | "forced" | "lost";
   /** The hosts' IDs, fixed with the final. A tie has several, and a lost result none. */
   winners: string[];
   /** Voters whose timely votes may be missing. It is null after a close by a call. */
   unheard_voters?: number | null;
   hosts: (Host & { removed: boolean; points?: number; free_points?: number; gift_points?: number })[];
+  teams?: { id: string; name: string; hosts: string[]; points?: number }[];
+  /** The IDs of the hosts who are on air. */
+  feeding: string[];
+  time_left_s: number;
+  overtime?: boolean;
+  forfeit?: string;
 }
 
 /** `sub` is the user's ID. Her renewed tokens then belong to one voter, and other viewers' limits are their own. */
@@ -73,11 +79,15 @@ export class Duelcast {
     }
   }
 
-  /** A battle's clock starts at its creation, so create the next one only when this one has let its audience go. */
-  async untilEnded(battle: string): Promise<Battle> {
+  /** Start the next battle's clock only when this one has let its audience go. */
+  untilEnded(battle: string): Promise<Battle> {
+    return this.until(battle, ({ phase }) => phase === "ended");
+  }
+
+  async until(battle: string, holds: (read: Battle) => boolean): Promise<Battle> {
     for (;;) {
       const read = await this.call<Battle>("GET", `battles/${battle}`);
-      if (read.phase === "ended") return read;
+      if (holds(read)) return read;
       await sleep(250);
     }
   }

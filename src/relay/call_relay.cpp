@@ -22,6 +22,7 @@ void CallRelay::take(const CallPost::Address& from, const calls::Call& call) {
   const calls::Call& last = entry.roll.last_call();
   if (call.leader != last.leader || call.stamp > last.stamp) {
     answer(entry);
+    if (call.overtime && !last.overtime) entry.roll.begin_anew();
     entry.roll.call(call, watchers_of_(call.battle), entry.lost);
   }
   if (std::ranges::count(entry.callers, from) == 0) entry.callers.push_back(from);

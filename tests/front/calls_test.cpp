@@ -20,7 +20,13 @@ std::string vote_body(uint64_t number, std::string_view host, std::string_view m
 }
 
 TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
-  const std::string battle = create(R"("reference": "ours", "result_s": 2, "rooms": ["guests"])");
+  const std::string battle =
+      create(R"("reference": "ours", "result_s": 2, "rooms": ["guests"], "start": "manual")");
+  EXPECT_EQ(ok("GET", battle).at("phase"), "lobby");
+  EXPECT_EQ(refusal("POST", battle + "/votes", kKey, vote_body(1, "bo")),
+            "403 forbidden: the battle has not started");
+  ok("POST", battle + "/start");
+  EXPECT_EQ(ok("PUT", battle + "/extensions/glove", kKey, R"({"seconds": 0.5})").at("added_s"), 0.5);
   const std::string viewer = token({.room = "bo"});
   EXPECT_EQ(ok("GET", "/v1/battles?limit=5").at_pointer("/battles/0/reference"), "ours");
   EXPECT_EQ(ok("GET", battle + "/edges", viewer).at("edges").as_array().size(), 1);
@@ -37,7 +43,7 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
   EXPECT_EQ(ok("PUT", guest, kKey, R"({"name": "Cy"})").at_pointer("/hosts/2/name"), "Cy");
   EXPECT_EQ(refusal("PUT", guest), "409 conflict: host 'c/é' has a name here: send it again, or a new one");
   EXPECT_EQ(ok("GET", battle, token({.room = "guests"})).at("phase"), "voting");
-  EXPECT_NEAR(ok("GET", battle).at("time_left_s").to_number<double>(), 298, 2);
+  EXPECT_NEAR(ok("GET", battle).at("time_left_s").to_number<double>(), 298.5, 2);
   EXPECT_EQ(ok("DELETE", guest).at_pointer("/hosts/2/seat"), nullptr);
   EXPECT_EQ(ok("POST", guest + "/remove").at_pointer("/hosts/2/removed"), true);
 
@@ -230,7 +236,7 @@ TEST_F(Door, EveryDescribedCallExistsAndOpensOnlyToItsCallersAndTheirBattle) {
     using fmt::arg;
     const std::string target =
         fmt::format(fmt::runtime(path), arg("battle", to_string(id)), arg("host", "ana"), arg("sub", "troll"),
-                    arg("gift", to_string(VoteId{})), arg("layout", "grid.portrait0"),
+                    arg("name", "glove"), arg("gift", to_string(VoteId{})), arg("layout", "grid.portrait0"),
                     arg("size", "portrait0"), arg("index", 0), arg("signature", std::string(32, '0')));
     if (callers.empty()) {
       EXPECT_THAT(refusal(method, target), StartsWith("403 forbidden: the signature"));
@@ -290,7 +296,11 @@ TEST_F(Door, BadCallsNameTheirCause) {
       {"PUT", battle + "/hosts/%FF", "", "400 malformed: the address must be percent-encoded UTF-8"},
       {"PUT", battle + "/hosts/cy", R"({"seat": 3})", "400 malformed: seat is not a known key"},
       {"POST", battle + "/hosts/cy/blank", "", "404 unknown_host"},
-      {"POST", battle + "/close", R"({"next": "x"})", "400 malformed: this call takes no body"},
+      {"POST", battle + "/start", R"({"next": "x"})", "400 malformed: this call takes no body"},
+      {"POST", battle + "/close", R"({"next": "x"})", "400 malformed: next"},
+      {"POST", battle + "/close", R"({"forfeit": ""})", "400 malformed: forfeit must be the ID of a host"},
+      {"PUT", battle + "/extensions/glove", "{}", "400 malformed: seconds"},
+      {"PUT", battle + "/extensions/glove", R"({"seconds": 0})", "400 malformed: seconds must be above 0"},
       {"POST", battle + "/end", R"({"next": "x"})", "400 malformed: next: a battle ID"},
       {"POST", battle + "/votes", "", "400 malformed: id is required"},
       {"POST", battle + "/votes", vote_body(1, "cy"), "404 unknown_host"},

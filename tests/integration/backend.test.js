@@ -11,7 +11,7 @@ import { fileURLToPath } from "node:url";
 import WebSocket from "ws";
 import { Duelcast, signToken } from "../../examples/backend/duelcast.ts";
 import { OWN_ROOM, Viewer } from "../../web/client/index.js";
-import { Cluster, until } from "../support/cluster.js";
+import { binary, Cluster, until } from "../support/cluster.js";
 
 /** Takes the cluster's webhooks and leaves them unanswered, for the test to pass on. */
 async function holdPosts(t) {
@@ -29,7 +29,7 @@ async function holdPosts(t) {
 }
 
 /** Gives a function that waits for a pattern in the back end's output. */
-function startBackend(cluster, program = "main.ts") {
+function startBackend(cluster, program = "main.ts", variables = {}) {
   const { platform_keys, token_keys } = cluster.fleet.secrets;
   // A copy, as an installed one has nothing of the checkout above it.
   cpSync(fileURLToPath(new URL("../../examples/backend", import.meta.url)), join(cluster.folder, "backend"), {
@@ -45,6 +45,7 @@ function startBackend(cluster, program = "main.ts") {
     RESULT_S: "0.5",
     VOTING_S: "3600",
     PORT: "0",
+    ...variables,
   });
   let output = "";
   backend.stdout.on("data", (text) => {
@@ -177,4 +178,16 @@ test("the audiences of both semi-finals, the losers' too, follow to the final an
     hosts.map(({ name, points }) => `${name} ${points}`),
     ["Bo 0", "Cy 4"],
   );
+});
+
+test("the evening goes from a lobby through overtime to a rematch that is given up", async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.stop());
+  await cluster.start();
+  const prints = startBackend(cluster, "evening.ts", { VOTING_S: "2", RESULT_S: "2", CODEC: "synthetic" });
+  const [, battle, token] = await prints(/Ana hosts at .*battle=(\w+)&token=(.*)\n/);
+  cluster.spawn(binary, ["host", battle, "--edge", cluster.edges[0], "--token", token]).stdout.resume();
+  await prints(/Overtime\n/);
+  await prints(/Blue wins: Red 1000, Blue 1050\n/);
+  await prints(/Red wins: bo gave up\n/);
 });

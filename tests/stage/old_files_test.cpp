@@ -329,6 +329,35 @@ TEST_F(RestoredWinners, AreNotNamedWhileOnlyTheStageKnowsWhy) {
   expect_winner(final_once_the_tally_is_back(), 1);
 }
 
+TEST_F(RestoredWinners, LeaveOutAHostWhoGaveUp) {
+  must(id_, command::Close{.forfeit = "host0"});
+  restore_without_the_tally();
+  expect_winner(final_once_the_tally_is_back(), 1);
+}
+
+TEST_F(Restored, ALobbyWhoseLanesHaveVotesHasStartedAndASealedTieGetsNoSecondOvertime) {
+  BattleSpec spec = small_spec();
+  spec.manual_start = true;
+  spec.voting_ms = spec.overtime_ms = 4000;
+  const BattleId id = must(mint(), command::Create{spec}).id;
+  sim.run_for(1s);
+  old_ = disks;
+  must(id, command::Start{});
+  vote(id, 0, 7);
+  vote(id, 1, 7);
+  restore();
+  for (int second = 0; second < 160 && must(id, command::Read{}).outcome == Outcome::pending; ++second)
+    sim.run_for(1s);
+  sim.run_for(1s);
+  const Battle first = must(id, command::Read{});
+  EXPECT_TRUE(first.overtime);
+  restore();
+  sim.run_for(2s);
+  const Battle final = must(id, command::Read{});
+  EXPECT_EQ(final.outcome, first.outcome);
+  EXPECT_EQ(final.winners(), 0b11);
+}
+
 TEST_F(RestoredWinners, AwaitNoTallyThatHasTheRemoval) {
   remove_host_0();
   pause_tally(true);

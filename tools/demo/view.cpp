@@ -21,13 +21,25 @@ std::string coloured(Seat seat, const std::string& text) {
   return fmt::format("\x1b[97;{}m{}\x1b[0m", kBackgrounds[seat], text);
 }
 
-std::string status_of(const View& view) {
+std::string clock_or_result(const View& view) {
   const CutHeader& header = view.header;
   if (header.phase < Phase::result || (!view.winners && !header.has(CutHeader::kLost)))
     return clock_text(view.media, header);
   // A terminal has today's words, whatever the battle's codec version.
-  return status_text({}, header, lead_of_winners(header, 0, view.winners.value_or(0)),
-                     [&](HostNumber host) { return view.name_of(host); });
+  Cut cut{.header = header, .winners = view.winners.value_or(0)};
+  cut.set_teams(view.teams);
+  return status_text({}, header, lead_in(cut), [&](HostNumber host) {
+    return cut.teams.empty() ? view.name_of(host) : printable(name_of(cut, host));
+  });
+}
+
+std::string status_of(const View& view) {
+  std::string status = clock_or_result(view);
+  if (view.header.has(CutHeader::kLost)) return status;
+  for (const Team& team : view.teams)
+    status +=
+        fmt::format(", {} {}", printable(team.name), points_text(total_of(view.header.counts, team.hosts)));
+  return status;
 }
 
 std::string points_of(const View& view, const synthetic::MixedTile& tile) {

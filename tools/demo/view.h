@@ -15,6 +15,7 @@ struct View {
   std::vector<std::string> names;
   // Empty until a copy of the battle has had its final.
   std::optional<HostSet> winners;
+  std::vector<Team> teams;
   // Of the last frame. Only synthetic frames say what state their tiles are in.
   std::vector<synthetic::MixedTile> tiles;
 

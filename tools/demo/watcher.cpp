@@ -127,6 +127,7 @@ void Watcher::take_names(const Battle& battle) {
   for (const Host& host : battle.hosts)
     view_.names.push_back(host.spec.name.empty() ? host.spec.id : host.spec.name);
   view_.winners = battle.outcome != Outcome::pending ? std::optional(battle.winners()) : std::nullopt;
+  view_.teams = battle.teams();
 }
 
 void Watcher::show() {

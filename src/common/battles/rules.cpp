@@ -14,6 +14,7 @@ constexpr size_t kMaxNameBytes = 128;
 constexpr size_t kMaxReferenceBytes = 256;
 // Each change of a battle takes the list to every node that watches it.
 constexpr size_t kMaxBans = 1000;
+constexpr size_t kMaxExtensions = 64;
 constexpr size_t kMaxFormerNames = 64;
 // Longer than any cut is kept.
 constexpr Duration kFormerNamesKept = 900s;
@@ -42,8 +43,37 @@ void check_rooms_differ(const HostSpec& a, const HostSpec& b, Code code) {
           a.room, "'");
 }
 
+void check_team(const HostSpec& host, const BattleSpec& spec) {
+  if (spec.teams.empty()) return require(host.team.empty(), Code::malformed, "the battle has no teams");
+  require(std::ranges::count(spec.teams, host.team, &TeamSpec::id) > 0, Code::malformed, "host '", host.id,
+          "' must be in one of the battle's teams");
+}
+
+void check_teams(const BattleSpec& spec) {
+  for (const HostSpec& host : spec.hosts) check_team(host, spec);
+  if (spec.teams.empty()) return;
+  require(spec.teams.size() >= 2 && spec.teams.size() <= kSeats, Code::malformed, "teams must name 2 to 6");
+  require(spec.media.codec_version >= 5, Code::malformed, "teams need a codec_version of 5 or more");
+  for (const TeamSpec& team : spec.teams) {
+    require(!team.id.empty(), Code::malformed, "a team's id is empty");
+    check_length("a team's id", team.id, kMaxIdBytes);
+    check_length("a team's name", team.name, kMaxNameBytes);
+    require(std::ranges::count(spec.teams, team.id, &TeamSpec::id) == 1, Code::malformed,
+            "two teams have the id '", team.id, "'");
+    require(spec.manual_start || std::ranges::count(spec.hosts, team.id, &HostSpec::team) > 0,
+            Code::malformed, "team '", team.id, "' has no host, which only a lobby allows");
+  }
+}
+
+void check_extension(const Extension& extension) {
+  require(!extension.name.empty(), Code::malformed, "an extension's name is empty");
+  check_length("an extension's name", extension.name, kMaxIdBytes);
+  require(extension.ms > 0 && extension.ms <= kMaxVotingMs, Code::malformed,
+          "seconds must be above 0 and at most 86400 (24 hours)");
+}
+
 void check_spec(const BattleSpec& spec) {
-  require(spec.hosts.size() >= 2 && spec.hosts.size() <= kSeats, Code::malformed,
+  require(spec.hosts.size() >= (spec.manual_start ? 1U : 2U) && spec.hosts.size() <= kSeats, Code::malformed,
           "a battle has six seats and starts with 2 to 6 hosts, not ", spec.hosts.size());
   for (size_t i = 0; i < spec.hosts.size(); ++i) {
     const HostSpec& host = spec.hosts[i];
@@ -53,6 +83,7 @@ void check_spec(const BattleSpec& spec) {
       check_rooms_differ(earlier, host, Code::malformed);
     }
   }
+  check_teams(spec);
   require(spec.rooms.size() <= BattleSpec::kMaxRooms, Code::malformed, "rooms may name ",
           BattleSpec::kMaxRooms, " at most");
   for (const std::string& room : spec.rooms) {
@@ -62,6 +93,7 @@ void check_spec(const BattleSpec& spec) {
   check_length("the reference", spec.reference, kMaxReferenceBytes);
   require(spec.voting_ms > 0 && spec.voting_ms <= kMaxVotingMs, Code::malformed,
           "voting_s must be above 0 and at most 86400 (24 hours)");
+  require(spec.overtime_ms <= kMaxVotingMs, Code::malformed, "overtime_s must be at most 86400 (24 hours)");
   require(spec.result_ms <= kMaxResultMs, Code::malformed, "result_s must be at most 3600");
   require(spec.focuses != 0 && spec.focuses >> kFocuses == 0, Code::malformed,
           "focuses must name one or more known focuses");
@@ -102,14 +134,17 @@ struct Amendment {
       require(known->spec.room == spec.room, Code::conflict, "host '", spec.id, "' has another room here");
       require(command.renames || known->spec.name == spec.name, Code::conflict, "host '", spec.id,
               "' has a name here: send it again, or a new one");
+      check_unchanged(*known, spec);
       if (known->seat) return rename(spec);
+    } else {
+      check_team(spec, battle.spec);
     }
     require_running();
     const Seat seat = seat_for(spec);
     if (known == nullptr) {
       require(battle.hosts.size() < kMaxHosts, Code::conflict, "a battle can have ", kMaxHosts,
               " hosts in all, those who left included");
-      battle.hosts.push_back({spec});
+      battle.hosts.push_back({.spec = spec, .blanked = spec.blanked, .muted = spec.muted});
       if (battle.outcome != Outcome::lost) battle.points.emplace_back();
     }
     rename(spec);
@@ -144,15 +179,56 @@ struct Amendment {
     return true;
   }
 
-  bool operator()(const command::Close& /*close*/) const {
+  bool operator()(const command::Start& /*start*/) const {
+    if (battle.started()) return false;
+    require_open();
+    const std::vector<Team> teams = battle.teams();
+    std::set<HostSet> sides;
+    for (size_t number = 0; number < battle.hosts.size(); ++number) {
+      if (battle.hosts[number].seat) sides.insert(side_of(number, teams));
+    }
+    require(sides.size() >= 2, Code::conflict, "a battle needs seated hosts on two sides to start");
+    battle.started_ms = std::max<WallMs>(now, 1);
+    battle.signed_off = false;
+    return true;
+  }
+
+  // From zero on, the close tells voters apart by whether their screens can still show time.
+  bool operator()(const command::Extend& command) const {
+    const auto& [name, ms] = command.extension;
+    if (const auto known = std::ranges::find(battle.extensions, name, &Extension::name);
+        known != battle.extensions.end()) {
+      require(known->ms == ms, Code::conflict, "the extension '", name, "' has other seconds");
+      return false;
+    }
+    require_open();
+    require(battle.on_air.countdown > 0, Code::conflict, "the countdown has run out");
+    require(battle.extensions.size() < kMaxExtensions, Code::conflict, "a battle can have ", kMaxExtensions,
+            " extensions");
+    require(battle.added_ms() + ms <= kMaxVotingMs, Code::conflict, "a battle can gain 24 hours at most");
+    battle.extensions.push_back(command.extension);
+    battle.on_air.countdown += ms / battle.spec.media.segment_ms;
+    battle.signed_off = false;
+    return true;
+  }
+
+  bool operator()(const command::Close& close) const {
+    if (!close.forfeit.empty()) {
+      const auto number = static_cast<HostNumber>(&host(close.forfeit) - battle.hosts.data());
+      if (battle.forfeit != number) require_open();
+      battle.forfeit = number;
+    }
     if (battle.phase != Phase::voting) return false;
     battle.phase = Phase::counting;
     battle.closed_ms = now;
     return true;
   }
 
-  bool operator()(const command::SignOff& /*sign_off*/) const {
-    return battle.phase == Phase::voting && !std::exchange(battle.signed_off, true);
+  bool operator()(const command::SignOff& sign_off) const {
+    if (battle.phase != Phase::voting) return false;
+    require(sign_off.added_ms == battle.added_ms(), Code::conflict, "the battle has gained ",
+            battle.added_ms() / 1000.0, " s: once that is over too, sign off with it as added_s");
+    return !std::exchange(battle.signed_off, true);
   }
 
   bool operator()(const command::Ban& ban) const {
@@ -182,6 +258,17 @@ struct Amendment {
   }
 
   void require_running() const { require(battle.phase != Phase::ended, Code::ended, "the battle has ended"); }
+
+  void require_open() const {
+    require(battle.phase == Phase::voting, Code::conflict, "the battle has closed already");
+  }
+
+  static void check_unchanged(const Host& known, const HostSpec& spec) {
+    require(spec.team.empty() || spec.team == known.spec.team, Code::conflict, "host '", spec.id,
+            "' cannot change her team");
+    require((known.blanked || !spec.blanked) && (known.muted || !spec.muted), Code::conflict, "host '",
+            spec.id, "' is known here: blank or mute her by the call for that");
+  }
 
   Host& host(const std::string& id) const {
     const Host* found = find_host(battle, id);
@@ -242,6 +329,7 @@ struct Subject {
 void check_command(const command::Command& command) {
   if (const auto* create = std::get_if<command::Create>(&command)) check_spec(create->spec);
   if (const auto* seat = std::get_if<command::SeatHost>(&command)) check_host(seat->host);
+  if (const auto* extend = std::get_if<command::Extend>(&command)) check_extension(extend->extension);
 }
 
 void check_next(const BattleId& battle, const std::optional<BattleId>& next) {

@@ -19,6 +19,27 @@ std::string result_text(const Media& media, const CutHeader& header, const Lead&
   return doubt + (inexact && shows_winners(media) ? "Ahead: " : "Winner: ") + name_of_host(*lead.leader);
 }
 
+const Team* team_of(const Cut& cut, HostNumber host) {
+  for (const Team& team : cut.teams) {
+    if (host < kMaxHosts && has_host(team.hosts, host)) return &team;
+  }
+  return nullptr;
+}
+
+// Each team's points go to one of its hosts: a winner, or else one who could win.
+Lead lead_of_teams(const Cut& cut) {
+  CutHeader header = cut.header;
+  HostSet captains = 0;
+  for (const Team& team : cut.teams) {
+    const HostSet able = team.hosts & ((team.hosts & cut.winners) != 0 ? cut.winners : ~cut.removed);
+    if (able == 0) continue;
+    captains |= only_host(std::countr_zero(able));
+    header.counts.at(std::countr_zero(able)) = total_of(cut.header.counts, team.hosts);
+  }
+  return header.phase >= Phase::result ? lead_of_winners(header, ~captains, cut.winners & captains)
+                                       : lead_in(header, ~captains);
+}
+
 }  // namespace
 
 int bar_length(uint64_t points, int full) {
@@ -39,7 +60,13 @@ uint64_t points_of_seat(const CutHeader& header, Seat seat) {
   return host < header.counts.size() ? header.counts[host] : 0;
 }
 
+Seat colour_of(const Cut& cut, Seat seat) {
+  const Team* team = team_of(cut, cut.header.seating[seat]);
+  return team != nullptr ? team - cut.teams.data() : seat;
+}
+
 std::string name_of(const Cut& cut, HostNumber host) {
+  if (const Team* team = team_of(cut, host)) return team->name;
   const auto* seat = std::ranges::find(cut.header.seating, host);
   if (seat != cut.header.seating.end()) return cut.tiles[seat - cut.header.seating.begin()].name;
   for (const auto& [number, name] : cut.absent) {
@@ -70,9 +97,20 @@ Lead lead_of_winners(const CutHeader& header, HostSet removed, HostSet winners) 
 }
 
 Lead lead_in(const Cut& cut) {
+  if (!cut.teams.empty()) return lead_of_teams(cut);
   return cut.header.phase >= Phase::result && shows_winners(cut.media)
              ? lead_of_winners(cut.header, cut.removed, cut.winners)
              : lead_in(cut.header, cut.removed);
+}
+
+bool leads(const Cut& cut, const Lead& lead, HostNumber host) {
+  return lead.leader && host < kMaxHosts &&
+         has_host(cut.teams.empty() ? only_host(*lead.leader) : cut.in_front(), host);
+}
+
+bool held_up(const CutHeader& header) {
+  return header.phase < Phase::result && !header.has(CutHeader::kLobby) &&
+         header.has(CutHeader::kStale | CutHeader::kClockStopped);
 }
 
 bool crowned(const CutHeader& header, const Lead& lead) {
@@ -83,6 +121,7 @@ std::string margin_text(const CutHeader& header, const Lead& lead) {
   const bool over = header.phase >= Phase::result;
   if (header.has(CutHeader::kLost)) return "Votes were lost";
   if (lead.nobody) return "No winner";
+  if (header.has(CutHeader::kLobby)) return "";
   if (!lead.leader && lead.first == 0 && !over) return "No votes yet";
   if (!lead.leader) return (over ? "A tie at " : "Level at ") + points_text(lead.first);
   const char* verb = !over ? "leads" : header.has(CutHeader::kInexact) ? "ahead" : "wins";
@@ -95,9 +134,13 @@ std::string margin_text(const CutHeader& header, const Lead& lead) {
 std::string clock_text(const Media& media, const CutHeader& header) {
   if (header.has(CutHeader::kLost)) return "No result";
   if (header.phase >= Phase::result) return header.has(CutHeader::kInexact) ? "Votes missing" : "Final";
+  if (header.has(CutHeader::kLobby)) return "Starting soon";
   const uint64_t seconds = (header.countdown * media.segment_ms + 999) / 1000;
   const std::string status =
-      header.phase == Phase::voting ? fmt::format("{}:{:02}", seconds / 60, seconds % 60) : "Counting";
+      header.phase == Phase::voting
+          ? fmt::format("{}{}:{:02}", header.has(CutHeader::kOvertime) ? "Overtime " : "", seconds / 60,
+                        seconds % 60)
+          : "Counting";
   if (header.has(CutHeader::kClockStopped)) return status + " (clock stopped)";
   return header.has(CutHeader::kStale) ? status + " (votes delayed)" : status;
 }

@@ -15,15 +15,18 @@ int bar_length(uint64_t points, int full);
 std::string points_text(uint64_t points);
 
 uint64_t points_of_seat(const CutHeader& header, Seat seat);
+// Of the host's side: see side_of.
 std::string name_of(const Cut& cut, HostNumber host);
+// The seat whose colour this one has. A team's hosts share one.
+Seat colour_of(const Cut& cut, Seat seat);
 
 // Whether its pictures go by Cut::winners and Cut::absent.
 inline bool shows_winners(const Media& media) { return media.codec_version >= 5; }
 
 struct Lead {
-  // None on a tie.
+  // None on a tie. One host stands for her team.
   std::optional<HostNumber> leader;
-  // The most points of a host in front, and of any other who could win.
+  // The most points of a side in front, and of any other who could win.
   uint64_t first = 0;
   uint64_t second = 0;
   // There is a result that nobody has won.
@@ -34,6 +37,9 @@ Lead lead_in(const CutHeader& header, HostSet removed);
 // Of a result, whatever its points.
 Lead lead_of_winners(const CutHeader& header, HostSet removed, HostSet winners);
 Lead lead_in(const Cut& cut);
+bool leads(const Cut& cut, const Lead& lead, HostNumber host);
+// Trouble has frozen the counts or the clock.
+bool held_up(const CutHeader& header);
 // There is a leader, and no doubt about the result.
 bool crowned(const CutHeader& header, const Lead& lead);
 

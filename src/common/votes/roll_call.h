@@ -19,6 +19,8 @@ class RollCall {
   // The `sought` are edges that may have voters although they watch nowhere.
   void call(const calls::Call& call, std::span<const NodeId> watchers, Time lost,
             std::span<const NodeId> sought = {});
+  // The next call is the first of another close.
+  void begin_anew();
   void take(const CallPost::Address& from, const calls::Mark& mark);
 
   const calls::Call& last_call() const { return call_; }

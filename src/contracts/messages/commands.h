@@ -42,7 +42,11 @@ struct MuteHost {
   std::string host;
   bool muted = true;
 };
-struct Close {};
+struct Close {
+  wire::Since<9> since9{};
+  // A host whose side gives the battle up, or empty.
+  std::string forfeit{};
+};
 // Closes the battle, and ends it as soon as the picture has shown the result. If another follows, and would
 // take the result off the screen, that shows for its full length first.
 struct End {
@@ -57,6 +61,8 @@ struct NameNext {
 // The platform has an answer for its last timely gift. See BattleSpec::await_sign_off.
 struct SignOff {
   static constexpr Format kSince = 9;
+  // Battle::added_ms as the platform knows it. A sign-off does not cover time that was added later.
+  uint32_t added_ms = 0;
 };
 // Keeps these viewers out. It changes nothing in a battle that has ended.
 struct Ban {
@@ -74,8 +80,16 @@ struct Legacy {
 
   bool operator==(const Legacy&) const = default;
 };
+// Ends the lobby.
+struct Start {
+  static constexpr Format kSince = 9;
+};
+struct Extend {
+  static constexpr Format kSince = 9;
+  Extension extension;
+};
 
 using Command = std::variant<Create, Read, SeatHost, UnseatHost, BlankHost, Close, End, TakeDown, NameNext,
-                             MuteHost, SignOff, Ban>;
+                             MuteHost, SignOff, Ban, Start, Extend>;
 
 }  // namespace duelcast::command

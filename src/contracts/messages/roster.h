@@ -2,6 +2,7 @@
 #pragma once
 
 #include <limits>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
@@ -67,9 +68,10 @@ struct Entry {
 
   State state = State::none;
   uint16_t flags = 0;
-  // The runs that it began there, and how many of those are cleared.
+  // The runs that it began there, how many of those are cleared, and how many of these by the last ping.
   uint32_t runs = 0;
   uint32_t cleared = 0;
+  uint32_t signed_off = 0;
   When came;
   // If it is silent, it vanished between these two. If it has left, it did so at the first.
   When heard;
@@ -81,6 +83,12 @@ struct Entry {
 
   bool has(Flag flag) const { return (flags & flag) != 0; }
   bool connected() const { return state == State::here || state == State::answered; }
+  // Voting goes on, so only those who have left can have no timely vote.
+  void reopen() {
+    cleared -= std::exchange(signed_off, 0);
+    flags &= ~(kThrough | kSignedOffAfterMove | kHttpSignedOff);
+    if (state == State::answered) state = State::here;
+  }
 };
 
 // Of one life. The counts are of all its runs, whether or not their names are kept.
@@ -88,7 +96,7 @@ struct Summary {
   uint64_t began = 0;
   // Those that were no further voter: a renewed token, or a Join that was never answered.
   uint64_t repeats = 0;
-  // The two kinds of clearing. More voting time would void only the second.
+  // The two kinds of clearing. Overtime voids the second.
   uint64_t left = 0;
   uint64_t signed_off = 0;
   // When an HLS player last asked for a playlist.
@@ -97,6 +105,8 @@ struct Summary {
   bool deaf = false;
   // A voter who is answering has yet to be heard to the end.
   bool busy = false;
+  // Its clearings are of the battle's overtime.
+  bool overtime = false;
 };
 
 // A *life* is a time in which one process of an edge keeps a battle's voters. Each of its reports has all

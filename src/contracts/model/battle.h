@@ -10,15 +10,30 @@
 
 namespace duelcast {
 
+// A battle in its lobby has the phase `voting` with a clock that stands still, which is how clients before
+// 0.9.0 must see it.
 enum class Phase : uint8_t { voting = 0, counting = 1, result = 2, ended = 3 };
 
-// All three strings are the platform's own.
+// All strings are the platform's own.
 struct HostSpec {
   std::string id;
   std::string name;
   std::string room;
+  wire::Since<9> since9{};
+  // The ID of one of the battle's teams, if it has any.
+  std::string team{};
+  // As she was first seated. Host has what holds now.
+  bool blanked = false;
+  bool muted = false;
 
   bool operator==(const HostSpec&) const = default;
+};
+
+struct TeamSpec {
+  std::string id;
+  std::string name;
+
+  bool operator==(const TeamSpec&) const = default;
 };
 
 struct BattleSpec {
@@ -43,6 +58,11 @@ struct BattleSpec {
   bool await_sign_off = false;
   // For each `sub`. With a limit, a free vote that has none does not count.
   std::optional<uint16_t> free_votes_per_viewer{};
+  // It waits in a lobby for command::Start.
+  bool manual_start = false;
+  // If the timed close finds a tie, voting goes on once for this long.
+  uint32_t overtime_ms = 0;
+  std::vector<TeamSpec> teams{};
 
   bool operator==(const BattleSpec&) const = default;
 };
@@ -177,6 +197,39 @@ inline HostSet with_most(std::span<const uint64_t> counts, HostSet among) {
   return best;
 }
 
+struct Team {
+  std::string name;
+  HostSet hosts = 0;
+};
+
+inline uint64_t total_of(std::span<const uint64_t> counts, HostSet hosts) {
+  uint64_t total = 0;
+  for (size_t host = 0; host < std::min(counts.size(), kMaxHosts); ++host)
+    total += has_host(hosts, host) ? counts[host] : 0;
+  return total;
+}
+
+// A host's *side* is her team, or she alone if there are none.
+inline HostSet side_of(size_t host, std::span<const Team> teams) {
+  const auto team =
+      std::ranges::find_if(teams, [host](const Team& each) { return has_host(each.hosts, host); });
+  return team != teams.end() ? team->hosts : only_host(host);
+}
+
+// Those of `among` whose side has the highest total. A side keeps the points of hosts who cannot win.
+inline HostSet in_front(std::span<const uint64_t> counts, HostSet among, std::span<const Team> teams) {
+  if (teams.empty()) return with_most(counts, among);
+  std::vector<uint64_t> totals(std::min(counts.size(), kMaxHosts));
+  for (size_t host = 0; host < totals.size(); ++host) totals[host] = total_of(counts, side_of(host, teams));
+  return with_most(totals, among);
+}
+
+// More voting time, which its name lets the platform add only once.
+struct Extension {
+  std::string name;
+  uint32_t ms = 0;
+};
+
 // Committed state only.
 struct Battle {
   BattleId id;
@@ -220,7 +273,32 @@ struct Battle {
   std::optional<HostSet> fixed_winners{};
   // The viewers who are kept out, in rising order. See person_of.
   std::vector<uint64_t> banned{};
+  // When it left its lobby, or 0.
+  WallMs started_ms = 0;
+  std::vector<Extension> extensions{};
+  bool overtime = false;
+  // Her side gave the battle up.
+  std::optional<HostNumber> forfeit{};
 
+  bool started() const { return !spec.manual_start || started_ms != 0; }
+  bool in_lobby() const { return phase == Phase::voting && !started(); }
+  // By extensions and overtime.
+  uint32_t added_ms() const {
+    uint32_t added = overtime ? spec.overtime_ms : 0;
+    for (const Extension& extension : extensions) added += extension.ms;
+    return added;
+  }
+  // In the order of the spec.
+  std::vector<Team> teams() const {
+    std::vector<Team> all;
+    for (const TeamSpec& team : spec.teams) {
+      HostSet members = 0;
+      for (size_t host = 0; host < hosts.size(); ++host)
+        members |= hosts[host].spec.team == team.id ? only_host(host) : 0;
+      all.push_back({team.name, members});
+    }
+    return all;
+  }
   bool bans(uint64_t person) const { return std::ranges::binary_search(banned, person); }
   HostSet removed_hosts() const {
     HostSet removed = 0;
@@ -231,9 +309,9 @@ struct Battle {
   HostSet in_front(std::span<const Points> score, HostSet among) const {
     std::vector<uint64_t> totals(score.size());
     std::ranges::transform(score, totals.begin(), &Points::total);
-    return with_most(totals, among);
+    return duelcast::in_front(totals, among, teams());
   }
-  // Several in a tie. None before the final, or if it is lost.
+  // Several in a tie or a team. None before the final, if it is lost, or if nobody played or gave up.
   HostSet winners() const {
     if (fixed_winners) return *fixed_winners;
     return outcome == Outcome::pending ? 0 : in_front(points, ~removed_hosts());

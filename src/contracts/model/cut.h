@@ -32,6 +32,9 @@ struct CutHeader {
   // The final has that Outcome.
   static constexpr uint8_t kCapped = 16;
   static constexpr uint8_t kForced = 32;
+  // Voting has yet to start. The clock is stopped too.
+  static constexpr uint8_t kLobby = 64;
+  static constexpr uint8_t kOvertime = 128;
   // Either says that the final may lack valid votes.
   static constexpr uint8_t kInexact = kCapped | kForced;
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
@@ -64,6 +67,7 @@ struct Cut {
   HostSet winners = 0;
   // Those of `in_front()` who have no seat, with their names.
   std::vector<std::pair<HostNumber, std::string>> absent{};
+  std::vector<Team> teams{};
   // Of every layout that `efforts` does not name. A chain keeps that of its group's first cut.
   Effort effort = Effort::standard;
   std::vector<std::pair<Layout, Effort>> efforts{};
@@ -74,7 +78,12 @@ struct Cut {
   }
   // The winners, or until there is a result, those who would win now.
   HostSet in_front() const {
-    return header.phase >= Phase::result ? winners : with_most(header.counts, ~removed);
+    return header.phase >= Phase::result ? winners : duelcast::in_front(header.counts, ~removed, teams);
+  }
+  // Leaves out the hosts who came later.
+  void set_teams(std::vector<Team> all) {
+    teams = std::move(all);
+    for (Team& team : teams) team.hosts &= only_host(header.counts.size()) - 1;
   }
   // Call it once the rest is complete. `name_of` takes a host's number.
   void name_absent(const auto& name_of) {

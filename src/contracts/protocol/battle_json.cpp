@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/json/parser.hpp>
+#include <ranges>
 
 #include "contracts/model/deadlines.h"
 #include "contracts/protocol/json_reader.h"
@@ -15,6 +16,7 @@ namespace json = boost::json;
 
 constexpr auto kPhases = std::to_array<std::string_view>({"voting", "counting", "result", "ended"});
 constexpr auto kOutcomes = std::to_array<std::string_view>({"pending", "exact", "lost", "capped", "forced"});
+constexpr auto kStarts = std::to_array<std::string_view>({"at_once", "manual"});
 constexpr auto kCodecs = std::to_array<std::string_view>({"synthetic", "h264"});
 constexpr auto kVerdicts =
     std::to_array<std::string_view>({"counted", "already_counted", "closed", "expired", "retry",
@@ -90,7 +92,30 @@ HostSpec read_host(std::string id, const JsonReader& reader) {
   const auto name = reader.find("name");
   host.name = name ? name->text() : host.id;
   if (const auto room = reader.find("room")) host.room = room->text();
+  if (const auto team = reader.find("team")) host.team = team->text();
+  if (const auto blanked = reader.find("blanked")) host.blanked = blanked->boolean();
+  if (const auto muted = reader.find("muted")) host.muted = muted->boolean();
   return host;
+}
+
+json::object team_to_json(const TeamSpec& team, const auto& hosts) {
+  json::array members;
+  for (const HostSpec& host : hosts) {
+    if (host.team == team.id) members.emplace_back(host.id);
+  }
+  return {{"id", team.id}, {"name", team.name}, {"hosts", std::move(members)}};
+}
+
+void join_teams(const JsonReader& teams, std::vector<HostSpec>& hosts) {
+  for (const JsonReader& team : teams.items(2, kSeats)) {
+    team.allow_only({"id", "name", "hosts"});
+    for (const JsonReader& member : team.at("hosts").items(0, kSeats)) {
+      const auto host = std::ranges::find(hosts, member.text(), &HostSpec::id);
+      if (host == hosts.end()) member.refuse("must be one of the hosts");
+      if (!host->team.empty()) member.refuse("is in a team already");
+      host->team = team.at("id").text();
+    }
+  }
 }
 
 // What a spec and a battle have in common.
@@ -104,6 +129,8 @@ void write_settings(const BattleSpec& spec, json::object& out) {
   out["sizes"] = list_bits(spec.sizes, kSizes, size_name);
   if (spec.await_sign_off) out["await_sign_off"] = true;
   if (spec.free_votes_per_viewer) out["free_votes_per_viewer"] = *spec.free_votes_per_viewer;
+  if (spec.manual_start) out["start"] = "manual";
+  if (spec.overtime_ms > 0) out["overtime_s"] = from_thousandths(spec.overtime_ms);
 }
 
 BattleSpec read_settings(const JsonReader& reader) {
@@ -121,6 +148,12 @@ BattleSpec read_settings(const JsonReader& reader) {
   if (const auto awaits = reader.find("await_sign_off")) spec.await_sign_off = awaits->boolean();
   if (const auto limit = reader.find("free_votes_per_viewer"))
     spec.free_votes_per_viewer = limit->whole(0, BattleSpec::kMaxFreeVotes);
+  if (const auto start = reader.find("start")) spec.manual_start = read_name<bool>(*start, kStarts);
+  if (const auto overtime = reader.find("overtime_s")) spec.overtime_ms = overtime->thousandths();
+  if (const auto teams = reader.find("teams")) {
+    for (const JsonReader& team : teams->items(2, kSeats))
+      spec.teams.push_back({team.at("id").text(), team.find("name").value_or(team.at("id")).text()});
+  }
   return spec;
 }
 
@@ -134,6 +167,7 @@ json::array roster_to_json(const Battle& battle, bool with_points) {
     out["blanked"] = host.blanked;
     out["muted"] = host.muted;
     out["removed"] = host.removed;
+    if (!host.spec.team.empty()) out["team"] = host.spec.team;
     if (with_points) {
       const Points points = number < battle.points.size() ? battle.points[number] : Points{};
       out["points"] = points.total();
@@ -145,19 +179,55 @@ json::array roster_to_json(const Battle& battle, bool with_points) {
   return hosts;
 }
 
+void add_teams(const Battle& battle, bool with_points, json::object& out) {
+  if (battle.spec.teams.empty()) return;
+  json::array& teams = out["teams"].emplace_array();
+  std::vector<uint64_t> counts(battle.points.size());
+  std::ranges::transform(battle.points, counts.begin(), &Points::total);
+  for (const Team& team : battle.teams()) {
+    json::object entry =
+        team_to_json(battle.spec.teams[teams.size()], std::views::transform(battle.hosts, &Host::spec));
+    if (with_points) entry["points"] = total_of(counts, team.hosts);
+    teams.emplace_back(std::move(entry));
+  }
+}
+
+void add_course(const Battle& battle, json::object& out) {
+  if (battle.spec.manual_start)
+    out["started_ms"] = battle.started() ? json::value(battle.started_ms) : json::value();
+  if (battle.spec.overtime_ms > 0) out["overtime"] = battle.overtime;
+  if (battle.forfeit) out["forfeit"] = battle.hosts[*battle.forfeit].spec.id;
+  if (battle.added_ms() > 0) out["added_s"] = from_thousandths(battle.added_ms());
+  if (battle.extensions.empty()) return;
+  json::array& extensions = out["extensions"].emplace_array();
+  for (const auto& [name, ms] : battle.extensions)
+    extensions.emplace_back(json::object{{"name", name}, {"seconds", from_thousandths(ms)}});
+}
+
+void read_course(const JsonReader& reader, Battle& battle) {
+  if (const auto started = reader.find("started_ms")) battle.started_ms = started->whole();
+  if (const auto overtime = reader.find("overtime")) battle.overtime = overtime->boolean();
+  if (const auto extensions = reader.find("extensions")) {
+    for (const JsonReader& each : extensions->items(0, SIZE_MAX))
+      battle.extensions.push_back({each.at("name").text(), each.at("seconds").thousandths()});
+  }
+}
+
 void add_voter_count(const std::optional<VoterCount>& count, json::object& out) {
   out["voters"] = count ? json::value(count->voters) : json::value();
   out["unheard_voters"] = count ? json::value(count->unheard) : json::value();
   out["unheard_recent_voters"] = count ? json::value(count->unheard_recent) : json::value();
 }
 
+HostNumber read_number(const JsonReader& id, const std::vector<Host>& roster) {
+  const auto found = std::ranges::find(roster, id.text(), [](const Host& host) { return host.spec.id; });
+  if (found == roster.end()) id.refuse("must be one of the hosts");
+  return found - roster.begin();
+}
+
 HostSet read_hosts(const JsonReader& ids, const std::vector<Host>& roster) {
   HostSet hosts = 0;
-  for (const JsonReader& id : ids.items(0, kMaxHosts)) {
-    const auto found = std::ranges::find(roster, id.text(), [](const Host& host) { return host.spec.id; });
-    if (found == roster.end()) id.refuse("must be one of the hosts");
-    hosts |= only_host(found - roster.begin());
-  }
+  for (const JsonReader& id : ids.items(0, kMaxHosts)) hosts |= only_host(read_number(id, roster));
   return hosts;
 }
 
@@ -189,44 +259,56 @@ json::value parse_json(std::string_view text) {
 json::object spec_to_json(const BattleSpec& spec) {
   json::object out;
   json::array& hosts = out["hosts"].emplace_array();
-  for (const HostSpec& host : spec.hosts) hosts.emplace_back(host_to_json(host));
+  for (const HostSpec& host : spec.hosts) {
+    json::object entry = host_to_json(host);
+    if (host.blanked) entry["blanked"] = true;
+    if (host.muted) entry["muted"] = true;
+    hosts.emplace_back(std::move(entry));
+  }
   write_settings(spec, out);
+  json::array teams;
+  for (const TeamSpec& team : spec.teams) teams.emplace_back(team_to_json(team, spec.hosts));
+  if (!teams.empty()) out["teams"] = std::move(teams);
   return out;
 }
 
 BattleSpec spec_from_json(const json::value& json) {
   const JsonReader reader(json);
   reader.allow_only({"hosts", "voting_s", "result_s", "reference", "media", "focuses", "sizes", "rooms",
-                     "next", "await_sign_off", "free_votes_per_viewer"});
+                     "next", "await_sign_off", "free_votes_per_viewer", "start", "overtime_s", "teams"});
   if (const auto media = reader.find("media")) {
     media->allow_only({"codec", "codec_version", "segment_ms", "fps", "rungs_kbit", "mix_cpu_ms"});
   }
   BattleSpec spec = read_settings(reader);
-  for (const JsonReader& host : reader.at("hosts").items(2, kSeats)) {
-    host.allow_only({"id", "name", "room"});
+  for (const JsonReader& host : reader.at("hosts").items(spec.manual_start ? 1 : 2, kSeats)) {
+    host.allow_only({"id", "name", "room", "blanked", "muted"});
     spec.hosts.push_back(read_host(host.at("id").text(), host));
   }
+  if (const auto teams = reader.find("teams")) join_teams(*teams, spec.hosts);
   return spec;
 }
 
 HostSpec host_from_json(std::string id, const json::value& json) {
   const JsonReader reader(json);
-  reader.allow_only({"name", "room"});
+  reader.allow_only({"name", "room", "team", "blanked", "muted"});
   return read_host(std::move(id), reader);
 }
 
 json::object battle_to_json(const Battle& battle, bool for_platform) {
   json::object out{{"id", to_string(battle.id)},
                    {"version", battle.version},
-                   {"phase", name_of(battle.phase)},
+                   {"phase", battle.in_lobby() ? "lobby" : name_of(battle.phase)},
                    {"taken_down", battle.taken_down},
                    {"outcome", name_of(battle.outcome)},
                    {"newest_index", or_null(battle.newest)},
                    {"next", battle.next ? json::value(to_string(*battle.next)) : json::value()},
                    {"created_ms", battle.created_ms},
                    {"closed_ms", battle.closed_ms != 0 ? json::value(battle.closed_ms) : json::value()}};
-  out["hosts"] = roster_to_json(
-      battle, battle.outcome == Outcome::pending ? for_platform : battle.outcome != Outcome::lost);
+  const bool with_points =
+      battle.outcome == Outcome::pending ? for_platform : battle.outcome != Outcome::lost;
+  out["hosts"] = roster_to_json(battle, with_points);
+  add_teams(battle, with_points, out);
+  add_course(battle, out);
   out["winners"] = list_bits(battle.winners(), battle.hosts.size(),
                              [&](size_t host) { return std::string_view(battle.hosts[host].spec.id); });
   out["seats_used"] = list_bits(battle.seats_used, kSeats, [](size_t seat) { return seat; });
@@ -249,7 +331,8 @@ Battle battle_from_json(const json::value& json) {
   Battle battle{.id = reader.at("id").parsed(parse_battle_id),
                 .version = reader.at("version").whole(),
                 .spec = read_settings(reader),
-                .phase = read_name<Phase>(reader.at("phase"), kPhases),
+                .phase = reader.at("phase").text() == "lobby" ? Phase::voting
+                                                              : read_name<Phase>(reader.at("phase"), kPhases),
                 .taken_down = reader.at("taken_down").boolean(),
                 .outcome = read_name<Outcome>(reader.at("outcome"), kOutcomes),
                 .created_ms = reader.at("created_ms").whole()};
@@ -267,12 +350,16 @@ Battle battle_from_json(const json::value& json) {
   for (const JsonReader& entry : reader.at("hosts").items(0, kMaxHosts)) {
     Host host{read_host(entry.at("id").text(), entry), std::nullopt, entry.at("blanked").boolean(),
               entry.at("removed").boolean()};
+    host.spec.blanked = false;
+    host.muted = std::exchange(host.spec.muted, false);
     if (const auto seat = entry.find("seat")) host.seat = seat->whole(0, kSeats - 1);
     battle.hosts.push_back(std::move(host));
     if (entry.find("points")) {
       battle.points.push_back({entry.at("free_points").whole(), entry.at("gift_points").whole()});
     }
   }
+  read_course(reader, battle);
+  if (const auto forfeit = reader.find("forfeit")) battle.forfeit = read_number(*forfeit, battle.hosts);
   if (const auto winners = reader.find("winners"); winners && battle.outcome != Outcome::pending)
     battle.fixed_winners = read_hosts(*winners, battle.hosts);
   return battle;

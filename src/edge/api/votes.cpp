@@ -18,6 +18,11 @@ std::string why_forbidden(std::optional<uint16_t> limit) {
 }
 
 HttpResponse response_to(VoteAnswer answer, const Battle& battle, const Vote& vote = {}) {
+  if (battle.in_lobby() && answer.verdict == Verdict::forbidden)
+    return HttpResponse::error({Code::forbidden, "the battle has not started"});
+  if (battle.in_lobby() && answer.verdict == Verdict::retry)
+    return HttpResponse::error(
+        {Code::unavailable, "send the vote again under the same ID, once the battle has started"});
   switch (answer.verdict) {
     case Verdict::retry:
       return HttpResponse::error(

@@ -17,11 +17,13 @@ constexpr Duration kRoundGap = 100ms;
 
 }  // namespace
 
-Crowd::Crowd(Node& node, Battles& battles, Voting& voting, const BattleId& battle)
-    : reporter(node, battles, battle, [this] { return summarize(); }),
+Crowd::Crowd(Node& node, Battles& battles, Voting& voting, const Battle& battle)
+    : reporter(node, battles, battle.id, [this] { return summarize(); }),
       node_(node),
       voting_(voting),
-      battle_(battle) {}
+      battle_(battle.id),
+      allows_overtime_(battle.spec.overtime_ms > 0),
+      summary_{.overtime = battle.overtime} {}
 
 Duration Crowd::haste() const { return closing() || draining_ ? 0us : kLeisure; }
 
@@ -43,7 +45,7 @@ void Crowd::seat(Name name, Viewer& viewer, Way way, Time pictured) {
   if (moved) entry.pictured.set(reporter.stamp_of(pictured));
   if (moved && reporter.keeps(name)) {
     if (way == Way::resume) seat->claim = Claim::moved;
-  } else if (now >= hear_from_) {
+  } else if (now >= hear_from_ && (summary_.overtime || !allows_overtime_)) {
     // Its screen never shows time.
     seat->answered = seat->through = way == Way::join;
     if (seat->through) entry.flags |= Entry::kThrough;
@@ -89,6 +91,7 @@ void Crowd::hear(Name name, Viewer& viewer, Time ping) {
   if (seat.last_ping && ping >= seat.pinged && !seat.through) {
     seat.answered = true;
     seat.through = seat.saw_zero && !viewer.has_refused_votes(battle_);
+    if (seat.through && seat.claim != Claim::none) seat.signed_off = seat.claim;
     if (seat.through) clear({now, name, std::exchange(seat.claim, Claim::none)});
   }
   restate(name, voter, now);
@@ -128,6 +131,7 @@ void Crowd::settle() {
     if (left && claim == Claim::moved && std::ranges::count(voter.seats, Claim::moved, &Seat::claim) > 0)
       continue;
     entry.cleared += claim == Claim::own ? 1 : 0;
+    entry.signed_off += claim == Claim::own && !left ? 1 : 0;
     if (claim == Claim::moved) entry.flags |= left ? Entry::kLeftAfterMove : Entry::kSignedOffAfterMove;
     if (!left) entry.flags |= Entry::kThrough;
     reporter.note(name, entry, haste());
@@ -154,7 +158,7 @@ void Crowd::note(Name name, OverHttp use) {
     ++summary_.began;
   }
   if ((changed & Entry::kHttpSignedOff) != 0 && voter.own_http)
-    use == OverHttp::sign_off ? ++summary_.left : --summary_.left;
+    use == OverHttp::sign_off ? ++summary_.signed_off : --summary_.signed_off;
   if (changed != 0) {
     voter.report = reporter.next();
     reporter.note(0us);
@@ -175,6 +179,7 @@ void Crowd::await(Name name, RosterReporter::Saved saved) {
 
 void Crowd::answer(const calls::Call& call, calls::Mark& mark) {
   const Time now = node_.now();
+  set_overtime(call.overtime);
   if (now < hear_from_) {
     hear_from_ = now + Duration(static_cast<int64_t>(call.hear_from - call.stamp));
     zero_ = call.zero;
@@ -183,6 +188,23 @@ void Crowd::answer(const calls::Call& call, calls::Mark& mark) {
   if (!closing()) called_ = now;
   mark.has_voters = true;
   if (auto report = reporter.overdue()) mark.reports.push_back(std::move(*report));
+}
+
+void Crowd::set_overtime(bool overtime) {
+  if (std::exchange(summary_.overtime, overtime) == overtime) return;
+  called_ = kLongAgo;
+  hear_from_ = kNever;
+  summary_.signed_off = 0;
+  std::erase_if(clearings_, [](const Clearing& clearing) { return !clearing.left; });
+  for (auto& [name, voter] : voters_) {
+    for (Seat& seat : voter.seats) {
+      if (seat.claim == Claim::none) seat.claim = seat.signed_off;
+      seat.last_ping = seat.answered = seat.through = false;
+    }
+    voter.entry.reopen();
+    reporter.note(name, voter.entry, kLeisure);
+  }
+  reporter.note(kLeisure);
 }
 
 Time Crowd::tend(Name name, Voter& voter, Seat& seat, Duration quiet) {

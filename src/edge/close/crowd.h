@@ -27,7 +27,7 @@ class Crowd {
     std::vector<Time> missed;
   };
 
-  Crowd(Node& node, Battles& battles, Voting& voting, const BattleId& battle);
+  Crowd(Node& node, Battles& battles, Voting& voting, const Battle& battle);
 
   // A socket that has its seat may take it again in a later way. `pictured` is for one that has moved.
   void seat(roster::Name name, Viewer& viewer, Way way, Time pictured);
@@ -41,6 +41,8 @@ class Crowd {
 
   // Adds what the mark says of voters.
   void answer(const calls::Call& call, calls::Mark& mark);
+  // A change voids the clearings of all who have not left. Only a restored stage takes overtime back.
+  void set_overtime(bool overtime);
   // Pings those who have been quiet for that long, and finds the silent.
   void go_round(Duration quiet, Hearing& hearing);
   // The process stops soon, so nothing waits to be reported.
@@ -60,6 +62,8 @@ class Crowd {
   struct Seat {
     Viewer* viewer = nullptr;
     Claim claim = Claim::none;
+    // What it had before the last ping cleared it.
+    Claim signed_off = Claim::none;
     // See Entry::kRenews.
     Time renews_from;
     // Its client has sent its open votes by then.
@@ -105,6 +109,7 @@ class Crowd {
   Node& node_;
   Voting& voting_;
   BattleId battle_;
+  bool allows_overtime_;
   std::map<roster::Name, Voter> voters_;
   size_t seats_ = 0;
   roster::Summary summary_;

@@ -24,7 +24,7 @@ Voters::Voters(Node& node, Battles& battles, Voting& voting)
 const Battle* Voters::open(const BattleId& id) {
   const Battle* battle = battles_.find(id);
   if (battle == nullptr || battle->phase != Phase::voting) return nullptr;
-  crowds_.try_emplace(id, node_, battles_, voting_, id);
+  crowds_.try_emplace(id, node_, battles_, voting_, *battle);
   if (!tick_.pending()) tick_.set_in(kTick);
   return battle;
 }
@@ -83,6 +83,7 @@ void Voters::tick() {
       continue;
     }
     crowd.reporter.end_waits(true);
+    if (battle->overtime) crowd.set_overtime(true);
     const size_t missed = all.missed.size();
     crowd.go_round(in_doubt ? kTick : roster::kQuiet, all);
     missed_ |= crowd.closing() && all.missed.size() > missed;

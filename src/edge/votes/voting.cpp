@@ -33,7 +33,15 @@ bool awaits_final(const Battle& battle) {
 bool all_gifts(std::span<const Vote> votes) { return std::ranges::count(votes, 0, &Vote::gift) == 0; }
 
 bool can_route(const Battle& battle, std::span<const Vote> votes) {
-  return !awaits_final(battle) && all_hosts_below(battle.hosts.size(), votes);
+  return !awaits_final(battle) && !battle.in_lobby() && all_hosts_below(battle.hosts.size(), votes);
+}
+
+// An earlier attempt at a gift may count after the start, so nothing may invite a refund.
+std::vector<VoteAnswer> answers_in_lobby(std::span<const Vote> votes) {
+  std::vector<VoteAnswer> answers;
+  answers.reserve(votes.size());
+  for (const Vote& vote : votes) answers.push_back({vote.gift != 0 ? Verdict::retry : Verdict::forbidden});
+  return answers;
 }
 
 // In a battle that limits free votes, each person has IDs of her own.
@@ -183,7 +191,8 @@ void Voting::review_kept() {
 void Voting::check(const BattleId& id, const VoteId& vote) {
   const Unchecked unchecked = unchecked_.at(id).at(vote);
   battles_.get(
-      id, &unchecked.grant, [unchecked](const Battle& copy) { return unchecked.vote_in(copy).has_value(); },
+      id, &unchecked.grant,
+      [unchecked](const Battle& copy) { return !copy.in_lobby() && unchecked.vote_in(copy); },
       [this, id, unchecked](const Result<Battles::Held>& copy) {
         const bool listed = node_.fleet().find_cell(id.shard.cell) != nullptr;
         if (!copy && verdict_for(copy.error().code) == Verdict::retry && listed) return;
@@ -258,6 +267,7 @@ void Voting::cast_in(const Battle& battle, uint64_t person, std::span<const Vote
                      VoteRouter::Answered answered, VoteRouter::Asker asker) {
   if (outlived_its_tally(battle)) return answer_all(votes.size(), Verdict::expired, answered);
   if (awaits_final(battle)) return answer_all(votes.size(), Verdict::retry, answered);
+  if (battle.in_lobby()) return answered(answers_in_lobby(votes));
   if (asker != VoteRouter::Asker::other) keep(battle);
   const std::optional<uint16_t> quota = battle.spec.free_votes_per_viewer;
   if (!votes.empty() && all_hosts_below(battle.hosts.size(), votes) && (!quota || all_gifts(votes)))

@@ -100,7 +100,8 @@ void Close::inherit(std::vector<NodeId> watchers, Time unsettled) {
 
 void Close::take(const roster::Report& report) {
   const Time now = term_.node.now();
-  term_.propose_later(step::NoteRoster{report, {age_at(now).count()}, now >= hear_from_});
+  const bool last = overtime_ || staged_.battle.spec.overtime_ms == 0;
+  term_.propose_later(step::NoteRoster{report, {age_at(now).count()}, last && now >= hear_from_});
 }
 
 void Close::take(const CallPost::Address& from, const calls::Mark& mark) {
@@ -136,7 +137,8 @@ Time Close::step(const Schedule& schedule) {
   if (!ripe && now < forced) return std::min(next_call(), forced);
   proposed_ = true;
   const roster::Stamp zero = age_at(std::min(now, schedule.due) - deadline::kGrace);
-  term_.propose(step::CloseVoting{.serial = staged_.serial(), .forced = !ripe, .zero_ms = zero.count()});
+  term_.propose(step::CloseVoting{
+      .serial = staged_.serial(), .forced = !ripe, .zero_ms = zero.count(), .may_go_on = !overtime_});
   return kNever;
 }
 
@@ -160,7 +162,8 @@ void Close::call(const Schedule& schedule) {
                          .first = first,
                          .overdue = now >= schedule.due,
                          .hear_from = stamp_of(hear_from_),
-                         .zero = first_at_zero(staged_)};
+                         .zero = first_at_zero(staged_),
+                         .overtime = overtime_};
   const std::vector<NodeId> watching = watchers();
   std::vector<NodeId> sought;
   std::ranges::copy_if(attendance_.sought(), std::back_inserter(sought),

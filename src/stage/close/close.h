@@ -42,6 +42,8 @@ class Close {
   // Calls or closes, as is due. Gives the time of the next step.
   Time step(const Schedule& schedule);
   std::vector<NodeId> fallbacks() const;
+  // Overtime has a close of its own.
+  bool of_overtime() const { return overtime_; }
 
  private:
   std::vector<NodeId> witnesses() const;
@@ -67,6 +69,7 @@ class Close {
   const Staged& staged_;
   const Watchers& watchers_;
   const Time& created_;
+  bool overtime_ = staged_.battle.overtime;
   RollCall roll_{term_.node, term_.services.calls};
   Time began_ = term_.node.now();
   std::vector<NodeId> inherited_;

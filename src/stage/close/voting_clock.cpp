@@ -36,11 +36,12 @@ WallMs born_ms(const Staged& staged) {
 VotingClock::VotingClock(Term& term, const Staged& staged, const Watchers& watchers, Time slot)
     : term_(term),
       staged_(staged),
+      watchers_(watchers),
       slot_(slot),
       created_((staged.is_dated(term.node.now()) ? staged.cut_proposed : staged.cut_at) - staged.age()),
       born_by_cuts_(born_by_newest_cut(staged)),
       awaits_tally_(staged.battle.newest == 0 && newest_cut(staged).has(CutHeader::kClockStopped)),
-      close_(term, staged, watchers, created_),
+      close_(std::in_place, term, staged, watchers, created_),
       step_(term.node, [this] { step(); }) {
   const Time now = term.node.now();
   if (!staged.is_dated(term.node.now()))
@@ -50,10 +51,10 @@ VotingClock::VotingClock(Term& term, const Staged& staged, const Watchers& watch
   date();
   if (staged.roll) {
     const Duration lost = 1ms * static_cast<int64_t>(staged.roll->lost_ms);
-    close_.inherit(staged.roll->watchers, lost == 0s ? kLongAgo : std::min(now, created_ + lost));
+    close_->inherit(staged.roll->watchers, lost == 0s ? kLongAgo : std::min(now, created_ + lost));
   }
   const bool missed_cuts = restarted || now > created_ + staged.age() + staged.period() + kBreak;
-  if (missed_cuts || (!staged.roll && staged.battle.newest > 0)) close_.lose(now);
+  if (missed_cuts || (!staged.roll && staged.battle.newest > 0)) close_->lose(now);
   if (!missed_cuts && !newest_cut(staged).has(CutHeader::kClockStopped)) listens_from_ = now;
   step_.set_soon();
 }
@@ -63,12 +64,12 @@ Step VotingClock::stamped(step::MakeCut cut) {
   cut.stopped = look() && staged_.may_stop();
   cut.age_ms = (term_.node.now() - created_) / 1ms;
   Roll roll = staged_.roll.value_or(Roll());
-  roll.watchers = close_.staked();
+  roll.watchers = close_->staked();
   if (const auto wall = term_.services.archive.time().agreed(); wall && !undated_) {
     const WallMs born = *wall - cut.age_ms;
     if (std::max(born, roll.born_ms) - std::min(born, roll.born_ms) > kClockErrorMs) roll.born_ms = born;
   }
-  if (const Duration lost = close_.unsettled() - created_; lost > 0s)
+  if (const Duration lost = close_->unsettled() - created_; lost > 0s)
     roll.lost_ms = std::max<uint64_t>(roll.lost_ms, lost / 1ms);
   if (roll != staged_.roll) cut.roll = std::move(roll);
   // Viewers tell a late cut from a late delivery by its time. One cut shows them the gap, and the next may go
@@ -102,17 +103,24 @@ void VotingClock::date() {
 }
 
 void VotingClock::on_cut(Time next_slot) {
+  if (close_->of_overtime() != staged_.battle.overtime) {
+    std::vector<NodeId> staked = close_->staked();
+    const Time unsettled = close_->unsettled();
+    close_.emplace(term_, staged_, watchers_, created_).inherit(std::move(staked), unsettled);
+    past_zero_ = false;
+    uncut_grace_ = 0s;
+  }
   look();
   if (past_zero_ && term_.node.now() <= slot_ + kBreak) uncut_grace_ += next_slot - slot_ - staged_.period();
   past_zero_ = newest_cut(staged_).countdown == 0;
   slot_ = next_slot;
   if (!undated_) born_by_cuts_ = born_by_newest_cut(staged_);
-  if (staged_.battle.on_air.feeding != 0) close_.fed();
+  if (staged_.battle.on_air.feeding != 0) close_->fed();
   if (past_zero_) step_.set_soon();
 }
 
 void VotingClock::take(const CallPost::Address& from, const calls::Mark& mark) {
-  close_.take(from, mark);
+  close_->take(from, mark);
   step_.set_soon();
 }
 
@@ -125,7 +133,7 @@ bool VotingClock::look() {
   const bool broken = now > listens_from_ + kBreak &&
                       (awaits_tally_ || !term_.services.lanes.current_within(staged_.battle.ballot, kBreak) ||
                        term_.services.lanes.lacks_room(staged_.battle.ballot, kBreak) || no_edge_works());
-  if (broken || now > slot_ + kBreak) close_.lose(now);
+  if (broken || now > slot_ + kBreak) close_->lose(now);
   return broken;
 }
 
@@ -137,7 +145,7 @@ bool VotingClock::no_edge_works() {
       !node.fleet().homes().any_drains(Role::edge))
     return false;
   bool any = false;
-  for (const NodeId edge : close_.fallbacks()) {
+  for (const NodeId edge : close_->fallbacks()) {
     if (node.fleet().find(edge)->draining || !node.healthy(edge)) continue;
     any = true;
     Time& asked = term_.services.edges_asked[edge];
@@ -151,13 +159,13 @@ bool VotingClock::no_edge_works() {
 
 // Closing between two cuts lets the very next one show the result.
 void VotingClock::step() {
-  if (newest_cut(staged_).countdown > 0) return;
+  if (newest_cut(staged_).countdown > 0 || staged_.battle.on_air.countdown > 0) return;
   look();
   // Only after the last cut of the grace, since cuts are the proof that the shard itself commits.
   const Duration after_slot = staged_.voting_left() - staged_.period() - uncut_grace_;
-  step_.set(close_.step({.due = slot_ + after_slot,
-                         .fixed = after_slot <= 0s,
-                         .on_time = created_ + staged_.voting_time() + deadline::kGrace}));
+  step_.set(close_->step({.due = slot_ + after_slot,
+                          .fixed = after_slot <= 0s,
+                          .on_time = created_ + staged_.scheduled_close()}));
 }
 
 }  // namespace duelcast::stage

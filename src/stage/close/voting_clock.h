@@ -18,7 +18,7 @@ class VotingClock {
   Step stamped(step::MakeCut cut);
   void on_cut(Time next_slot);
   void take(const CallPost::Address& from, const calls::Mark& mark);
-  void take(const roster::Report& report) { close_.take(report); }
+  void take(const roster::Report& report) { close_->take(report); }
   void on_report() { step_.set_soon(); }
 
  private:
@@ -42,6 +42,7 @@ class VotingClock {
 
   Term& term_;
   const Staged& staged_;
+  const Watchers& watchers_;
   Time slot_;
   Time created_;
   std::optional<Undated> undated_;
@@ -54,7 +55,8 @@ class VotingClock {
   bool past_zero_ = false;
   // The periods since zero whose cuts were missed without a break. They delay no screen's countdown.
   Duration uncut_grace_ = 0s;
-  Close close_;
+  // Never empty.
+  std::optional<Close> close_;
   Timer step_;
 };
 

@@ -4,6 +4,12 @@
 #include "contracts/model/deadlines.h"
 
 namespace duelcast::stage {
+namespace {
+
+// So that a lobby which its platform has forgotten does not stay for ever.
+constexpr Duration kLongestLobby = 24h;
+
+}  // namespace
 
 bool raise(std::vector<Points>& maxima, const std::vector<Points>& points) {
   if (maxima.size() < points.size()) maxima.resize(points.size());
@@ -22,34 +28,68 @@ Duration BattleState::head_start() const {
 }
 
 uint64_t BattleState::voting_cuts() const {
-  return (battle.spec.voting_ms + battle.spec.media.segment_ms - 1) / battle.spec.media.segment_ms;
+  const uint64_t ms = battle.spec.voting_ms + battle.added_ms() - clock_start.spent_ms;
+  return (ms + battle.spec.media.segment_ms - 1) / battle.spec.media.segment_ms;
+}
+
+Duration BattleState::scheduled_close() const {
+  return 1ms * static_cast<int64_t>(clock_start.age_ms) + period() * static_cast<int64_t>(voting_cuts()) +
+         deadline::kGrace;
 }
 
 Duration BattleState::voting_left() const {
-  const Duration run = period() * static_cast<int64_t>(*battle.newest - stopped_cuts);
-  return voting_time() - run + (battle.newest == 0 ? 0s : head_start()) + deadline::kGrace;
+  const int64_t left = static_cast<int64_t>(voting_cuts()) - run_before(*battle.newest);
+  return period() * left + (battle.newest == 0 || clock_start.cut > 0 ? 0s : head_start()) + deadline::kGrace;
 }
 
 bool BattleState::may_stop() const {
-  const Duration closes_at = age() + std::max<Duration>(voting_left(), 0s);
-  return closes_at < voting_time() + deadline::kGrace + deadline::kLongestStop;
+  return age() + std::max<Duration>(voting_left(), 0s) < scheduled_close() + deadline::kLongestStop;
+}
+
+void BattleState::cut(WallMs now, const step::MakeCut& step) {
+  if (battle.in_lobby() && age() >= kLongestLobby) {
+    note_contenders();
+    amend(battle, command::Close{}, now);
+  }
+  CutHeader header = begin_cut(now);
+  if (battle.phase == Phase::voting) run_clock(header, step);
+  finish_cut(std::move(header), step.stale);
 }
 
 // Once the time for waiting is used up, the countdown makes up for further missed cuts.
-void BattleState::cut(WallMs now, const step::MakeCut& step) {
-  CutHeader header = begin_cut(now);
-  if (battle.phase == Phase::voting) {
-    age_ms = step.age_ms;
-    if (step.roll) roll = step.roll;
-    const int64_t too_late = (age() - deadline::kLongestStop) / period();
-    const int64_t run = std::max(static_cast<int64_t>(header.index - stopped_cuts), too_late);
-    header.countdown = voting_cuts() - std::min<uint64_t>(voting_cuts(), run);
-    if (step.stopped) {
-      header.flags |= CutHeader::kClockStopped;
-      ++stopped_cuts;
-    }
+void BattleState::run_clock(CutHeader& header, const step::MakeCut& step) {
+  age_ms = step.age_ms;
+  if (step.roll) roll = step.roll;
+  if (header.index == clock_start.cut) clock_start.age_ms = age_ms;
+  if (battle.in_lobby()) {
+    clock_start.cut = header.index + 1;
+    header.countdown = voting_cuts();
+    header.flags |= CutHeader::kLobby | CutHeader::kClockStopped;
+    return;
   }
-  finish_cut(std::move(header), step.stale);
+  const int64_t too_late =
+      (1ms * static_cast<int64_t>(age_ms - clock_start.age_ms) - deadline::kLongestStop) / period();
+  const int64_t run = std::max(run_before(header.index), too_late);
+  header.countdown = voting_cuts() - std::min<uint64_t>(voting_cuts(), run);
+  if (battle.overtime) header.flags |= CutHeader::kOvertime;
+  if (step.stopped) {
+    header.flags |= CutHeader::kClockStopped;
+    ++stopped_cuts;
+  }
+}
+
+bool BattleState::begin_overtime() {
+  if (battle.spec.overtime_ms == 0 || battle.overtime || capped || lost || !unheard.empty()) return false;
+  const HostSet front = battle.in_front(sum(), ~battle.removed_hosts());
+  if (front == 0 || (front & ~side_of(std::countr_zero(front), battle.teams())) == 0) return false;
+  clock_start = {*battle.newest + 1, age_ms, battle.spec.voting_ms + battle.added_ms()};
+  stopped_cuts = 0;
+  battle.overtime = true;
+  battle.signed_off = false;
+  battle.on_air.countdown = voting_cuts();
+  ++battle.version;
+  roster.begin_overtime();
+  return true;
 }
 
 // It kept no age, and charged only stopped cuts.
@@ -91,7 +131,8 @@ void BattleState::finish_cut(CutHeader header, bool stale) {
   header.version = battle.version;
   if (battle.outcome == Outcome::pending) battle.points = sum();
   for (const Points& points : sum()) header.counts.push_back(points.total());
-  battle.on_air = {.countdown = header.countdown, .clock_stopped = header.has(CutHeader::kClockStopped)};
+  battle.on_air = {.countdown = header.countdown,
+                   .clock_stopped = header.has(CutHeader::kClockStopped) && battle.started()};
   timeline.cut(battle, std::move(header), cannot_win());
   for (Seat seat = 0; seat < kSeats; ++seat) {
     if (timeline.seats[seat].shown != 0 && battle.phase != Phase::ended) battle.on_air.feeding |= 1U << seat;
@@ -185,7 +226,7 @@ bool BattleState::lanes_imply_winners(HostSet barred) const {
 
 std::optional<HostSet> BattleState::winners_of_close() const {
   if (lost || !contenders) return std::nullopt;
-  return recalled_winners ? recalled_winners : battle.in_front(sum(), *contenders);
+  return recalled_winners ? recalled_winners : battle.in_front(sum(), ~cannot_win());
 }
 
 void BattleState::fix_winners() {
@@ -195,7 +236,8 @@ void BattleState::fix_winners() {
 
 HostSet BattleState::cannot_win() const {
   if (battle.phase == Phase::voting || !contenders) return battle.removed_hosts();
-  return all_but(*contenders);
+  if (battle.forfeit) return all_but(*contenders) | side_of(*battle.forfeit, battle.teams());
+  return all_but(battle.started() ? *contenders : 0);
 }
 
 void BattleState::finalize() {

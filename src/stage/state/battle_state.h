@@ -22,7 +22,7 @@ struct BattleState {
   bool ending = false;
   // Its place among the shard's results, once it is settled.
   uint64_t sequence = 0;
-  // How many cuts have stopped the clock.
+  // How many cuts have stopped the clock since its start.
   uint32_t stopped_cuts = 0;
   // At its newest cut while it was voting. Unlike the index, it also counts time without a leader.
   uint64_t age_ms = 0;
@@ -52,6 +52,14 @@ struct BattleState {
   HostSet removed_in_time = 0;
   // Those of a close that the log has lost, by a lane's seal.
   std::optional<HostSet> recalled_winners{};
+  // Where the clock last began: at the creation, after the lobby, or for overtime.
+  struct ClockStart {
+    Index cut = 0;
+    uint64_t age_ms = 0;
+    // The voting time that was over by then.
+    uint32_t spent_ms = 0;
+  };
+  ClockStart clock_start{};
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }
@@ -60,8 +68,8 @@ struct BattleState {
   Duration head_start() const;
   // How long after the newest cut voting closes, unless the clock stops first.
   Duration voting_left() const;
-  // Rounded up to whole periods.
-  Duration voting_time() const { return period() * static_cast<int64_t>(voting_cuts()); }
+  // Its age at the close, if the clock never stopped.
+  Duration scheduled_close() const;
   Duration age() const { return 1ms * static_cast<int64_t>(age_ms); }
   // Stops and missed cuts have not yet used up the time by which the close may be late.
   bool may_stop() const;
@@ -91,6 +99,8 @@ struct BattleState {
   void recall(const step::RecallClose& close);
   // Whether the battle as created, its points and these removals lead to the winners of its close.
   bool lanes_imply_winners(HostSet barred) const;
+  // Says whether it has, which needs a tie that further votes can break.
+  bool begin_overtime();
   void finalize();
 
  private:
@@ -99,8 +109,13 @@ struct BattleState {
   void fix_winners();
   HostSet all_but(HostSet hosts) const { return (only_host(battle.hosts.size()) - 1) & ~hosts; }
   HostSet cannot_win() const;
-  // The voting time in whole periods.
+  // The voting time from the clock's start, in whole periods.
   uint64_t voting_cuts() const;
+  // For how many periods the clock has run before that cut.
+  int64_t run_before(Index index) const {
+    return static_cast<int64_t>(index - clock_start.cut - stopped_cuts);
+  }
+  void run_clock(CutHeader& header, const step::MakeCut& step);
   CutHeader begin_cut(WallMs now);
   void finish_cut(CutHeader header, bool stale);
   std::vector<Points> sum() const;

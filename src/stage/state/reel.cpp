@@ -18,6 +18,7 @@ void Reel::add(const Battle& battle, const KeptCut& kept) {
   }
   while (names.size() < battle.hosts.size()) names.push_back(battle.hosts[names.size()].spec.name);
   winners = battle.winners();
+  teams = battle.teams();
   newest = kept.header.index;
   over = kept.header.has(CutHeader::kLast);
   std::string& page = pages[newest - newest % kPageCuts];
@@ -52,6 +53,7 @@ std::optional<Cut> Reel::find(Index index) const {
       const HostNumber host = bare.header.seating[seat];
       if (host != kNoHost) cut.tiles[seat] = {bare.states[seat], name_of(host)};
     }
+    cut.set_teams(teams);
     cut.name_absent(name_of);
     return cut;
   }

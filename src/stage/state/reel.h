@@ -27,6 +27,7 @@ struct Reel {
   std::vector<FormerName> former_names;
   wire::Since<9> since9{};
   HostSet winners = 0;
+  std::vector<Team> teams{};
 
   void add(const Battle& battle, const KeptCut& kept);
   // Its pages were read in that format.

@@ -74,7 +74,10 @@ void Roster::take(const roster::Report& report, roster::Stamp now, bool late) {
   life.number = report.number;
   life.summary = report.summary;
   life.summary.polled.shift(shift);
+  const bool outdated = report.summary.overtime != overtime;
+  if (outdated) life.summary.signed_off = 0;
   for (auto [name, entry] : report.entries) {
+    if (outdated) entry.reopen();
     for (roster::When* when : {&entry.came, &entry.heard, &entry.missed, &entry.pictured, &entry.voted})
       when->shift(shift);
     if (life.late) {
@@ -100,6 +103,12 @@ void Roster::take(const roster::Report& report, roster::Stamp now, bool late) {
         dropped);
     entries.erase(entries.lower_bound({dropped, 0}), entries.end());
   }
+}
+
+void Roster::begin_overtime() {
+  overtime = true;
+  for (Life& life : std::views::values(lives)) life.summary.signed_off = 0;
+  for (Entry& entry : std::views::values(entries)) entry.reopen();
 }
 
 std::optional<VoterCount> Roster::count(roster::Stamp zero) const {

@@ -36,6 +36,8 @@ struct Roster {
 
   // `now` is the battle's age.
   void take(const roster::Report& report, roster::Stamp now, bool late);
+  // Voids the clearings of all who have not left, also in reports that come later.
+  void begin_overtime();
   // Empty unless it is `whole`.
   std::optional<VoterCount> count(roster::Stamp zero) const;
 
@@ -55,6 +57,7 @@ struct Roster {
   uint8_t halvings = 0;
   // Runs that only a name stood for, which is no longer kept.
   uint64_t nameless = 0;
+  bool overtime = false;
 };
 
 }  // namespace duelcast::stage

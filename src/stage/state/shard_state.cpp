@@ -157,6 +157,7 @@ class ShardState::Applier {
   void operator()(const step::CloseVoting& step) {
     Staged* staged = find(step.serial);
     if (staged == nullptr || staged->battle.phase != Phase::voting) return;
+    if (step.may_go_on && staged->begin_overtime()) return changed(*staged);
     staged->forced |= step.forced;
     staged->battle.voter_count = staged->roster.count(roster::Stamp(step.zero_ms));
     run(*staged, command::Close{});
@@ -366,6 +367,12 @@ class ShardState::Applier {
     // The log has gone back, and forgotten that host.
     if (format_ >= 6 && report.points.size() > staged.battle.hosts.size()) staged.lost = true;
     staged.take_outcome(report.state);
+    // Or it has forgotten the start.
+    if (rose && !staged.battle.started()) {
+      staged.battle.started_ms = wall_ms_;
+      ++staged.battle.version;
+      changed(staged);
+    }
     if (report.state == LaneReport::State::lost || !shard_.doubts(staged)) return hear(staged, lane);
     // Nobody knows when these votes were sent, and none in a final may be later than its close.
     if (rose && staged.battle.phase != Phase::voting)

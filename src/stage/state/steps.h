@@ -104,6 +104,8 @@ struct CloseVoting {
   wire::Since<9> since9{};
   // The battle's age at zero.
   int32_t zero_ms = 0;
+  // A tie begins overtime instead, if the battle has any.
+  bool may_go_on = false;
 };
 // Publishes the counts that the close has frozen.
 struct Finalize {

@@ -88,6 +88,7 @@ Cut Timeline::expand(const Battle& battle, const KeptCut& kept) {
     cut.tiles[seat] = {
         .state = kept.states[seat], .name = name_of(host), .muted = (kept.muted >> seat & 1U) != 0};
   }
+  cut.set_teams(battle.teams());
   cut.name_absent(name_of);
   return cut;
 }

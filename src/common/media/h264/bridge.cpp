@@ -16,8 +16,7 @@ Picture with_margins(const Picture& box, int margin) {
 void draw_status(const Picture& box, const Cut& cut, int text) {
   const std::string status =
       status_text(cut.media, cut.header, lead_in(cut), [&](HostNumber host) { return name_of(cut, host); });
-  const bool stale =
-      cut.header.has(CutHeader::kStale | CutHeader::kClockStopped) && cut.header.phase < Phase::result;
+  const bool stale = held_up(cut.header);
   if (stale) box.fill(kAmber);
   const Dots dots = typeset(status);
   Pen pen{.height = box.height() / 8 * 8, .align = Align::centre, .colour = stale ? kBlack : kWhite};

@@ -34,9 +34,9 @@ Mask shrunk_line(std::string_view text, int size, int room) {
 int draw_clock(const Picture& box, const Cut& cut, bool centred) {
   const CutHeader& header = cut.header;
   const bool over = header.phase >= Phase::result;
-  const bool troubled = header.has(over ? CutHeader::kLost | CutHeader::kInexact
-                                        : CutHeader::kStale | CutHeader::kClockStopped);
-  const bool urgent = header.phase == Phase::voting && header.countdown * cut.media.segment() <= kLastSeconds;
+  const bool troubled = over ? header.has(CutHeader::kLost | CutHeader::kInexact) : held_up(header);
+  const bool urgent = header.phase == Phase::voting && !header.has(CutHeader::kLobby) &&
+                      header.countdown * cut.media.segment() <= kLastSeconds;
   const int pad = box.height() / 2;
   const Mask words = shrunk_line(clock_text(cut.media, header), box.height() * 2 / 3, box.width() - 2 * pad);
   const int width = even(words.width + 2 * pad);
@@ -63,22 +63,26 @@ void draw_headline(const Picture& box, const Cut& cut, const Lead& lead, bool ce
 }
 
 struct Card {
-  HostNumber host = kNoHost;
+  // Empty if the place has no card.
+  std::optional<HostSet> hosts;
   std::string_view name;
   Colour colour = kSilver;
   Colour ink = kNight;
 };
 
-// By seat. A host in front who has left gets a grey one, in the place of an empty seat.
+// By team, or else by seat. A host in front who has left gets a grey one, in the place of an empty seat.
 std::array<Card, kSeats> cards_of(const Cut& cut, const Lead& lead) {
   const bool anyone_in_front = lead.leader || lead.first > 0;
   auto absent = shows_winners(cut.media) && anyone_in_front ? cut.absent.begin() : cut.absent.end();
   std::array<Card, kSeats> cards;
+  for (size_t team = 0; team < cut.teams.size(); ++team)
+    cards.at(team) = {cut.teams[team].hosts, cut.teams[team].name, kSeatColours[team], kSeatInks[team]};
+  if (!cut.teams.empty()) return cards;
   for (Seat seat = 0; seat < kSeats; ++seat) {
     if (const HostNumber host = cut.header.seating[seat]; host != kNoHost) {
-      cards[seat] = {host, cut.tiles[seat].name, kSeatColours[seat], kSeatInks[seat]};
+      cards[seat] = {only_host(host), cut.tiles[seat].name, kSeatColours[seat], kSeatInks[seat]};
     } else if (absent != cut.absent.end()) {
-      cards[seat] = {absent->first, absent->second};
+      cards[seat] = {only_host(absent->first), absent->second};
       ++absent;
     }
   }
@@ -90,7 +94,7 @@ void draw_card(const Picture& card, const CutHeader& header, const Card& of, boo
   const Colour colour = of.colour;
   const Colour ink = leads ? of.ink : kWhite;
   card.fill(leads ? colour : dimmed(colour));
-  const uint64_t points = of.host < header.counts.size() ? header.counts[of.host] : 0;
+  const uint64_t points = total_of(header.counts, of.hosts.value_or(0));
   const int top = card.height() - bar_height;
   card.part({0, top, even(bar_length(points, card.width())), bar_height}).fill(leads ? kGold : colour);
   round_corners(card, 2 * bar_height, kNight);
@@ -151,7 +155,7 @@ void draw_panel(const Picture& picture, const Cut& cut, Size size) {
   const Lead lead = lead_in(cut);
   const std::array<Card, kSeats> cards = cards_of(cut, lead);
   Seating places{};
-  std::ranges::transform(cards, places.begin(), &Card::host);
+  std::ranges::transform(cards, places.begin(), [](const Card& card) { return card.hosts ? 0 : kNoHost; });
   PanelParts parts = panel_parts(size, places);
   const int taken = draw_clock(picture.part(parts.clock), cut, landscape) + scaled(4, size);
   if (!landscape) {
@@ -161,8 +165,9 @@ void draw_panel(const Picture& picture, const Cut& cut, Size size) {
   draw_headline(picture.part(parts.headline), cut, lead, landscape);
   for (Seat seat = 0; seat < kSeats; ++seat) {
     const Card& card = cards[seat];
-    if (card.host != kNoHost)
-      draw_card(picture.part(parts.cards[seat]), cut.header, card, lead.leader == card.host, scaled(4, size));
+    if (card.hosts)
+      draw_card(picture.part(parts.cards[seat]), cut.header, card,
+                lead.leader && has_host(*card.hosts, *lead.leader), scaled(4, size));
   }
 }
 

@@ -1,0 +1,152 @@
+// A battle's lobby, added time, forfeit and teams.
+#include "contracts/protocol/battle_json.h"
+#include "stage/rig.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::HasSubstr;
+
+class Match : public StageTest {
+ protected:
+  // Hosts a and b against c and d.
+  static constexpr const char* kTeams = R"("hosts": [{"id": "a"}, {"id": "b"}, {"id": "c"}, {"id": "d"}],
+      "teams": [{"id": "red", "hosts": ["a", "b"]}, {"id": "blue", "name": "Blue", "hosts": ["c", "d"]}])";
+  static constexpr const char* kDuel = R"("hosts": [{"id": "a"}, {"id": "b"}])";
+
+  static BattleSpec spec_of(const std::string& hosts, const std::string& more = "") {
+    return spec_from_json(parse_json(R"({"voting_s": 4, "result_s": 60, )" + hosts + more + "}"));
+  }
+  void play(const std::string& hosts, const std::string& more = "") { id = create(spec_of(hosts, more)); }
+  boost::json::object read() { return battle_to_json(must(id, command::Read{})); }
+  Battle timed_final() {
+    wait_for([this] { return newest(id).header.phase == Phase::result; }, 60s);
+    return must(id, command::Read{});
+  }
+  // For how long cuts with just these flags have shown time.
+  Duration shown(uint8_t flags) {
+    return newest(id).media.segment() * std::ranges::count_if(cuts(id), [flags](const auto& seen) {
+             return (seen.cut->header.flags & ~CutHeader::kStale) == flags && seen.cut->header.countdown > 0;
+           });
+  }
+
+  BattleId id;
+};
+
+TEST_F(Match, ALongLobbyUsesUpNoVotingTimeAndNoTimeForWaiting) {
+  play(R"("hosts": [{"id": "a"}], "start": "manual")");
+  EXPECT_EQ(refusal(id, command::Start{}).code, Code::conflict);
+  sim.run_for(50s);
+  kill_leader(id);
+  sim.run_for(70s);
+  EXPECT_EQ(read().at("phase"), "lobby");
+  EXPECT_TRUE(battle_from_json(read()).in_lobby());
+  EXPECT_EQ(newest(id).header.flags, CutHeader::kLobby | CutHeader::kClockStopped);
+  must(id, command::SeatHost{{"b"}});
+  const WallMs started = must(id, command::Start{}).started_ms;
+  const Battle final = timed_final();
+  EXPECT_EQ(must(id, command::Start{}).started_ms, started);
+  EXPECT_EQ(final.outcome, Outcome::exact);
+  EXPECT_EQ(shown(0), 4s);
+  EXPECT_GE(final.closed_ms, started + 9000);
+  EXPECT_LE(final.closed_ms, started + 10'000);
+}
+
+TEST_F(Match, NobodyWinsALobbyUnlessTheOtherSideGivesUp) {
+  play(kDuel, R"(, "start": "manual")");
+  must(id, command::Close{});
+  EXPECT_EQ(wait_for_final(id).winners(), 0);
+  EXPECT_EQ(refusal(id, command::Start{}).code, Code::conflict);
+  play(kDuel, R"(, "start": "manual")");
+  must(id, command::Close{.forfeit = "a"});
+  EXPECT_EQ(wait_for_final(id).winners(), 0b10);
+}
+
+TEST_F(Match, AnExtensionAddsItsTimeOnceAndOnlyBeforeZero) {
+  play(kDuel);
+  for (int repeat = 0; repeat < 3; ++repeat) must(id, command::Extend{{"glove", 3000}});
+  EXPECT_EQ(refusal(id, command::Extend{{"glove", 4000}}).code, Code::conflict);
+  EXPECT_EQ(refusal(id, command::Extend{{"none", 0}}).code, Code::malformed);
+  wait_for([this] { return newest(id).header.countdown == 0; });
+  EXPECT_THAT(refusal(id, command::Extend{{"late", 1000}}).message, HasSubstr("run out"));
+  EXPECT_EQ(timed_final().outcome, Outcome::exact);
+  EXPECT_EQ(shown(0), 7s);
+  EXPECT_EQ(must(id, command::Extend{{"glove", 3000}}).added_ms(), 3000);
+}
+
+TEST_F(Match, OnlyATieBetweenSidesGetsOvertimeAndOnlyOnce) {
+  for (const uint32_t points : {30, 31}) {
+    play(kTeams, R"(, "overtime_s": 3)");
+    vote(id, 0, 1, 15);
+    vote(id, 1, 1, 15);
+    vote(id, 2, 1, points);
+    const Battle final = timed_final();
+    EXPECT_EQ(final.outcome, Outcome::exact);
+    EXPECT_EQ(shown(CutHeader::kOvertime), points == 30 ? 3s : 0s);
+    EXPECT_EQ(final.winners(), points == 30 ? 0b1111 : 0b1100);
+  }
+}
+
+TEST_F(Match, ARepeatedSignOffDoesNotCoverTheOvertime) {
+  play(kDuel, R"(, "overtime_s": 2, "await_sign_off": true)");
+  must(id, command::SignOff{});
+  sim.run_for(30s);
+  EXPECT_EQ(refusal(id, command::SignOff{}).code, Code::conflict);
+  vote(id, 1, 1, 5);
+  must(id, command::SignOff{2000});
+  EXPECT_EQ(timed_final().winners(), 0b10);
+}
+
+TEST_F(Match, ATeamWinsByItsTotalWithItsGuestsAndWithoutItsRemovedHosts) {
+  play(kTeams);
+  vote(id, 0, 1, 100);
+  vote(id, 2, 1, 60);
+  vote(id, 3, 1, 50);
+  EXPECT_THAT(refusal(id, command::SeatHost{{"e"}}).message, HasSubstr("teams"));
+  must(id, command::SeatHost{{.id = "e", .team = "blue"}});
+  EXPECT_EQ(refusal(id, command::SeatHost{{.id = "e", .team = "red"}}).code, Code::conflict);
+  run(id, command::UnseatHost{"c", true});
+  must(id, command::Close{});
+  EXPECT_EQ(wait_for_final(id).winners(), 0b11000);
+  EXPECT_EQ(newest(id).teams.at(1).hosts, 0b11100);
+  EXPECT_EQ(read().at("teams").at(1),
+            parse_json(R"({"id": "blue", "name": "Blue", "hosts": ["c", "d", "e"], "points": 110})"));
+}
+
+TEST_F(Match, AForfeitLosesForTheWholeSideAndCannotFollowAClose) {
+  play(kTeams);
+  vote(id, 0, 1, 100);
+  EXPECT_EQ(refusal(id, command::Close{.forfeit = "x"}).code, Code::unknown_host);
+  must(id, command::Close{.forfeit = "b"});
+  EXPECT_EQ(wait_for_final(id).winners(), 0b1100);
+  must(id, command::Close{.forfeit = "b"});
+  EXPECT_EQ(refusal(id, command::Close{.forfeit = "c"}).code, Code::conflict);
+  EXPECT_EQ(read().at("forfeit"), "b");
+}
+
+TEST_F(Match, AHostWhoIsCreatedBlankedAndMutedIsSoInTheFirstCut) {
+  play(R"("hosts": [{"id": "a", "blanked": true}, {"id": "b", "muted": true}])");
+  EXPECT_EQ(cuts(id).front().cut->tiles[0].state, TileState::blanked);
+  EXPECT_TRUE(cuts(id).front().cut->tiles[1].muted);
+  const Battle shown = must(id, command::BlankHost{"a", false});
+  EXPECT_FALSE(must(id, command::Create{shown.spec}).hosts[0].blanked);
+}
+
+TEST_F(Match, BadTeamsAreRefusedByName) {
+  const auto why = [this](const std::string& teams) -> std::string {
+    try {
+      return refusal(mint(), command::Create{spec_of(kDuel, R"(, "teams": )" + teams)}).message;
+    } catch (const Refusal& refused) {
+      return refused.what();
+    }
+  };
+  EXPECT_THAT(why(R"([{"id": "r", "hosts": ["a", "b"]}])"), HasSubstr("teams"));
+  EXPECT_THAT(why(R"([{"id": "r", "hosts": ["a"]}, {"id": "r", "hosts": ["b"]}])"), HasSubstr("the id 'r'"));
+  EXPECT_THAT(why(R"([{"id": "r", "hosts": ["a"]}, {"id": "s", "hosts": []}])"), HasSubstr("host 'b'"));
+  EXPECT_THAT(why(R"([{"id": "r", "hosts": ["a", "b"]}, {"id": "s", "hosts": []}])"), HasSubstr("team 's'"));
+  EXPECT_THAT(why(R"([{"id": "r", "hosts": ["a"]}, {"id": "s", "hosts": ["a"]}])"),
+              HasSubstr("teams[1].hosts[0]"));
+}
+
+}  // namespace
+}  // namespace duelcast::test
