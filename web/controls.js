@@ -59,7 +59,7 @@ function onTap(id, action) {
  * @param {Show | undefined} show
  */
 function drawTiles(show) {
-  const segment = show?.screen?.showing;
+  const segment = show?.seen;
   const tiles = !segment
     ? []
     : tilesOf(segment).map((tile) => {
@@ -76,7 +76,9 @@ function drawTiles(show) {
   );
   const wanted = show?.viewer.wantedLayout?.focus;
   for (const tile of element("tiles").querySelectorAll("button")) {
-    tile.ariaBusy = String(Number(tile.value) === wanted && wanted !== segment?.layout.focus);
+    tile.ariaBusy = String(
+      seatFocus(Number(tile.dataset.seat)) === wanted && wanted !== show?.screen?.showing?.layout.focus,
+    );
   }
   if (segment) element("stage").className = segment.layout.size < 4 ? "portrait" : "landscape";
   for (const [id, focus] of Object.entries({ grid: GRID, leader: LEADER })) {

@@ -42,6 +42,25 @@ test("a viewer starts with its own room's host big, and names stay text", async 
   assert.deepEqual(await page.locator("#votes button").allTextContents(), NAMES);
 });
 
+test("a tapped host is big in the next frame, and stays so until the real picture has come", async () => {
+  const seen = await page.$eval('#tiles [data-seat="0"]', async (tile) => {
+    const preview = document.getElementById("preview");
+    const reds = [];
+    tile.click();
+    while ((await new Promise(requestAnimationFrame)) && !preview.hidden) {
+      // The moving square can cover one of them.
+      const pixels = [0.2, 0.5, 0.8].map(
+        (share) =>
+          preview.getContext("2d").getImageData(share * preview.width, (0.2 + share / 2) * preview.height, 1, 1).data,
+      );
+      reds.push(pixels.some(([red, , blue]) => red > blue + 60));
+    }
+    return reds;
+  });
+  assert.ok(seen.length > 0 && seen.every(Boolean), `${seen}`);
+  await bigSeatIs(page, 0);
+});
+
 test("50 switches leave no gap in the buffer, with a mixer and an edge killed on the way", async (t) => {
   const waits = [];
   for (let count = 0; count < 50; count++) {

@@ -1,0 +1,37 @@
+// Shows a tapped layout at once. Every layout has every host, so its tiles can be cut from the picture that plays.
+import { tilesOf } from "./client/layouts.js";
+
+// The heights of the name strips, by rung, and the width at their right end that has no text (docs/media.md).
+const STRIPS = [16, 16, 24, 32];
+const BLANK = 8;
+
+/**
+ * @param {HTMLCanvasElement} canvas It lies over the video, whose panel shows through.
+ * @param {import("./show.js").Show | undefined} show
+ */
+export function drawPreview(canvas, show) {
+  const [video, playing, seen] = [show?.screen?.video, show?.screen?.showing, show?.seen];
+  canvas.hidden = seen === playing;
+  const context = !canvas.hidden && canvas.getContext("2d");
+  if (!context || !video || !playing || !seen) return;
+  const [width, height] = [video.videoWidth, video.videoHeight];
+  // This also clears it.
+  Object.assign(canvas, { width, height });
+  const strip = STRIPS[playing.layout.size % STRIPS.length];
+  /** @param {import("./client/layouts.js").Rect} tile */
+  const pictureOf = (tile) =>
+    [tile.x * width, tile.y * height, tile.width * width, tile.height * height - strip].map(Math.round);
+  const sources = tilesOf(playing);
+  for (const tile of tilesOf(seen)) {
+    const source = sources.find(({ seat }) => seat === tile.seat);
+    if (!source) continue;
+    const [[x, y, w, h], [toX, toY, toW, toH]] = [pictureOf(source), pictureOf(tile)];
+    const scale = Math.max(toW / w, toH / h);
+    const [cropW, cropH] = [toW / scale, toH / scale];
+    context.drawImage(video, x + (w - cropW) / 2, y + (h - cropH) / 3, cropW, cropH, toX, toY, toW, toH);
+    // The name keeps its size. A small tile may lie over the last third of the picture's width.
+    const named = Math.min(w, toW, (width * 2) / 3) - BLANK;
+    context.drawImage(video, x + 2, y + h + strip / 2, 1, 1, toX, toY + toH, toW, strip + 1);
+    context.drawImage(video, x, y + h, named, strip, toX, toY + toH, named, strip);
+  }
+}
