@@ -67,6 +67,7 @@ class Audience : public Part {
   bool admit(uint32_t bits_per_s, Newcomer who);
   // The share in use of the nearest limit: viewers, bitrate, connections or CPU.
   double load() const;
+  int64_t runs() const { return runs_; }
   // Whether one more late viewer may be asked for a report of each segment.
   bool may_probe();
   void carry(int runs, int64_t bits_per_s);

@@ -539,6 +539,7 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, Feed& fro
   const bool last = segment.last;
   if (const auto lost = outlet_.steering().fresh_loss_share())
     audience_.pressure().jams().note_loss(now, *lost);
+  if (picture && started_) note_wait(slot_ - segment.arrived);
   next_ = index + 1;
   linked_ = from.chained() && is_chained(segment);
   // Following afresh also makes a joining viewer a running one.
@@ -553,6 +554,15 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, Feed& fro
   if (last && battle().phase == Phase::ended) end(Code::ended);
 }
 
+// Each of a battle's runs holds the battle.
+void Run::note_wait(Duration waited) {
+  const Duration period = media().segment();
+  if (!drift_.note(waited, period)) return;
+  const Duration spread =
+      audience_.crowded() ? SlotDrift::spread(period, battle_.use_count(), audience_.runs()) : 0us;
+  drift_.aim(slot_, outlet_.beat(), spread, spread * turn_ / UINT8_MAX);
+}
+
 // Once this index has been sent.
 void Run::move_slot(Time now, Index index, bool picture) {
   const Duration period = media().segment();
@@ -565,7 +575,7 @@ void Run::move_slot(Time now, Index index, bool picture) {
   // A run that began on an old segment catches up too.
   if (behind > 1) slot_ = std::min(slot_, now - period * (behind - 1));
   // After a bridge the slot must not lie ahead, or each picture could grow too old while it waits for it.
-  if (picture || slot_ + period <= now) slot_ += period;
+  if (picture || slot_ + period <= now) slot_ += period - drift_.gain(period);
 }
 
 void Run::sent_picture(Time now, bool switching) {

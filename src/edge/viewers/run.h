@@ -1,14 +1,16 @@
 // What one viewer receives of one battle: consecutive indexes, each in the layout then in force.
 //
-// A run has a slot every segment duration, in the phase of its join, which spreads the edge's sends. A switch
-// is decided here alone: the old layout goes on until the new one's segment for the next unsent index is in
-// hand. An index that has become too old to show goes as a bridge, until the run is nearly live again.
+// A run has a slot every segment duration, at first in the phase of its join, and then soon after the
+// segments come. A switch is decided here alone: the old layout goes on until the new one's segment for the
+// next unsent index is in hand. An index that has become too old to show goes as a bridge, until the run is
+// nearly live again.
 //
 // A join, a switch and the way back from a bridge all land on plain segments. A viewer that can play chains
 // moves to its layout's chain at the start of the next group.
 #pragma once
 
 #include "edge/sending/outlet.h"
+#include "edge/sending/slot_drift.h"
 #include "edge/viewers/audience.h"
 #include "edge/viewers/place.h"
 #include "edge/viewers/size_choice.h"
@@ -113,6 +115,7 @@ class Run {
   Time allowed_at(const Feed& from, size_t bytes) const;
   Time hold_up(Time now);
   void send(Time now, Index index, const delivery::Stored& segment, Feed& from, std::string_view prefix);
+  void note_wait(Duration waited);
   void move_slot(Time now, Index index, bool picture);
   void sent_picture(Time now, bool switching);
 
@@ -145,6 +148,7 @@ class Run {
   // The last segment was chained, so the next may go on from it.
   bool linked_ = false;
   Time slot_;
+  SlotDrift drift_;
   // When a player with the usual buffer runs out, if the next segment has not come.
   Time needed_at_;
   Time held_up_since_ = kNever;
