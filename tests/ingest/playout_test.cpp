@@ -86,6 +86,9 @@ class PlayoutTest : public testing::Test {
       const Take take = playout.take(order, {}).value();
       order.beat = take.beat + media.segment();
       if (take.beat < began + from + media.segment()) continue;
+      const Duration step = std::clamp(take.leeway, 0us, to_move);
+      order.beat += step;
+      to_move -= step;
       sound.insert(sound.end(), take.sound.begin() + sound::kLeadIn, take.sound.end() - sound::kLeadOut);
       for (const h264::Picture& picture : take.pictures) frames.push_back(picture.planes[0].row(8)[8] - 20);
       delay = (take.beat - began - frames.back() * kFrameTime) % (200 * kFrameTime);
@@ -101,6 +104,8 @@ class PlayoutTest : public testing::Test {
   }
 
   Film film;
+  // The beats move later by this, as their takes allow.
+  Duration to_move{};
   sound::Samples sound;
   std::vector<int> frames;
   // Of the last picture, from its sending to its beat.
@@ -121,6 +126,23 @@ TEST_P(Segments, OfAnyDurationCarryASteadySenderWhole) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Playout, Segments, testing::Values(250, 500, 1000));
+
+TEST_F(PlayoutTest, ABeatThatMovesSkipsNoSound) {
+  make_film();
+  to_move = 600ms;
+  play(1s, 4s);
+  EXPECT_LT(to_move, 400ms);
+  EXPECT_EQ(holes(), 0);
+  EXPECT_NEAR(frames.back() - frames.front(), frames.size(), 3);
+}
+
+TEST_F(PlayoutTest, ABeatThatMovesShortensPauses) {
+  make_film(kTone + "*lt(mod(t,1),0.5)");
+  to_move = 500ms;
+  play(1s, 5s);
+  EXPECT_EQ(to_move, 0ms);
+  EXPECT_LT(delay, 400ms);
+}
 
 TEST_F(PlayoutTest, TheVoiceGoesOnWhileFramesPauseOrSag) {
   make_film();

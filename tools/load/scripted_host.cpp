@@ -35,7 +35,7 @@ void ScriptedHost::start() {
 // A chunk leaves with the last of its frames to come.
 void ScriptedHost::plan_next_chunk() {
   const Media& media = context_.scenario.media;
-  captured_ += media.segment();
+  captured_ += media.segment() + stepping_.take(send_at_);
   send_at_ = std::max(send_at_, captured_ + media.segment());
   if (!late_) return;
   const size_t frames = std::max<size_t>(media.frames_in(0), 1);
@@ -83,6 +83,7 @@ void ScriptedHost::drop(Time until) {
 
 void ScriptedHost::on_chunk_answered(Time now, const protocol::ChunkAnswer& answer) {
   if (answer.code != Code::ok) return context_.note(fmt::format("chunks answered {}", name_of(answer.code)));
+  stepping_.advise(now, answer.spare_ms * 1ms);
   if (!std::exchange(has_fed_, true) && drops_)
     next_drop_ = now + Duration(random_.below(kMishapPeriod.count()));
 }

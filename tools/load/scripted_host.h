@@ -2,6 +2,7 @@
 
 #include "client/host.h"
 #include "client/net/web_socket.h"
+#include "contracts/protocol/stepping.h"
 #include "load/context.h"
 
 namespace duelcast::load {
@@ -40,6 +41,7 @@ class ScriptedHost final : public client::HostListener, public std::enable_share
   // Of the next chunk's first frame.
   Time captured_;
   Time send_at_;
+  protocol::Stepping stepping_;
   Time next_drop_ = kNever;
   Time silent_until_ = kNever;
   bool late_;

@@ -1,5 +1,6 @@
 // Turns a camera and a microphone into a host's chunks, with WebCodecs. The sound's samples are the one clock, which
 // keeps picture and sound together and runs on where a page's timers are throttled.
+import { Stepping } from "./stepping.js";
 
 /**
  * @typedef {import("./messages.js").Media} Media
@@ -40,6 +41,7 @@ function bytesOf(encoded) {
 const inSteps = (share) => 2 ** (Math.round(2 * Math.log2(share)) / 2);
 
 export class Camera {
+  stepping = new Stepping(RATE);
   #context = new AudioContext({ sampleRate: RATE });
   #video = Object.assign(document.createElement("video"), { muted: true, playsInline: true });
   #canvas = new OffscreenCanvas(16, 16);
@@ -139,7 +141,7 @@ export class Camera {
     await Promise.all([this.#video.play(), this.#context.audioWorklet.addModule(address)]);
     URL.revokeObjectURL(address);
     const tap = new AudioWorkletNode(this.#context, "tap", { channelCount: 1, channelCountMode: "explicit" });
-    tap.port.onmessage = ({ data }) => this.#hear(data);
+    tap.port.onmessage = ({ data }) => this.#hear(this.stepping.shorten(data));
     if (stream.getAudioTracks().length > 0) this.#context.createMediaStreamSource(stream).connect(tap);
     // It writes silence, but runs only while it is connected.
     tap.connect(this.#context.destination);
@@ -153,7 +155,7 @@ export class Camera {
 
   /** @param {Float32Array<ArrayBuffer>} data */
   #hear(data) {
-    if (this.#sounds.state !== "configured") return;
+    if (this.#sounds.state !== "configured" || data.length === 0) return;
     const timestamp = (this.#samples * 1e6) / RATE;
     const form = { sampleRate: RATE, numberOfChannels: 1, numberOfFrames: data.length };
     const sound = new AudioData({ format: "f32-planar", ...form, timestamp, data });

@@ -5,7 +5,7 @@ import { encodeChunk, encodeStartFeed } from "./messages.js";
 /**
  * @typedef {object} FeedListener
  * @property {(media: import("./messages.js").Media) => void} started On every connection.
- * @property {(answer: {number: number, code: string, message: string}) => void} answered
+ * @property {(answer: {number: number, code: string, message: string, spareMs: number}) => void} answered
  * @property {(size: {shortSide: number, longSide: number, bitsPerS: number}) => void} [sized] Until the next `started`.
  * @property {(code: string) => void} stopped The battle ended, or the host was displaced, unseated or refused.
  */

@@ -58,7 +58,8 @@ export class Host {
         this.#film(media);
         listener.started?.(this.battle, media);
       },
-      answered: ({ code, message }) => {
+      answered: ({ code, message, spareMs }) => {
+        this.#camera?.stepping.advise(spareMs);
         if (code === "ok") this.#takenAt = performance.now();
         listener.answered?.(code, message);
       },

@@ -248,6 +248,7 @@ function read(reader) {
         number: reader.uint(4),
         code: code(),
         message: reader.text(),
+        spareMs: reader.ended ? 0 : reader.uint(2),
       });
     case 36:
       return /** @type {const} */ ({

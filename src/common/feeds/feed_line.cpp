@@ -71,6 +71,11 @@ void FeedLines::receive(const FeedRung& news) {
   if (const auto found = lines_.find(news.feed); found != lines_.end()) found->second->on_rung(news.rung);
 }
 
+void FeedLines::receive(const FeedSpare& news) {
+  if (const auto found = lines_.find(news.feed); found != lines_.end())
+    found->second->spare_ = news.spare_ms * 1ms;
+}
+
 FeedLine::FeedLine(FeedLines& lines, Grant grant, Listener& listener)
     : lines_(lines),
       listener_(listener),
@@ -124,7 +129,7 @@ bool FeedLine::unanswered() const { return asked_ <= lines_.node_.now() - deadli
 
 void FeedLine::supersede(const std::deque<Unsaved>::iterator& chunk) {
   ++lines_.chunks_superseded_;
-  listener_.on_chunk_answered(chunk->number, {Code::superseded, "newer chunks overtook this one"});
+  listener_.on_chunk_answered(chunk->number, {Code::superseded, "newer chunks overtook this one"}, 0us);
   unsaved_.erase(chunk);
 }
 
@@ -161,6 +166,7 @@ void FeedLine::on_battle(const Answer& answer) {
 }
 
 void FeedLine::on_news(const FeedNews& news) {
+  const Duration spare = std::exchange(spare_, 0us);
   asked_ = kNever;
   if (news.sequence == 0 && news.code != Code::ok) return end({news.code, explain(news.code)});
   if (state_ == State::opening) {
@@ -172,7 +178,8 @@ void FeedLine::on_news(const FeedNews& news) {
   if (found == unsaved_.end()) return;
   const bool saved = news.code == Code::ok;
   ++(saved ? lines_.chunks_saved_ : lines_.chunks_refused_);
-  listener_.on_chunk_answered(found->number, {news.code, saved ? "" : "the battle's stage is overloaded"});
+  listener_.on_chunk_answered(found->number, {news.code, saved ? "" : "the battle's stage is overloaded"},
+                              spare);
   unsaved_.erase(found);
   send_chunks();
 }

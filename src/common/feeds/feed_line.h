@@ -27,6 +27,7 @@ class FeedLines {
   void receive(const Answer& answer);
   void receive(const FeedNews& news);
   void receive(const FeedRung& news);
+  void receive(const FeedSpare& news);
 
  private:
   friend class FeedLine;
@@ -50,7 +51,8 @@ class FeedLine {
    public:
     virtual ~Listener() = default;
     virtual void on_opened() = 0;
-    virtual void on_chunk_answered(uint32_t number, const Error& answer) = 0;
+    // See protocol::ChunkAnswer for `spare`.
+    virtual void on_chunk_answered(uint32_t number, const Error& answer, Duration spare) = 0;
     // The highest rung that the host's picture is now needed for.
     virtual void on_rung(size_t rung) = 0;
     virtual void on_ended(const Error& why) = 0;
@@ -111,6 +113,8 @@ class FeedLine {
   Media media_;
   // What the listener was last told.
   size_t rung_ = kRungs - 1;
+  // For the next answer.
+  Duration spare_{};
   std::deque<Unsaved> unsaved_;
   uint64_t last_sequence_ = 0;
   uint64_t sent_sequence_ = 0;

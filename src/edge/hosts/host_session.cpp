@@ -81,8 +81,8 @@ void HostSession::on_opened() {
                             line_.since()});
 }
 
-void HostSession::on_chunk_answered(uint32_t number, const Error& answer) {
-  say(protocol::ChunkAnswer{number, answer.code, answer.message});
+void HostSession::on_chunk_answered(uint32_t number, const Error& answer, Duration spare) {
+  say(protocol::ChunkAnswer{number, answer.code, answer.message, static_cast<uint16_t>(spare / 1ms)});
 }
 
 void HostSession::on_rung(size_t rung) { say(feed_size_for(line_.media(), rung)); }
@@ -113,7 +113,7 @@ void HostSession::forward(protocol::Chunk chunk) {
     check(chunk.chunk);
   } catch (const Refusal& refusal) {
     hub_.lines.count_refusal();
-    return on_chunk_answered(chunk.number, refusal.error());
+    return on_chunk_answered(chunk.number, refusal.error(), 0us);
   }
   line_.send(chunk.number, std::move(chunk.chunk));
 }

@@ -19,7 +19,8 @@ std::optional<Bytes> Chunker::next(protocol::FeedSize size, const std::stop_toke
   // A chunk that leaves sooner than those before would have the stage drop its slack, and then miss a cut.
   making_ = std::min<Duration>(std::max(took, making_ - period / 200), period * 9 / 10);
   sleep_until(take->beat + making_, stop);
-  beat_ = take->beat + period;
+  stepping_.advise(take->beat, spare_.exchange(0us));
+  beat_ = take->beat + period + stepping_.take(take->beat, take->leeway);
   return chunk;
 }
 

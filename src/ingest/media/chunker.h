@@ -1,5 +1,6 @@
 #pragma once
 
+#include "contracts/protocol/stepping.h"
 #include "ingest/media/chunk_encoder.h"
 
 namespace duelcast::ingest {
@@ -13,6 +14,8 @@ class Chunker {
 
   // Nothing if the source gives nothing.
   std::optional<Bytes> next(protocol::FeedSize size, const std::stop_token& stop);
+  // From the answer to a chunk, on any thread.
+  void advise(Duration spare) { spare_ = spare; }
 
  private:
   Source& source_;
@@ -21,6 +24,8 @@ class Chunker {
   ChunkEncoder encoder_;
   Index index_ = 0;
   Time beat_ = steady_now();
+  std::atomic<Duration> spare_{};
+  protocol::Stepping stepping_;
   // From its beat to its leaving.
   Duration making_{};
   // Of the battle's frames. It falls while the processor is too slow, so that the sound goes on.

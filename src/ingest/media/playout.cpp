@@ -128,9 +128,18 @@ std::optional<Time> Playout::await_beat(Lock& lock, const Order& order, const st
   return steady_now() > beat + order.media.segment() ? steady_now() : beat;
 }
 
+int64_t Playout::backlog_at(Time beat) const {
+  return samples_in(beat.time_since_epoch() - timing().delay) - head_;
+}
+
 int64_t Playout::steer(Time beat, int64_t length) {
-  const int64_t backlog = samples_in(beat.time_since_epoch() - timing().delay) - (head_ + length);
+  const int64_t backlog = backlog_at(beat) - length;
   if (std::abs(backlog) <= kSlack) return length;
+  if (const int64_t pause = flowing_ && backlog <= kLongestBacklog ? tape_.quiet(head_, backlog) : 0;
+      pause > kSlack) {
+    head_ += pause;
+    return length;
+  }
   if (flowing_ && backlog <= kLongestBacklog) return length + (backlog > 0 ? length : -length) / kBend;
   head_ += backlog;
   return length;
@@ -170,6 +179,7 @@ std::optional<Take> Playout::take(const Order& order, const std::stop_token& sto
     ++stream_->options_.troubles->sound_gaps;
   const sound::Samples heard = tape_.read(head_, used);
   head_ += used;
+  const Duration leeway = time_of(kLongestBacklog * 3 / 4 - backlog_at(*beat));
   const auto frames = pick_frames(end - period, period, order.frames);
   if (shown_ && !fitter_) fitter_.emplace(stream_->video_->posture);
   lock.unlock();
@@ -177,7 +187,7 @@ std::optional<Take> Playout::take(const Order& order, const std::stop_token& sto
   span_.resize(sound::span_size(order.media));
   std::shift_left(span_.begin(), span_.end(), length);
   std::ranges::copy(stretched(heard, length), span_.end() - length);
-  Take take{{}, span_, *beat};
+  Take take{{}, span_, *beat, leeway};
   for (const auto& frame : frames)
     add_to_clip(take.pictures, frame ? fitter_->fit(frame, order.bounds) : black());
   return take;

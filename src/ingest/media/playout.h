@@ -11,8 +11,8 @@ namespace duelcast::ingest {
 //
 // One rule times picture and sound, at every segment duration: a take ends at the sender's time that lies a
 // *delay* before its beat, and the delay is the worst lateness of the stream's recent packets. Sound leads.
-// While it flows, the delay changes only by playing a little faster or slower, or by skipping a long backlog,
-// and a frame that has not come in time is simply not shown yet.
+// While it flows, the delay changes only by playing a little faster or slower, by shortening a pause or by
+// skipping a long backlog, and a frame that has not come in time is simply not shown yet.
 class Playout final : public Source {
  public:
   explicit Playout(std::shared_ptr<LiveStream> stream, Time since = steady_now());
@@ -49,6 +49,8 @@ class Playout final : public Source {
   Time starts_at() const;
   // Gives the beat, or nothing if there will be no take.
   std::optional<Time> await_beat(Lock& lock, const Order& order, const std::stop_token& stop);
+  // The samples that are due by then, and have not been given.
+  int64_t backlog_at(Time beat) const;
   // Gives the number of samples that the next take is to use up.
   int64_t steer(Time beat, int64_t length);
   std::vector<std::shared_ptr<const AVFrame>> pick_frames(Duration from, Duration length, size_t count);

@@ -47,6 +47,8 @@ struct Take {
   sound::Samples sound;
   // The order's, or a later one if a live source had to wait for its sender.
   Time beat{};
+  // The next beat may be so much more than a segment duration away, with no break in the sound.
+  Duration leeway{};
 };
 
 // A picture of another size replaces those before it, since a chunk has one size.

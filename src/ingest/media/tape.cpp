@@ -6,6 +6,8 @@ namespace duelcast::ingest {
 namespace {
 
 constexpr int64_t kLongestTape = 20 * sound::kSampleRate;
+// 40 dB below full scale.
+constexpr int kQuiet = 328;
 
 }  // namespace
 
@@ -26,6 +28,13 @@ sound::Samples Tape::read(int64_t place, int64_t count) {
     std::copy_n(samples_.begin(), there, samples.begin() + (front_ - place));
   forget_before(place + count);
   return samples;
+}
+
+int64_t Tape::quiet(int64_t place, int64_t most) const {
+  if (most <= 0 || !covers(place)) return 0;
+  const auto first = samples_.begin() + (place - front_);
+  const auto loud = [](int16_t sample) { return std::abs(sample) > kQuiet; };
+  return std::find_if(first, first + std::min(most, end() - place), loud) - first;
 }
 
 void Tape::forget_before(int64_t place) {

@@ -13,6 +13,8 @@ class Tape {
   void write(const SoundPiece& piece);
   // With silence where there is nothing. All before their end is forgotten.
   sound::Samples read(int64_t place, int64_t count);
+  // How many samples in a row are too quiet to be missed, from that place on and up to `most`.
+  int64_t quiet(int64_t place, int64_t most) const;
 
   bool empty() const { return samples_.empty(); }
   bool reaches(int64_t place) const { return !empty() && end() >= place; }

@@ -25,6 +25,7 @@ class Sender::Airing final : stage::FeedLine::Listener, public std::enable_share
  private:
   struct Maker {
     std::atomic<size_t> rung = kRungs - 1;
+    std::atomic<Duration> spare{};
     std::jthread thread;
   };
 
@@ -35,26 +36,30 @@ class Sender::Airing final : stage::FeedLine::Listener, public std::enable_share
     sender_.since_ = std::max(sender_.since_, line.since());
     spdlog::info("host {} is on air in {}", sender_.grant_.host, to_string(line.battle()));
     maker_ = std::make_shared<Maker>();
-    maker_->thread = std::jthread([media, &rung = maker_->rung, stream = sender_.stream_,
-                                   weak = weak_from_this(), post = sender_.surroundings_.post,
-                                   troubles = sender_.surroundings_.troubles](const std::stop_token& stop) {
-      try {
-        Playout playout(stream);
-        Chunker chunker(playout, media, troubles);
-        while (const auto chunk = chunker.next(feed_size_for(media, rung), stop)) {
-          post([weak, chunk] {
-            if (const auto self = weak.lock(); self && self->line.open()) self->line.send(0, *chunk);
-          });
-        }
-      } catch (const Refusal& refusal) {
-        stream->end(refusal.error());
-      } catch (const std::bad_alloc&) {
-        stream->end({Code::overloaded, "there is no memory for the stream"});
-      }
-    });
+    maker_->thread =
+        std::jthread([media, &rung = maker_->rung, &spare = maker_->spare, stream = sender_.stream_,
+                      weak = weak_from_this(), post = sender_.surroundings_.post,
+                      troubles = sender_.surroundings_.troubles](const std::stop_token& stop) {
+          try {
+            Playout playout(stream);
+            Chunker chunker(playout, media, troubles);
+            while (const auto chunk = chunker.next(feed_size_for(media, rung), stop)) {
+              chunker.advise(spare.exchange(0us));
+              post([weak, chunk] {
+                if (const auto self = weak.lock(); self && self->line.open()) self->line.send(0, *chunk);
+              });
+            }
+          } catch (const Refusal& refusal) {
+            stream->end(refusal.error());
+          } catch (const std::bad_alloc&) {
+            stream->end({Code::overloaded, "there is no memory for the stream"});
+          }
+        });
   }
 
-  void on_chunk_answered(uint32_t /*number*/, const Error& /*answer*/) override {}
+  void on_chunk_answered(uint32_t /*number*/, const Error& /*answer*/, Duration spare) override {
+    maker_->spare = spare;
+  }
   void on_rung(size_t rung) override { maker_->rung = rung; }
 
   void on_ended(const Error& why) override {

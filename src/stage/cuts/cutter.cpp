@@ -75,7 +75,14 @@ void Cutter::on_cut(const Staged& staged) {
 }
 
 void Cutter::on_chunk(const Staged& staged, Seat seat) {
-  clocks_.at(staged.serial()).arrived[seat] = term_.node.now();
+  Clock& clock = clocks_.at(staged.serial());
+  const Time now = clock.arrived[seat] = term_.node.now();
+  const SeatQueue& queue = staged.timeline.seats[seat];
+  const Time cut = Term::tick_from(clock.slot) + staged.period() * (std::ssize(queue.waiting) - 1);
+  const Duration spare =
+      clock.slack[seat].take(now, queue.feed.id, queue.sequence, staged.period(), cut - now);
+  if (spare > 0us)
+    term_.services.feeds.send(queue.feed.edge, FeedSpare{queue.feed.id, static_cast<uint16_t>(spare / 1ms)});
 }
 
 void Cutter::propose_cut(const Staged& staged, Clock& clock) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "stage/close/voting_clock.h"
+#include "stage/cuts/chunk_slack.h"
 #include "stage/lanes/scorer.h"
 
 namespace duelcast::stage {
@@ -34,6 +35,7 @@ class Cutter : public Observer {
     // By seat: when the newest chunk came, and for how many cuts in a row one was to spare.
     std::array<Time, kSeats> arrived{};
     std::array<uint8_t, kSeats> spare{};
+    std::array<ChunkSlack, kSeats> slack;
   };
 
   // Null unless the battle is voting.
