@@ -10,28 +10,43 @@ const BLANK = 8;
  * @param {import("./show.js").Show | undefined} show
  */
 export function drawPreview(canvas, show) {
-  const [video, playing, seen] = [show?.screen?.video, show?.screen?.showing, show?.seen];
-  canvas.hidden = seen === playing;
-  const context = !canvas.hidden && canvas.getContext("2d");
-  if (!context || !video || !playing || !seen) return;
-  const [width, height] = [video.videoWidth, video.videoHeight];
+  const [screen, seen] = [show?.screen, show?.seen];
+  const needed = seen?.phase === "voting" && (seen !== screen?.showing || !canvas.hidden);
+  canvas.hidden = true;
+  if (!needed || !screen || !globalThis.VideoFrame || screen.video.readyState < screen.video.HAVE_CURRENT_DATA) return;
+  // The video's clock can be a few frames from its picture, so the pixels and their layout come from one frame.
+  const frame = new VideoFrame(screen.video);
+  const playing = screen.segmentAt(frame.timestamp / 1e6);
+  if (playing && playing.layout.focus !== seen.layout.focus) rearrange(canvas, frame, playing, seen.layout.focus);
+  frame.close();
+}
+
+/**
+ * @param {HTMLCanvasElement} canvas
+ * @param {VideoFrame} frame
+ * @param {import("./client/messages.js").Segment} playing The frame's.
+ * @param {number} focus
+ */
+function rearrange(canvas, frame, playing, focus) {
+  const [width, height] = [frame.displayWidth, frame.displayHeight];
   // This also clears it.
-  Object.assign(canvas, { width, height });
+  Object.assign(canvas, { width, height, hidden: false });
+  const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
   const strip = STRIPS[playing.layout.size % STRIPS.length];
   /** @param {import("./client/layouts.js").Rect} tile */
   const pictureOf = (tile) =>
     [tile.x * width, tile.y * height, tile.width * width, tile.height * height - strip].map(Math.round);
   const sources = tilesOf(playing);
-  for (const tile of tilesOf(seen)) {
+  for (const tile of tilesOf({ ...playing, layout: { ...playing.layout, focus } })) {
     const source = sources.find(({ seat }) => seat === tile.seat);
     if (!source) continue;
     const [[x, y, w, h], [toX, toY, toW, toH]] = [pictureOf(source), pictureOf(tile)];
     const scale = Math.max(toW / w, toH / h);
     const [cropW, cropH] = [toW / scale, toH / scale];
-    context.drawImage(video, x + (w - cropW) / 2, y + (h - cropH) / 3, cropW, cropH, toX, toY, toW, toH);
+    context.drawImage(frame, x + (w - cropW) / 2, y + (h - cropH) / 3, cropW, cropH, toX, toY, toW, toH);
     // The name keeps its size. A small tile may lie over the last third of the picture's width.
     const named = Math.min(w, toW, (width * 2) / 3) - BLANK;
-    context.drawImage(video, x + 2, y + h + strip / 2, 1, 1, toX, toY + toH, toW, strip + 1);
-    context.drawImage(video, x, y + h, named, strip, toX, toY + toH, named, strip);
+    context.drawImage(frame, x + 2, y + h + strip / 2, 1, 1, toX, toY + toH, toW, strip + 1);
+    context.drawImage(frame, x, y + h, named, strip, toX, toY + toH, named, strip);
   }
 }

@@ -67,8 +67,12 @@ export class Screen {
 
   /** The segment on the screen, which in a stall is the last one before it. */
   get showing() {
-    const now = this.video.currentTime + 1e-6;
-    return this.#segments.findLast(({ index }) => index * this.period <= now);
+    return this.segmentAt(this.video.currentTime);
+  }
+
+  /** @param {number} seconds On the video's clock. */
+  segmentAt(seconds) {
+    return this.#segments.findLast(({ index }) => index * this.period <= seconds + 1e-6);
   }
 
   /** The browser has refused to play, or something outside the page has paused it. */

@@ -112,7 +112,7 @@ test("a tap shows at once, and the grid replaces a big tile whose host has left"
   const busy = await page.$eval('#tiles [data-seat="2"]', async (tile) => {
     tile.click();
     await new Promise(requestAnimationFrame);
-    return tile.ariaBusy;
+    return document.querySelector('#tiles [data-seat="2"]').ariaBusy;
   });
   assert.equal(busy, "true");
   await page.waitForSelector('#tiles [data-seat="2"][aria-label="Show everyone"]');

@@ -16,7 +16,7 @@ class SlotDrift {
   // For a crowd of so many among `all` of an edge's runs: twice its share of the period. An edge may turn
   // slow at any time, so this does not go by its load.
   static Duration spread(Duration period, int64_t crowd, int64_t all) {
-    return std::min(2 * period * crowd / all, period - kLeeway);
+    return std::min(2 * period * crowd / std::max(all, kFewestRuns), period - kLeeway);
   }
 
   // A picture has waited so long for its slot. True once a round is complete, which `aim` must then end.
@@ -44,6 +44,8 @@ class SlotDrift {
   using Span = std::chrono::duration<int32_t, std::micro>;
   // What the beat adds to a wait at most.
   static constexpr Duration kLeeway = 2 * Beat::kMoment;
+  // An edge with fewer may soon have so many.
+  static constexpr int64_t kFewestRuns = 512;
   static constexpr int kGainsOneIn = 25;
 
   Span least_wait_ = Span::max();

@@ -558,8 +558,7 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, Feed& fro
 void Run::note_wait(Duration waited) {
   const Duration period = media().segment();
   if (!drift_.note(waited, period)) return;
-  const Duration spread =
-      audience_.crowded() ? SlotDrift::spread(period, battle_.use_count(), audience_.runs()) : 0us;
+  const Duration spread = SlotDrift::spread(period, battle_.use_count(), audience_.runs());
   drift_.aim(slot_, outlet_.beat(), spread, spread * turn_ / UINT8_MAX);
 }
 
