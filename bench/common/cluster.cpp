@@ -9,6 +9,10 @@ namespace {
 
 constexpr size_t kOpenCalls = 32;
 
+std::filesystem::path new_folder() {
+  return std::filesystem::absolute(fmt::format("cluster-{:x}", tools::random_number()));
+}
+
 }  // namespace
 
 std::filesystem::path binary() {
@@ -17,10 +21,18 @@ std::filesystem::path binary() {
 }
 
 Cluster::Cluster(const FleetShape& shape, const Settings& settings, bool tls)
-    : folder_(std::filesystem::absolute(fmt::format("cluster-{:x}", tools::random_number()))),
-      nodes_(std::make_unique<LocalCluster>(LocalCluster::Options{
-          .folder = folder_, .binary = binary(), .shape = shape, .settings = settings, .own_tls = tls})),
-      gateway_(tls ? file().client_tls->cert : "", 1000) {
+    : Cluster(new_folder(), {.shape = shape, .settings = settings, .own_tls = tls}) {}
+
+Cluster Cluster::of(const FleetFile& planned) { return {new_folder(), {.planned = planned}}; }
+
+Cluster::Cluster(std::filesystem::path folder, LocalCluster::Options options)
+    : folder_(std::move(folder)),
+      nodes_([&] {
+        options.folder = folder_;
+        options.binary = binary();
+        return std::make_unique<LocalCluster>(options);
+      }()),
+      gateway_(options.own_tls ? file().client_tls->cert : "", 1000) {
   gateway_.set_edges(file().edge_urls());
 }
 

@@ -13,6 +13,7 @@ class Cluster {
  public:
   // Runs in a new folder under the current one.
   explicit Cluster(const FleetShape& shape, const Settings& settings = {}, bool tls = false);
+  static Cluster of(const FleetFile& planned);
   Cluster(const Cluster&) = delete;
   Cluster& operator=(const Cluster&) = delete;
   ~Cluster();
@@ -30,6 +31,8 @@ class Cluster {
   std::map<Role, double> cpu_s();
 
  private:
+  Cluster(std::filesystem::path folder, LocalCluster::Options options);
+
   std::filesystem::path folder_;
   std::unique_ptr<LocalCluster> nodes_;
   tools::Gateway gateway_;

@@ -38,7 +38,8 @@ void pin(pid_t thread, Core core) {
     const Core use = at == kAll.size() / 2       ? Core::server
                      : at == kAll.size() / 2 + 1 ? Core::path
                                                  : Core::others;
-    if (use == core || (core == Core::others_and_path && use != Core::server)) CPU_SET(kAll[at], &chosen);
+    if (use == core || core == Core::all || (core == Core::others_and_path && use != Core::server))
+      CPU_SET(kAll[at], &chosen);
   }
   if (sched_setaffinity(thread, sizeof chosen, &chosen) != 0)
     throw std::runtime_error("this benchmark needs more cores");

@@ -9,7 +9,7 @@
 namespace duelcast::bench {
 
 // Of the cores that this process started with, one is for the measured servers, and one for a network's path.
-enum class Core : uint8_t { server, path, others, others_and_path };
+enum class Core : uint8_t { server, path, others, others_and_path, all };
 // 0 is this thread. Threads that it starts later follow it.
 void pin(pid_t thread, Core core);
 

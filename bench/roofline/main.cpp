@@ -14,6 +14,10 @@ Report run(std::span<char* const> words) {
       {"thin", thin_sends},
       {"tls", tls_sends},
       {"phone", phone_sends},
+      {"lone-vote", lone_votes},
+      {"batched-vote", batched_votes},
+      {"chunk", chunks},
+      {"crossings", crossings},
   };
   return run_parts(parts, words);
 }

@@ -31,6 +31,7 @@ void throw_if_one_died(Children& children) {
 }  // namespace
 
 FleetFile LocalCluster::plan(const Options& options) {
+  if (options.planned) return *options.planned;
   FleetFile file{.settings = options.settings,
                  .secrets = Secrets::generate(),
                  .client_tls = options.client_tls,

@@ -25,6 +25,8 @@ class LocalCluster {
     std::optional<Webhook> webhook;
     // TLS to clients and between nodes, with a self-signed certificate in the folder.
     bool own_tls = false;
+    // In place of all those.
+    std::optional<FleetFile> planned;
 
     // A fleet file in place of the folder's, and the nodes of it that run here.
     std::filesystem::path fleet;

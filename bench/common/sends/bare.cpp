@@ -1,5 +1,7 @@
-// The floor: a loop that writes ready frames to its sockets, and does nothing else.
+// The floor: a loop that writes ready frames to its sockets, answers what is as long as a vote, and does
+// nothing else.
 #include <fcntl.h>
+#include <sys/epoll.h>
 #include <sys/sendfile.h>
 
 #include <csignal>
@@ -9,6 +11,7 @@
 #include "base/files.h"
 #include "client/net/network.h"
 #include "common/process.h"
+#include "contracts/protocol/frame.h"
 #include "contracts/protocol/frame_reader.h"
 #include "demo/gateway.h"
 #include "fleet/self_signed.h"
@@ -30,8 +33,9 @@ class Listening : public Talk {
   void tick(Line& line) override {
     if (!request_.empty()) line.send(std::exchange(request_, {}));
   }
+  bool seated() const override { return request_.empty(); }
   void received(Line& line, std::span<char> bytes) override {
-    while (const auto message = frames_.next(bytes, SIZE_MAX)) line.got_segment(message->payload);
+    while (const auto message = frames_.next(bytes, SIZE_MAX)) line.got_message(message->payload);
   }
 
  private:
@@ -39,7 +43,7 @@ class Listening : public Talk {
   FrameReader frames_{FrameReader::From::server};
 };
 
-// The loop reads nothing from seated viewers, so signals tell it when they rest.
+// The loop understands nothing from seated viewers, so signals tell it when they rest.
 volatile std::sig_atomic_t resting = 1;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
 class BareLoop {
@@ -66,6 +70,7 @@ class BareLoop {
     Time due = client::steady_now();
     for (size_t turn = 0;;) {
       accept_until(due += period / std::ssize(shares_));
+      answer_votes();
       if (resting != 0) continue;
       for (auto& [layout, readers] : shares_[turn % shares_.size()])
         send_to_all(readers, frames.at(turn / shares_.size()).at(layout));
@@ -106,8 +111,24 @@ class BareLoop {
     }
     if (said.empty()) return false;
     const auto layout = wire::Reader({said.data(), said.size()}).get<Layout>();
+    epoll_event event{EPOLLIN, {.fd = reader.socket}};
+    if (!reader.tls) epoll_ctl(voters_.get(), EPOLL_CTL_ADD, reader.socket, &event);
     shares_[tools::random_number() % shares_.size()][layout].push_back(std::move(reader));
     return true;
+  }
+
+  void answer_votes() const {
+    constexpr size_t kMaskedHeaderBytes = 6;
+    static const size_t kVoteBytes = kMaskedHeaderBytes + protocol::encode(protocol::CastVote{}).size();
+    static const std::string kAnswer = protocol::framed(protocol::VoteAnswers{{{0, {Verdict::counted, 0}}}});
+    std::array<epoll_event, 4096> events;
+    std::array<char, 4096> buffer;
+    const int ready = epoll_wait(voters_.get(), events.data(), events.size(), 0);
+    for (const epoll_event& event : std::span(events).first(std::max(ready, 0))) {
+      const ssize_t size = recv(event.data.fd, buffer.data(), buffer.size(), MSG_DONTWAIT);
+      for (size_t votes = std::max<ssize_t>(size, 0) / kVoteBytes; votes > 0; --votes)
+        put(event.data.fd, kAnswer);
+    }
   }
 
   void send_to_all(std::span<Reader> readers, const Frame& frame) const {
@@ -130,6 +151,7 @@ class BareLoop {
   std::filesystem::path folder_;
   bool from_files_;
   TlsContext tls_;
+  Descriptor voters_{epoll_create1(EPOLL_CLOEXEC)};
   std::list<Reader> unnamed_;
   std::vector<std::map<Layout, std::vector<Reader>>> shares_;
 };

@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "client/net/network.h"
 #include "client/net/polled_socket.h"
+#include "client/net/upgrade.h"
 #include "common/media/synthetic/frames.h"
 #include "common/media/tracks.h"
 #include "demo/gateway.h"
@@ -75,6 +76,7 @@ class Crowd::Thread {
         tick.key() += service_.media.segment();
         ticks_.insert(std::move(tick));
       }
+      vote(now);
       if (!read()) std::this_thread::sleep_for(kPollEvery);
     }
   }
@@ -105,6 +107,21 @@ class Crowd::Thread {
       require(std::exchange(next, index + 1).value_or(index) == index, "a run has a gap");
       ++thread.crowd_.segments_;
     }
+    void got_message(std::string_view message) override {
+      if (message.at(0) == Segment::kType) got_segment(message);
+      if (message[0] != protocol::VoteAnswers::kType) return;
+      for (const auto& [tag, answer] : wire::decode<protocol::VoteAnswers>(message.substr(1)).items) {
+        require(answer.verdict == Verdict::counted, "a vote was not counted");
+        ++thread.crowd_.answers_;
+      }
+    }
+    void vote(load::Random& random) {
+      if (!talk->seated()) return;
+      const protocol::CastVote vote{++tag, thread.service_.battle, {random.next(), random.next()}};
+      std::string frame;
+      client::append_masked_frame(frame, Opcode::binary, protocol::encode(vote), random.next());
+      send(frame);
+    }
 
     Thread& thread;
     Layout layout;
@@ -112,6 +129,7 @@ class Crowd::Thread {
     std::unique_ptr<Talk> talk;
     std::optional<Index> next;
     std::string unsent;
+    uint16_t tag = 0;
     bool resting = false;
   };
 
@@ -120,6 +138,13 @@ class Crowd::Thread {
     epoll_event event{EPOLLIN, {&viewer}};
     require(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, viewer.stream.descriptor(), &event) == 0, "epoll is full");
     ticks_.emplace(now + kPollEvery, &viewer);
+  }
+
+  void vote(Time now) {
+    const double seconds = to_seconds(now - std::exchange(voted_, now));
+    for (votes_due_ += seconds * crowd_.votes_per_s_ * static_cast<double>(viewers_.size()); votes_due_ >= 1;
+         --votes_due_)
+      viewers_[random_.below(viewers_.size())].vote(random_);
   }
 
   // Returns whether more may be waiting.
@@ -150,6 +175,9 @@ class Crowd::Thread {
   Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
   std::deque<Viewer> viewers_;
   std::multimap<Time, Viewer*> ticks_;
+  load::Random random_{tools::random_number()};
+  Time voted_ = client::steady_now();
+  double votes_due_ = 0;
   std::vector<char> buffer_ = std::vector<char>(256 * 1024);
 };
 

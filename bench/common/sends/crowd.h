@@ -26,6 +26,8 @@ class Talk {
     virtual ~Line() = default;
     virtual void send(std::string_view bytes) = 0;
     virtual void got_segment(std::string_view segment) = 0;
+    // A message of the viewers' protocol, of any type.
+    virtual void got_message(std::string_view message) = 0;
   };
 
   virtual ~Talk() = default;
@@ -33,6 +35,8 @@ class Talk {
   virtual void tick(Line& line) = 0;
   // In place of the ticks while the crowd rests. The connection stays open.
   virtual void rest(Line& /*line*/) {}
+  // Whether it may send the viewers' messages.
+  virtual bool seated() const { return false; }
   virtual void received(Line& line, std::span<char> bytes) = 0;
 };
 
@@ -45,6 +49,8 @@ struct Service {
   std::filesystem::path certificate;
   // The IPv4 address that viewers connect from, or 0 for any on loopback.
   uint32_t source = 0;
+  // Of the votes.
+  BattleId battle{};
 };
 
 // Checks that every viewer gets a gapless run of whole, valid segments in its layout.
@@ -56,6 +62,10 @@ class Crowd {
 
   // Each viewer follows at its next tick.
   void set_resting(bool resting) { resting_ = resting; }
+  // Of each viewer, at random times.
+  void set_votes_per_s(double votes) { votes_per_s_ = votes; }
+  // The votes that were answered as counted.
+  uint64_t answers() const { return answers_; }
   // Throws if a viewer has met a wrong answer.
   uint64_t segments();
 
@@ -64,7 +74,9 @@ class Crowd {
 
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> resting_ = false;
+  std::atomic<double> votes_per_s_ = 0;
   std::atomic<uint64_t> segments_ = 0;
+  std::atomic<uint64_t> answers_ = 0;
   std::vector<std::future<void>> threads_;
 };
 

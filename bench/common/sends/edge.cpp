@@ -23,12 +23,11 @@ class Watching : public Talk {
     if (std::exchange(joined_, false)) say(line, protocol::Leave{});
   }
 
+  bool seated() const override { return joined_; }
   void received(Line& line, std::span<char> bytes) override {
     if (upgrade_) open(line, bytes);
     if (upgrade_) return;
-    while (const auto message = frames_.next(bytes, SIZE_MAX)) {
-      if (message->payload.at(0) == Segment::kType) line.got_segment(message->payload);
-    }
+    while (const auto message = frames_.next(bytes, SIZE_MAX)) line.got_message(message->payload);
   }
 
  private:
@@ -78,7 +77,7 @@ void with_edge(const Case& setup, const std::function<void(const Side&, const Pa
   const auto edge = client::Address::resolve(cluster.file().edge_urls().at(0));
   const auto talk = [&](Layout layout) { return std::make_unique<Watching>(edge, keys, battle, layout); };
   const std::filesystem::path certificate = setup.tls ? cluster.file().client_tls->cert : "";
-  use({cluster.nodes().pid("edge0"), {edge.endpoint, media, talk, certificate, setup.source}},
+  use({cluster.nodes().pid("edge0"), {edge.endpoint, media, talk, certificate, setup.source, battle}},
       [&](Duration span) { cluster.gateway().run_until([] { return false; }, span); });
 }
 
