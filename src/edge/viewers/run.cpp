@@ -205,7 +205,6 @@ void Run::settle_target(Time now) {
 
 // Once a mixer has taken the target on, the old layout is made again only if the target's segment is late.
 Time Run::rests_until() const {
-  if (chain_.stream() != nullptr && chain_.stream()->current()) return kNever;
   const bool leaving = started_ && target_.stream() != nullptr && target_.stream()->current();
   return leaving ? needed_at_ - kPlayerBuffer + deadline::kLateUpstream : Time();
 }
@@ -351,7 +350,8 @@ Time Run::step(Time now) {
     while (wake == now && !over_);
     wake = std::min(wake, bridges_due);
     const Time rest = rests_until();
-    current_.set_interest({1, !can_shrink(current_.layout(), size_.automatic() != nullptr), now < rest});
+    const bool resting = now < rest || (chain_.stream() != nullptr && chain_.stream()->current());
+    current_.set_interest({1, !can_shrink(current_.layout(), size_.automatic() != nullptr), resting});
     if (now < rest) wake = std::min(wake, rest);
     if (outlet_.transit().overlapping()) wake = std::min(wake, now + media().segment() / kLooksInPeriod);
   }
