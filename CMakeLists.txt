@@ -50,6 +50,15 @@ endfunction()
 include(cmake/libraries.cmake)
 target_compile_definitions(duelcast_base PUBLIC DUELCAST_VERSION="${PROJECT_VERSION}")
 
+# The lean encoder's core is built twice, and the program chooses by its CPU.
+set(lean_core src/common/media/h264/lean/core)
+set_source_files_properties(${lean_core}/avx2.cpp ${lean_core}/portable.cpp PROPERTIES
+  SKIP_UNITY_BUILD_INCLUSION ON COMPILE_OPTIONS -Wno-psabi)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set_property(SOURCE ${lean_core}/avx2.cpp APPEND PROPERTY COMPILE_OPTIONS
+    -march=x86-64-v3 -fno-tree-vectorize $<$<NOT:$<BOOL:${DUELCAST_SANITIZE}>>:-O3>)
+endif()
+
 # The build of libsrt that Debian's FFmpeg loads too.
 find_library(SRT_LIBRARY srt-gnutls REQUIRED)
 target_link_libraries(duelcast_ingest PRIVATE ${SRT_LIBRARY})

@@ -11,7 +11,7 @@ install(CODE "
   include([[${CMAKE_CURRENT_LIST_DIR}/docs.cmake]])")
 install(FILES docs/third-party.md DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
 # The notices of what is compiled in, since those packages need not be where the program runs.
-foreach(package fonts-inter fonts-noto-core fonts-unifont fonts-wqy-microhei libcli11-dev libboost1.81-dev)
+foreach(package fonts-inter fonts-noto-core fonts-unifont fonts-wqy-microhei libcli11-dev libsimde-dev libboost1.81-dev)
   install(FILES /usr/share/doc/${package}/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR}/licenses RENAME ${package} OPTIONAL)
 endforeach()
 install(DIRECTORY scenarios examples DESTINATION ${CMAKE_INSTALL_DATADIR}/duelcast)

@@ -69,5 +69,15 @@ set_tests_properties(a_wrong_include_is_refused PROPERTIES
   PASS_REGULAR_EXPRESSION "CMake Error.*src/edge/wrong.h may not include stage/stage.h"
   FAIL_REGULAR_EXPRESSION "base/time.h")
 
+# A second decoder for the lean encoder.
+target_link_libraries(media_test PRIVATE openh264)
+
+# The linker keeps one copy of an inline function. If that came from this file, CPUs without AVX2 would crash.
+if(NOT DUELCAST_SANITIZE)
+  add_test(NAME code_for_avx2_stays_in_its_namespace
+    COMMAND sh -c "nm -C \"$0\" >symbols && ! grep ' W ' symbols | grep -v lean::avx2::"
+      ${PROJECT_BINARY_DIR}/CMakeFiles/duelcast_common.dir/${lean_core}/avx2.cpp.o)
+endif()
+
 # Stands in for a disk with a bad sector.
 target_link_options(log_test PRIVATE -Wl,--wrap=pread)

@@ -5,6 +5,7 @@
 #include "common/media/h264/backdrop.h"
 #include "common/media/h264/bridge.h"
 #include "common/media/h264/cmaf.h"
+#include "common/media/h264/lean/encoder.h"
 #include "common/media/h264/rate_control.h"
 #include "common/media/h264/scaler.h"
 #include "common/media/h264/tile_store.h"
@@ -62,9 +63,12 @@ constexpr BridgeStep kBridgeLadder[] = {{{16, true}, 100},     {{8, true}, 74}, 
 struct VideoChain final : ChainState {
   explicit VideoChain(Effort effort) : effort(effort) {}
 
+  bool has_begun() const { return encoder || lean_encoder; }
+
   Effort effort;
-  // Null if the next frame must be a keyframe.
+  // One of these, once it has its keyframe.
   std::unique_ptr<Encoder> encoder;
+  std::unique_ptr<lean::Encoder> lean_encoder;
 };
 
 class VideoScene final : public Scene {
@@ -136,11 +140,12 @@ class VideoScene final : public Scene {
     return encode_fragment(*open_encoder(encoding), encoding, bytes, still);
   }
 
+  size_t for_frames(size_t bytes) const { return bytes - std::min(bytes, fragment_overhead(frames_)); }
+
   std::string encode_fragment(Encoder& encoder, const Encoding& encoding, size_t bytes,
                               const FrameSource& source) const {
-    return cmaf_fragment(
-        cut_->media, cut_->header.index, encoding,
-        encoder.encode(frames_, bytes - std::min(bytes, fragment_overhead(frames_)), source));
+    return cmaf_fragment(cut_->media, cut_->header.index, encoding,
+                         encoder.encode(frames_, for_frames(bytes), source));
   }
 
   // A still picture with as much text as fits. It is repeated once, since H.264 forbids two keyframes in a
@@ -175,16 +180,40 @@ class VideoScene final : public Scene {
     encoding.effort = chain.effort;
     encoding.chained = named.chained();
     const size_t bytes =
-        room * (chain.encoder ? kChainedPercent[static_cast<size_t>(chain.effort)] : step.percent) / 100;
-    if (!chain.encoder) chain.encoder = open_encoder(encoding);
-    std::string fragment = encode_fragment(*chain.encoder, encoding, bytes, [&](size_t k) {
+        room * (chain.has_begun() ? kChainedPercent[static_cast<size_t>(chain.effort)] : step.percent) / 100;
+    const FrameSource source = [&](size_t k) {
       if (detail == Detail::moving || (detail == Detail::still && k == 0))
         draw_pictures(canvas, tiles, under, k);
       return canvas;
-    });
+    };
+    std::string fragment;
+    if (chain.effort == Effort::lean && encoding.codec_version >= 5) {
+      if (!chain.has_begun()) chain.lean_encoder = std::make_unique<lean::Encoder>(encoding);
+      const lean::Segment segment{frames_, for_frames(bytes), for_frames(room),
+                                  source,  windows_of(tiles), &coded_panels_[layout.size]};
+      fragment =
+          cmaf_fragment(cut_->media, cut_->header.index, encoding, chain.lean_encoder->encode(segment));
+    } else {
+      if (!chain.has_begun()) chain.encoder = open_encoder(encoding);
+      fragment = encode_fragment(*chain.encoder, encoding, bytes, source);
+    }
     if (fragment.size() <= room) return fragment;
-    chain.encoder.reset();
+    chain = VideoChain(chain.effort);
     return std::nullopt;
+  }
+
+  std::vector<lean::Window> windows_of(const std::vector<PlacedTile>& tiles) {
+    std::vector<lean::Window> windows;
+    for (const PlacedTile& tile : tiles) {
+      if (const auto place = place_of(tile)) windows.push_back({*place, &store_.motion(tile.seat)});
+    }
+    return windows;
+  }
+
+  // Where the host's picture goes, if it has one.
+  std::optional<Rect> place_of(const PlacedTile& tile) {
+    const Clip& whole = store_.source_for(tile.seat, {0, 0, INT_MAX, INT_MAX});
+    return whole.empty() ? std::nullopt : std::optional(fitted_in(tile.picture, whole[0].bounds()));
   }
 
   static Picture under_inset(const Picture& backdrop, const std::vector<PlacedTile>& tiles) {
@@ -201,9 +230,9 @@ class VideoScene final : public Scene {
   }
 
   void draw_picture(const Picture& canvas, const PlacedTile& tile, size_t k) {
-    const Clip& whole = store_.source_for(tile.seat, {0, 0, INT_MAX, INT_MAX});
-    if (whole.empty()) return;
-    const Rect place = fitted_in(tile.picture, whole[0].bounds());
+    const auto fitted = place_of(tile);
+    if (!fitted) return;
+    const Rect place = *fitted;
     const Clip& clip = tile.shared ? store_.scaled(tile.seat, place) : store_.source_for(tile.seat, place);
     const auto shown = [&](size_t frame) { return frame * clip.size() / frames_; };
     if (k > 0 && shown(k) == shown(k - 1) && !tile.inset) return;
@@ -226,6 +255,7 @@ class VideoScene final : public Scene {
   CutPtr cut_;
   size_t frames_;
   TileStore store_;
+  std::array<lean::SharedPanel, kSizes> coded_panels_;
   std::once_flag sound_made_;
   Track sound_;
 };

@@ -51,6 +51,16 @@ const Clip& TileStore::scaled(Seat seat, Rect rect) {
   return entry.clip;
 }
 
+const lean::Motion& TileStore::motion(Seat seat) {
+  // At about this size, a block of the search covers what a macroblock of a small tile does.
+  constexpr Rect kSearched{0, 0, 200, 200};
+  Source& source = sources_[seat];
+  std::call_once(source.searched, [&] {
+    source.motion = lean::find_motion(source_for(seat, kSearched), cut_.media.frames_in(cut_.header.index));
+  });
+  return source.motion;
+}
+
 std::vector<Clip> TileStore::decode(Seat seat) const {
   const Tile& tile = cut_.tiles[seat];
   const bool held = tile.state == TileState::held;

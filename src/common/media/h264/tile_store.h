@@ -4,12 +4,12 @@
 #include <map>
 #include <mutex>
 
-#include "common/media/h264/picture.h"
+#include "common/media/h264/lean/motion.h"
 #include "contracts/model/cut.h"
 
 namespace duelcast::h264 {
 
-// The hosts' pictures for one cut. Each is decoded or scaled once, by the first thread that asks.
+// The hosts' pictures for one cut. Each is decoded, scaled or searched once, by the first thread that asks.
 class TileStore {
  public:
   explicit TileStore(const Cut& cut) : cut_(cut) {}
@@ -20,12 +20,16 @@ class TileStore {
   const Clip& source_for(Seat seat, Rect rect);
   // At the size of `rect`.
   const Clip& scaled(Seat seat, Rect rect);
+  // The seat must show a picture.
+  const lean::Motion& motion(Seat seat);
 
  private:
   struct Source {
     std::once_flag made;
     // As sent, and then each half the size of the one before.
     std::vector<Clip> levels;
+    std::once_flag searched;
+    lean::Motion motion;
   };
   struct Scaled {
     std::once_flag made;

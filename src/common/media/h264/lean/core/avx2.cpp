@@ -1,0 +1,7 @@
+#include "common/media/h264/lean/core/entries.h"
+
+namespace duelcast::h264::lean {
+
+constinit const Core kAvx2Core = LEAN_CORE::kEntries;
+
+}  // namespace duelcast::h264::lean

@@ -1,0 +1,112 @@
+#include "common/media/h264/lean/encoder.h"
+
+#include <algorithm>
+
+#include "common/media/h264/lean/slice.h"
+
+namespace duelcast::h264::lean {
+namespace {
+
+// More than noise at the finest QP can take: a word for each of its levels.
+constexpr size_t kMostWordsOfMacroblock = 384;
+
+// Deblocking reaches into the row above the first that moves, and the margins lag behind that.
+int rows_that_stay(const std::vector<Guide>& guides, int columns) {
+  const auto first_that_moves = std::ranges::find(guides, true, &Guide::moves) - guides.begin();
+  return std::max<int>(0, first_that_moves / columns - 1);
+}
+
+}  // namespace
+
+const SharedPanel::Slice& SharedPanel::at(int qp, const std::function<Slice()>& make) {
+  const std::scoped_lock lock(mutex_);
+  if (!slices_.contains(qp)) slices_[qp] = make();
+  return slices_[qp];
+}
+
+Encoder::Encoder(const Encoding& encoding)
+    : columns_(macroblocks_in(encoding.width)),
+      rows_(macroblocks_in(encoding.height)),
+      text_rows_(encoding.sharp_rows / 16),
+      budget_(encoding.finest, columns_ * (rows_ - text_rows_), encoding.chained),
+
+      fingerprints_(encoding.chained ? columns_ * rows_ : 0) {}
+
+std::vector<std::string> Encoder::encode(const Segment& segment) {
+  const bool first = since_keyframe_ == 0;
+  std::vector<std::string> encoded = encode_once(segment);
+  while (first && budget_.start_over()) {
+    since_keyframe_ = 0;
+    encoded = encode_once(segment);
+  }
+  return encoded;
+}
+
+std::vector<std::string> Encoder::encode_once(const Segment& segment) {
+  Picture picture = segment.source(0);
+  budget_.begin_segment(segment.aim, segment.most, novelty_of(segment.windows, segment.frames));
+  std::vector<Guide> guides = guides_for(picture.bounds(), segment.windows);
+  mark_redrawn(picture, guides, fingerprints_);
+  std::vector<Macroblock> macroblocks((columns_ + 1) * (rows_ + 1) + 1);
+  const auto words = std::make_unique_for_overwrite<uint32_t[]>(guides.size() * kMostWordsOfMacroblock);
+  Job job{
+      .source = &picture, .guides = guides.data(), .macroblocks = macroblocks.data(), .words = words.get()};
+
+  OwnedFrame next;
+  std::vector<std::string> encoded;
+  for (; job.k < segment.frames; ++job.k, ++since_keyframe_) {
+    if (job.k > 0) picture = segment.source(job.k);
+    // Two frames take turns, so from the third on each has the rows that stay.
+    if (job.k == 2) job.kept_rows = rows_that_stay(guides, columns_);
+    if (next.luma == nullptr) next = OwnedFrame(columns_, rows_);
+    job.decoded = next;
+    if (since_keyframe_ == 0) {
+      encoded.push_back(encode_keyframe(job, *segment.panel));
+    } else {
+      job.reference = &latest_;
+      job.text_rows = text_rows_;
+      encoded.push_back(encode_slice(job, {}));
+    }
+    std::swap(latest_, next);
+  }
+  return encoded;
+}
+
+// Nothing is predicted or deblocked across its two slices, so each is coded as a picture of its own.
+std::string Encoder::encode_keyframe(Job job, SharedPanel& shared) {
+  const Picture& whole = *job.source;
+  const Census census = core().count_levels(whole, text_rows_, rows_);
+  budget_.plan_text(core().count_levels(whole, 0, text_rows_), census);
+  const SharedPanel::Slice& panel = shared.at(budget_.text_qp(), [&, top = job]() mutable {
+    SharedPanel::Slice slice{.decoded = OwnedFrame(columns_, text_rows_)};
+
+    top.decoded = slice.decoded;
+    top.qp = budget_.text_qp();
+
+    slice.unit = slice_unit(top, 0, core().code_slice(top).bytes);
+    return slice;
+  });
+  budget_.plan_keyframe(panel.unit.size(), census);
+
+  const Frame decoded = job.decoded;
+  const Picture rest = whole.part({0, 16 * text_rows_, whole.width(), whole.height() - 16 * text_rows_});
+  job.source = &rest;
+  job.decoded = rows_from(decoded, text_rows_);
+  job.first_macroblock = columns_ * text_rows_;
+  job.guides += job.first_macroblock;
+  std::string units = encode_slice(job, panel.unit);
+  copy_to_top(decoded, panel.decoded);
+  return units;
+}
+
+std::string Encoder::encode_slice(Job job, const std::string& above) {
+  for (;;) {
+    job.qp = budget_.qp();
+    job.text_qp = budget_.text_qp();
+    const SliceSize size = core().code_slice(job);
+    std::string units = above + slice_unit(job, since_keyframe_, size.bytes);
+    if (budget_.take({units.size(), above.size() + size.text_bytes})) return units;
+  }
+}
+
+}  // namespace duelcast::h264::lean

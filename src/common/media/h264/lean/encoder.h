@@ -1,0 +1,75 @@
+// The lean H.264 encoder, for renditions with few viewers. It takes about a fifth of x264's CPU for the same
+// bits and quality, because it knows what a mixer's pictures hold: each host's motion is searched once for
+// all layouts, what is drawn changes only between segments, and layouts of one size have the same panel.
+//
+// It writes High profile with the commonest tools alone: CABAC, one reference frame, one vector for a
+// macroblock, and intra blocks of 4x4 or 8x8. It computes only with integers. See journal/lean-encoder.md.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "common/media/h264/encoder.h"
+#include "common/media/h264/lean/budget.h"
+#include "common/media/h264/lean/motion.h"
+#include "common/media/h264/lean/owned_frame.h"
+
+namespace duelcast::h264::lean {
+
+// A keyframe's rows of text are a slice of their own. This keeps it for all encoders whose pictures begin
+// with the same rows. Any thread may use it.
+class SharedPanel {
+ public:
+  struct Slice {
+    std::string unit;
+    OwnedFrame decoded;
+  };
+
+  const Slice& at(int qp, const std::function<Slice()>& make);
+
+ private:
+  std::mutex mutex_;
+  std::map<int, Slice> slices_;
+};
+
+struct Segment {
+  size_t frames = 0;
+  // The bytes that they should take, and those that they may.
+  size_t aim = 0;
+  size_t most = 0;
+  // Outside the windows, all its frames are the same. They may be asked for again from the first.
+  FrameSource source;
+  std::vector<Window> windows;
+  SharedPanel* panel = nullptr;
+};
+
+class Encoder {
+ public:
+  // It needs 16 sharp rows or more, and as many others.
+  explicit Encoder(const Encoding& encoding);
+
+  // One string for each frame. The first segment begins with a keyframe. The frames fit unless the bytes are
+  // too few even at the coarsest QP, so the caller must check.
+  std::vector<std::string> encode(const Segment& segment);
+
+  // What a decoder makes of the latest frame.
+  const OwnedFrame& latest() const { return latest_; }
+
+ private:
+  std::vector<std::string> encode_once(const Segment& segment);
+  std::string encode_keyframe(Job job, SharedPanel& shared);
+  // From the job's first row on. `above` is the frame's slice before that.
+  std::string encode_slice(Job job, const std::string& above);
+
+  int columns_;
+  int rows_;
+  int text_rows_;
+  Budget budget_;
+
+  OwnedFrame latest_;
+  size_t since_keyframe_ = 0;
+  // Of each macroblock that did not move in the last segment, if the segments are chained.
+  std::vector<uint64_t> fingerprints_;
+};
+
+}  // namespace duelcast::h264::lean

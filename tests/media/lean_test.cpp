@@ -1,0 +1,230 @@
+// The lean encoder by itself. h264_chains_test.cpp has it in a scene.
+#include <random>
+
+#include "common/media/h264/geometry.h"
+#include "common/media/h264/lean/encoder.h"
+#include "common/media/h264/scaler.h"
+#include "common/media/h264/scene.h"
+#include "decoders.h"
+#include "video.h"
+
+namespace duelcast::h264 {
+namespace {
+
+// The pictures of a host, and where they go.
+struct Shot {
+  Rect place;
+  Clip clip;
+};
+
+// Feeds an encoder, and keeps its frames with what it expects decoders to show.
+class Recording {
+ public:
+  Recording(Size size, int finest, bool chained)
+      : encoding_(encoding_at(size, finest, chained)), encoder_(encoding_) {}
+
+  // Gives the bytes that it took.
+  size_t add(const Picture& backdrop, const std::vector<Shot>& shots, size_t count, size_t bytes) {
+    std::vector<lean::Motion> motions(shots.size());
+    lean::SharedPanel panel;
+    lean::Segment segment{.frames = count, .aim = bytes, .most = bytes, .panel = &panel};
+    for (size_t i = 0; i < shots.size(); ++i) {
+      motions[i] = lean::find_motion(shots[i].clip, count);
+      segment.windows.push_back({shots[i].place, &motions[i]});
+    }
+    segment.source = [&, canvas = backdrop.copy()](size_t k) {
+      k > 0 ? keep_latest() : expected.resize(frames.size());
+      for (const auto& [place, clip] : shots)
+        scale_to_fill(clip[k * clip.size() / count], canvas.part(place));
+      return canvas;
+    };
+    size_t taken = 0;
+    for (const std::string& frame : encoder_.encode(segment)) taken += frames.emplace_back(frame).size();
+    keep_latest();
+    return taken;
+  }
+
+  void expect_both_decoders_to_agree() const {
+    for (const auto decode : {decode_with_ffmpeg, decode_with_openh264}) {
+      const Clip decoded = decode(parameter_sets(encoding_), frames);
+      ASSERT_EQ(decoded.size(), expected.size());
+      for (size_t k = 0; k < decoded.size(); ++k) {
+        ASSERT_TRUE(pixels_of(decoded[k]) == pixels_of(expected[k]))
+            << "frame " << k << " in " << (decode == decode_with_ffmpeg ? "FFmpeg" : "openh264");
+      }
+    }
+  }
+
+  std::vector<std::string> frames;
+  Clip expected;
+
+ private:
+  static Encoding encoding_at(Size size, int finest, bool chained) {
+    Encoding encoding = encoding_of(kVideo, size);
+    encoding.finest = finest;
+    encoding.chained = chained;
+    return encoding;
+  }
+
+  void keep_latest() {
+    expected.push_back(encoder_.latest().picture().part({0, 0, encoding_.width, encoding_.height}));
+  }
+
+  Encoding encoding_;
+  lean::Encoder encoder_;
+};
+
+Picture filled(Size size, Colour colour) {
+  Picture picture = Picture::allocate(picture_bounds(size).width, picture_bounds(size).height);
+  picture.fill(colour);
+  return picture;
+}
+
+// A camera of 160x160 that moves over blurred noise, by so many pixels a frame.
+Clip pan(int grain, int across, int down, int frames, uint64_t seed) {
+  const Picture scene = Picture::allocate(480, 480);
+  stretch(noise(even(480 / grain), even(480 / grain), seed), scene);
+  Clip clip;
+  for (int k = 0; k < frames; ++k)
+    clip.push_back(scene.part({even((3360 + k * across) % 320), even((3360 + k * down) % 320), 160, 160}));
+  return clip;
+}
+
+class RandomScene {
+ public:
+  RandomScene(Size size, uint64_t seed) : size_(size), random_(seed) {}
+
+  Recording record() {
+    Recording recording(size_, between(lean::kFinestQp, lean::kCoarsestQp), true);
+    const Picture backdrop = filled(size_, kBlack);
+    for (int segment = 0; segment < 3; ++segment) {
+      for (int box = 0; box < 40; ++box) {
+        const Picture part = backdrop.part(rect(box < 3 ? 1280 : 24));
+        part.fill({byte(), byte(), byte()});
+      }
+      const size_t frames = between(1, 9);
+      std::vector<Shot> shots(between(0, 4));
+      for (Shot& shot : shots) {
+        const int speed = between(0, 1) == 0 ? 3 : 40;
+        const std::array drawn{between(1, 40), between(-speed, speed), between(-speed, speed),
+                               between(1, frames)};
+        shot = {rect(1280), pan(drawn[0], drawn[1], drawn[2], drawn[3], random_())};
+      }
+      recording.add(backdrop, shots, frames, size_t{2000} << between(0, 8));
+    }
+    return recording;
+  }
+
+ private:
+  int between(int least, int most) { return least + static_cast<int>(random_() % (most - least + 1)); }
+  uint8_t byte() { return between(0, 255); }
+
+  // Many touch the picture's rim.
+  Rect rect(int longest) {
+    const Rect bounds = picture_bounds(size_);
+    const int width = even(std::min(between(2, longest), bounds.width));
+    const int height = even(std::min(between(2, longest), bounds.height));
+    const auto start = [&](int room) { return even(std::clamp(between(-room / 2, room * 3 / 2), 0, room)); };
+    return {start(bounds.width - width), start(bounds.height - height), width, height};
+  }
+
+  Size size_;
+  std::mt19937_64 random_;
+};
+
+class LeanAtEverySize : public testing::TestWithParam<int> {};
+
+// LEAN_SEEDS=1000 tries more.
+TEST_P(LeanAtEverySize, DecodersShowExactlyWhatItExpectsAndItsBytesNeedNoSimd) {
+  const char* asked = std::getenv("LEAN_SEEDS");
+  for (int i = 0; i < (asked ? std::stoi(asked) : 2) && !HasFailure(); ++i) {
+    const int seed = i * kSizes + GetParam();
+    SCOPED_TRACE(seed);
+    const Recording recording = RandomScene(GetParam(), seed).record();
+    recording.expect_both_decoders_to_agree();
+    if (i % 10 != 0) continue;
+    const NoSimd plain;
+    EXPECT_TRUE(RandomScene(GetParam(), seed).record().frames == recording.frames);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(H264, LeanAtEverySize, testing::Range<int>(0, kSizes));
+
+Picture black_and_white_noise(Rect bounds, uint64_t seed) {
+  Picture picture = noise(bounds.width, bounds.height, seed);
+  for (uint8_t& pixel : std::span(picture.planes[0].data, bounds.width * bounds.height * 3 / 2))
+    pixel = pixel < 128 ? 0 : 255;
+  return picture;
+}
+
+// The harshest pictures come nearest to overflowing 16 bits, which FFmpeg's plain code does not imitate.
+TEST(Lean, DecodersAgreeOnNoiseAtEveryQp) {
+  constexpr Rect kPlace{0, 320, 288, 192};
+  for (int qp = lean::kFinestQp; qp <= lean::kCoarsestQp; ++qp) {
+    SCOPED_TRACE(qp);
+    const auto record = [&] {
+      Recording recording(0, qp, false);
+      const Clip clip{black_and_white_noise(kPlace, qp), black_and_white_noise(kPlace, 99),
+                      noise(288, 192, qp)};
+      recording.add(black_and_white_noise(picture_bounds(0), qp), {{kPlace, clip}}, clip.size(), 1 << 24);
+      return recording;
+    };
+    const Recording recording = record();
+    const NoSimd plain;
+    recording.expect_both_decoders_to_agree();
+    EXPECT_TRUE(record().frames == recording.frames);
+  }
+}
+
+TEST(Lean, KeepsItsCapThroughASuddenChangeOfSceneAndFreezesNoFrame) {
+  constexpr Rect kPlace{0, 96, 288, 416};
+  for (const size_t frames : {7, 15, 30}) {
+    for (size_t change = 1; change < frames; change += 3) {
+      Clip clip = pan(30, 0, 0, change, 1);
+      for (const Picture& picture : pan(12, 4, 2, frames - change, 2)) clip.push_back(picture);
+      Recording recording(0, 25, false);
+      const size_t cap = frames * 1000;
+      const size_t taken = recording.add(filled(0, kBlack), {{kPlace, clip}}, frames, cap);
+      EXPECT_LE(taken, cap);
+      EXPECT_GT(taken, (frames - change) * 400);
+      const auto last_rows = [&](size_t k) {
+        return pixels_of(recording.expected[k].part({0, 480, 288, 32}));
+      };
+      for (size_t k = change; k < frames; ++k)
+        EXPECT_TRUE(last_rows(k) != last_rows(k - 1)) << k << " of " << frames << ", changed at " << change;
+    }
+  }
+}
+
+TEST(Lean, AChainShowsTheSmallestChangeOfItsTextAndPaysNothingForTheRest) {
+  const Picture backdrop = filled(0, kBlack);
+  backdrop.part({0, 0, 128, 32}).copy_from(noise(128, 32, 1));
+  Recording recording(0, 34, true);
+  EXPECT_GT(recording.add(backdrop, {}, 2, 100'000), 1000);
+  backdrop.part({200, 20, 2, 2}).fill(kWhite);
+  EXPECT_LT(recording.add(backdrop, {}, 2, 100'000), 100);
+  EXPECT_GT(recording.expected[2].planes[0].row(20)[200], 180);
+}
+
+TEST(Lean, FindsAHostsMotionToAFractionOfAPixel) {
+  Clip clip;
+  for (const Picture& picture : pan(16, 10, -2, 3, 1)) clip.push_back(halved(halved(picture)));
+  const lean::Motion motion = lean::find_motion(clip, 3);
+  // The middle one of nine blocks.
+  for (const lean::Vector vector : std::span(motion.vectors).subspan(4 * 3, 3)) {
+    EXPECT_NEAR(vector.x, 40, 3);
+    EXPECT_NEAR(vector.y, -8, 3);
+  }
+}
+
+TEST(Lean, ALayoutsBytesDoNotDependOnThoseThatShareItsPanelAndItsMotion) {
+  Cut cut = video_battle(kSlowVideo, 4);
+  cut.effort = Effort::lean;
+  const auto scene = find_codec(cut.media)->open(std::make_shared<Cut>(cut));
+  for (const Layout layout :
+       {Layout{0, 1}, Layout{seat_focus(1), 1}, Layout{seat_focus(2), 1}, Layout{0, 0}, Layout{0, 5}})
+    EXPECT_TRUE(make_segment(*scene, cut, layout) == mix_afresh(cut, layout)) << to_string(layout);
+}
+
+}  // namespace
+}  // namespace duelcast::h264
