@@ -9,8 +9,10 @@ from pathlib import Path
 
 from job import Job, Kind
 
-STEPS = ("plain", "clients", "sanitized", "long", "bugs", "simulated", "spec", "lint")
+STEPS = ("plain", "clients", "sanitized", "long", "bugs", "upgrade", "simulated", "spec", "lint")
 SANITIZED_STEPS = {"sanitized", "long", "simulated"}
+# Builds share the compilers by this, so that they end together.
+BUILD_WORK = {"sanitized": 12, "plain": 6, "program": 3, "ahead": 1.5}
 # A test with any other property is left to CTest, which takes longer to start than most tests run.
 SIMPLE_PROPERTIES = {"COST", "ENVIRONMENT", "LABELS", "PROCESSORS", "SKIP_REGULAR_EXPRESSION", "WORKING_DIRECTORY"}
 
@@ -23,14 +25,15 @@ def first_jobs(steps: set[str], compilers: int):
     builds = []
     if "plain" in steps:
         builds.append(("plain", ["scripts/checks/build", "build"], jobs_of_plain_build))
-    elif steps & {"clients", "bugs"}:
+    elif steps & {"clients", "bugs", "upgrade"}:
         builds.append(("program", ["scripts/build"], program_tests))
     if steps & SANITIZED_STEPS:
         command = ["scripts/checks/build", "build-asan", "-DDUELCAST_SANITIZE=ON"]
         builds.append(("sanitized", command, partial(cpp_tests, "build-asan")))
+    if "upgrade" in steps:
+        builds.append(("ahead", ["tests/formats/build-ahead.py"], tuple))
     for name, command, then in builds:
-        # Side by side they end together, as the sanitized build is twice the work.
-        share = 1 if len(builds) == 1 else 2 / 3 if name == "sanitized" else 1 / 3
+        share = BUILD_WORK[name] / sum(BUILD_WORK[build[0]] for build in builds)
         jobs = {"JOBS": str(math.ceil(share * compilers))}
         yield Job(f"build:{name}", Kind.BUILD, command, seconds=0, environment=jobs, limit_s=math.inf, then=then)
     if "spec" in steps:
@@ -64,6 +67,8 @@ def program_tests():
         yield Job(f"clients:{file.relative_to('tests')}", Kind.TIMED, command, seconds, cores, limit_s=1800)
     for case in lines_of("tests/bugs/run", "--list"):
         yield Job(f"bugs:{case}", Kind.TIMED, ["tests/bugs/run", case], seconds=60, cores=2)
+    audit = "node --import tsx tests/auditor/main.ts --faults upgrade --seed 1 --seconds 16 --viewers 30"
+    yield Job("upgrade:audit", Kind.TIMED, audit.split(), seconds=100, cores=3)
 
 
 def cpp_tests(build: str):

@@ -27,6 +27,7 @@ const RUNS: Record<string, [string, ...string[]]> = {
     "--seed 4 --seconds 16 --viewers 12 --battles 2 --faults changes",
     "drain_edge",
     "drain_cell",
+    "hand_over",
     "stop",
   ],
   "timed closes": [

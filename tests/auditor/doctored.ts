@@ -560,6 +560,14 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     "a new battle in a drained stage cell": set("placed", { nodes: ["stage0"] }),
     "new votes in a drained tally cell": set("voting", { nodes: ["tally0"] }),
   },
+  hand_over: {
+    "a picture that comes 1.1 s late as a node stops": (record) => {
+      const stops = record.all("stopped").filter(({ from }) => !record.harmed("", from - 1000, from + 3000));
+      for (const segment of record.all("segment")) {
+        if (stops.some(({ from }) => segment.at > from && segment.at < from + 1000)) segment.at += 1100;
+      }
+    },
+  },
   stop: {
     "a node that takes over 10 s": set("stopped", { from: 0 }),
     "a node that the signal kills": set("stopped", { cause: "SIGTERM" }),

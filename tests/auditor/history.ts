@@ -44,6 +44,9 @@ export const overlaps = (span: Span, from: number, to: number) => span.from <= t
 
 export const synthetic = (plan: Plan) => plan.codec === "synthetic";
 export const changesFleet = (plan: Plan) => plan.faults === "changes";
+export const upgrades = (plan: Plan) => plan.faults === "upgrade";
+/** Brief in an upgrade, so that its battles soon leave the memory, and are read from the stores. */
+export const keepIdsSeconds = (plan: Plan) => (upgrades(plan) ? 5 : 120);
 export const playsSeasons = (plan: Plan) => plan.faults !== "drills";
 export const drills = (start: string) => (plan: Plan) => plan.drills.some((name) => name.startsWith(start));
 export const ownFleet = (plan: Plan) => !plan.fleet;

@@ -19,7 +19,7 @@ const USAGE = `Usage: npm run audit -- [OPTIONS]
   --cell-size 3|5  (3, or 5 for the fair drills)
   --segment-ms 500|250|1000
   --codec synthetic|h264
-  --faults all|minority|mixer|changes|drills|none
+  --faults all|minority|mixer|changes|upgrade|drills|none
   --drills A,B     Only the drills whose names start like these, such as close,live-dark. It implies --faults drills
   --outage-s N     How long a drill's interruption lasts, up to 60 (10)
   --fleet FILE     Audit this running fleet, with no faults
@@ -101,7 +101,7 @@ async function main() {
     ? oneOf("faults", "none")
     : options.drills
       ? oneOf("faults", "drills")
-      : oneOf("faults", "all", "minority", "mixer", "changes", "drills", "none");
+      : oneOf("faults", "all", "minority", "mixer", "changes", "upgrade", "drills", "none");
   const drills = faults === "drills" ? chooseDrills(options.drills?.split(",") ?? [""]) : [];
   const apart = drills.some((name) => name.startsWith("apart"));
   const fair = drills.some((name) => name.startsWith("fair"));

@@ -7,7 +7,8 @@ import { playDrills } from "./cluster/drills.ts";
 import { killEverything, playFaults } from "./cluster/faults.ts";
 import { Fleet } from "./cluster/fleet.ts";
 import { watchLeaders } from "./cluster/leaders.ts";
-import { changesFleet } from "./history.ts";
+import { Upgrade } from "./cluster/upgrade.ts";
+import { changesFleet, upgrades } from "./history.ts";
 import { now, type Plan, Recorder } from "./record.ts";
 
 function playBattles(session: Session, schedule: Schedule) {
@@ -30,9 +31,10 @@ async function playOnOwnFleet(plan: Plan, folder: string, record: Recorder) {
   const schedule = scheduleOf(plan);
   const { contests, closeAt } = schedule;
   const battles = () => contests.map(({ battle }) => battle);
+  const upgrade = upgrades(plan) ? new Upgrade(session, fleet) : undefined;
   if (plan.faults === "drills") await playDrills(session, fleet, contests);
-  else if (changesFleet(plan)) {
-    const operator = new Operator(session, fleet, battles);
+  else if (upgrade || changesFleet(plan)) {
+    const operator = upgrade ?? new Operator(session, fleet, battles);
     await Promise.all([playBattles(session, { ...schedule, goesOn: () => operator.busy }), operator.play()]);
   } else {
     await Promise.all([
@@ -42,10 +44,10 @@ async function playOnOwnFleet(plan: Plan, folder: string, record: Recorder) {
   }
   stopWatching();
   const { nodes } = fleet;
-  await killEverything(session, nodes, 0);
+  await (upgrade ? upgrade.finish() : killEverything(session, nodes, 0));
   await Promise.all(contests.map((contest) => contest.revisit("read after restart")));
   await until(() => contests.every(({ battle }) => webhook.delivered.has(battle)));
-  await Promise.all(nodes.map((node) => node.kill()));
+  await Promise.all(upgrade ? fleet.machines.map((machine) => machine.stop()) : nodes.map((node) => node.kill()));
 }
 
 /** Plays the plan, and gives the path of its record. It judges nothing. */

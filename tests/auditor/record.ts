@@ -17,7 +17,7 @@ export type Plan = Size & {
   cellSize: number;
   segmentMs: number;
   codec: "synthetic" | "h264";
-  faults: "all" | "minority" | "mixer" | "changes" | "drills" | "none";
+  faults: "all" | "minority" | "mixer" | "changes" | "upgrade" | "drills" | "none";
   /** With "drills", their names in order. */
   drills: string[];
   /** The length of a drill's interruption. */

@@ -36,6 +36,16 @@ struct TwoNodes : testing::Test {
   Diary& at_b = sim.start<Diary>(b);
 };
 
+TEST_F(TwoNodes, OnlyAFinalizedFormatOutdatesANode) {
+  Format lacking = 0;
+  sim.node(b).on_outdated = [&](Format format) { lacking = format; };
+  for (const bool finalized : {false, true}) {
+    EXPECT_THROW(sim.node(b).receive(a, pack(Note{"later"}, {kFormat + 1, finalized})), Refusal);
+    EXPECT_EQ(lacking, finalized ? kFormat + 1 : 0);
+  }
+  EXPECT_THAT(at_b.lines, ElementsAre());
+}
+
 TEST_F(TwoNodes, AShortCutDelaysMessagesAndKeepsTheirOrder) {
   sim.isolate(b, true);
   say("one");

@@ -334,6 +334,50 @@ TEST_F(Capacity, ASlowRelayHandsOnRenditions) {
   EXPECT_FALSE(cluster->sim().node(victim).cpu().is_short());
 }
 
+class AStoppingNode : public Capacity, public testing::WithParamInterface<Role> {
+ protected:
+  void SetUp() override {
+    start({.edges = 8, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+    for (size_t i = 0; i < 80; ++i)
+      people.push_back(&cluster->join(battle, {static_cast<Focus>(i / 8), 0}, i % 8));
+    victim = cluster->busiest(GetParam(), battle);
+  }
+  bool drained() { return std::ranges::all_of(cluster->sim().node(victim).parts(), &Part::drained); }
+  void expect_hand_over() {
+    cluster->drain(victim);
+    EXPECT_FALSE(drained());
+    EXPECT_LT(longest_wait(people, 1200ms), 600ms);
+    EXPECT_TRUE(drained());
+    EXPECT_EQ(metric(victim, "subscriptions"), 0);
+  }
+
+  NodeId victim = NodeId::none;
+  std::vector<SimViewer*> people;
+};
+
+TEST_P(AStoppingNode, HandsOnAllItsRenditionsAndGetsThemBack) {
+  const double before = metric(victim, "subscriptions");
+  expect_hand_over();
+  cluster->crash(victim, Crash::kill);
+  cluster->restart(victim);
+  EXPECT_LT(longest_wait(people, 20s), 600ms);
+  EXPECT_EQ(metric(victim, "subscriptions"), before);
+}
+
+TEST_P(AStoppingNode, HandsThemOnThoughNobodyHasCpuToSpare) {
+  for (const NodeId id : cluster->with_role(GetParam())) waits_for_core(id, 10s);
+  cluster->run_for(3s);
+  expect_hand_over();
+}
+
+TEST_P(AStoppingNode, ServesUntilItGivesUpIfAllOthersStopToo) {
+  for (const NodeId id : cluster->with_role(GetParam())) cluster->drain(id);
+  EXPECT_LT(longest_wait(people, 2600ms), 600ms);
+  EXPECT_TRUE(drained());
+}
+
+INSTANTIATE_TEST_SUITE_P(, AStoppingNode, testing::Values(Role::mixer, Role::relay));
+
 class ASlowMember : public Capacity, public testing::WithParamInterface<Role> {
  protected:
   void SetUp() override {

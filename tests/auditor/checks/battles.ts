@@ -132,7 +132,7 @@ export const battleChecks: Record<string, Check> = {
       for (const entry of [...history.all("failure"), ...history.all("crashed")]) expect(false, entry.at, entry);
       for (const entry of history.all("ready")) expect(entry.ready, entry.at, entry);
       expect(history.all("finished").length === 1, history.plan.at, "the run did not finish");
-      if (["none", "changes", "drills"].includes(history.plan.faults)) return;
+      if (["none", "changes", "upgrade", "drills"].includes(history.plan.faults)) return;
       expect(
         history.all("fault").some(({ node, at }) => node.startsWith("mixer") && !history.inOutage(at, at)),
         history.plan.at,

@@ -1,10 +1,15 @@
-import { type Check, changesFleet, type History } from "../history.ts";
+import { type Check, changesFleet, type History, upgrades } from "../history.ts";
+import type { Plan } from "../record.ts";
+import { isBridge } from "../wire.ts";
+import { deliveries } from "./runs.ts";
 
 /** Each node looks at its file twice a second. */
 const RELOAD_MS = 500;
 const DRAIN_MS = 5000;
 const EXIT_MS = 10_000;
+const NO_PICTURE_MS = 1000;
 
+const stopsNodes = (plan: Plan) => changesFleet(plan) || upgrades(plan);
 const drains = (history: History) => history.all("edit").filter(({ action }) => action === "drain");
 
 export const changeChecks: Record<string, Check> = {
@@ -34,8 +39,24 @@ export const changeChecks: Record<string, Check> = {
     },
   },
 
+  hand_over: {
+    applies: stopsNodes,
+    run(history, expect) {
+      const shownUntil = new Map<string, number>();
+      for (const { entry, content, before } of deliveries(history)) {
+        if (isBridge(content)) continue;
+        const { client, at } = entry;
+        const from = shownUntil.get(client) ?? at;
+        shownUntil.set(client, at + history.plan.segmentMs);
+        const stop = history.all("stopped").find((each) => each.from <= at && each.at + DRAIN_MS >= from);
+        if (before && stop && !history.harmed("", from, at))
+          expect(history.within(from, at, NO_PICTURE_MS), at, { client, waitedMs: at - from, stop });
+      }
+    },
+  },
+
   stop: {
-    applies: changesFleet,
+    applies: stopsNodes,
     run(history, expect) {
       for (const stop of history.all("stopped")) {
         expect(stop.cause === "0" && history.elapsedMs(stop.from, stop.at) <= EXIT_MS, stop.at, stop);

@@ -1,4 +1,4 @@
-import { type Check, groupBy, type History, same } from "../history.ts";
+import { type Check, groupBy, type History, keepIdsSeconds, same } from "../history.ts";
 import type { Battle, Entry } from "../record.ts";
 import { Flag, Phase } from "../wire.ts";
 
@@ -6,7 +6,6 @@ export type Attempt = Entry<"vote"> & { answer?: Entry<"verdict"> };
 
 export const isSaved = (attempt: Attempt) => ["counted", "already_counted"].includes(attempt.answer?.verdict ?? "");
 export const worth = (attempt: Attempt) => attempt.gift || 1;
-const KEEP_IDS_MS = 120_000;
 
 /** For each vote, which its kind and its ID name: every attempt, the first answer that says it is saved, and the attempt which that answer describes. */
 export function votesOf(history: History) {
@@ -65,7 +64,10 @@ export const voteChecks: Record<string, Check> = {
             unknown_host: !!removal && removal.from < (answer?.at ?? 0) && savedOtherwise,
             already_counted: true,
             closed: lateMs >= 0 && !saved,
-            expired: attempt.gift === 0 && lateMs >= KEEP_IDS_MS && attempt.at > history.closeOf(battle),
+            expired:
+              attempt.gift === 0 &&
+              lateMs >= keepIdsSeconds(history.plan) * 1000 &&
+              attempt.at > history.closeOf(battle),
           };
           expect(allowed[answer?.verdict ?? "none"] ?? false, answer?.at ?? attempt.at, { attempt, saved });
         }

@@ -1,12 +1,14 @@
-// The auditor's own fleet. `duelcast fleet` writes its file, and each node has a machine, an address and a copy to itself.
+// The auditor's own fleet. `duelcast fleet` writes its file, and each node has a machine, an address and a copy to itself,
+// except in an upgrade.
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parse, stringify } from "smol-toml";
 import { binary } from "../binary.ts";
 import { type NodeEntry, readFleet } from "../fleet-file.ts";
-import { groupBy } from "../history.ts";
+import { groupBy, keepIdsSeconds, upgrades } from "../history.ts";
 import type { Plan, Recorder, Size } from "../record.ts";
+import { Machine } from "./machine.ts";
 import { Network, run } from "./network.ts";
 import { Node } from "./node.ts";
 
@@ -15,6 +17,8 @@ export const cellsOf = (nodes: Node[]) => [...groupBy(nodes, ({ entry }) => entr
 
 export class Fleet {
   nodes: Node[] = [];
+  /** Only in an upgrade. */
+  machines: Machine[] = [];
   path;
   #machines = 0;
 
@@ -22,13 +26,17 @@ export class Fleet {
   static async start(folder: string, plan: Plan, webhook: object, record: Recorder) {
     const fleet = new Fleet(folder, plan.cellSize, await Network.open(), record);
     mkdirSync(join(folder, "copies"));
-    const nodes = await fleet.add(plan);
-    // Small, so that a short run has snapshots and a returning member needs one.
-    const settings = { log_snapshot_bytes: 65536 };
+    const nodes = await (upgrades(plan) ? fleet.#planWholeMachines(plan) : fleet.add(plan));
+    const settings = {
+      // Small, so that a short run has snapshots and a returning member needs one.
+      log_snapshot_bytes: 65536,
+      ...(upgrades(plan) && { keep_vote_ids_s: keepIdsSeconds(plan), cut_window_s: keepIdsSeconds(plan) }),
+    };
     writeFileSync(fleet.path, stringify({ ...parse(readFileSync(fleet.path, "utf8")), settings, webhook }));
-    await fleet.copyTo(nodes);
+    if (upgrades(plan)) for (const machine of fleet.machines) machine.start();
+    else await fleet.copyTo(nodes);
     await fleet.found(nodes);
-    for (const node of nodes) if (node.entry.cell) await node.backUp();
+    for (const node of nodes) if (node.entry.cell && node.running) await node.backUp();
     return fleet;
   }
 
@@ -81,12 +89,10 @@ export class Fleet {
     return successor;
   }
 
-  /** Brings the file up to these totals. */
-  async add({ edges, relays, mixers, cells }: Size) {
+  #plan({ edges, relays, mixers, cells }: Size, machines: string[]) {
     const { cellSize } = this;
-    const missing = edges + relays + mixers + 2 * cells * cellSize - this.nodes.length;
     const options = {
-      machines: Array.from({ length: missing }, () => this.newMachine()),
+      machines,
       edges,
       relays,
       mixers,
@@ -96,15 +102,34 @@ export class Fleet {
       shards: cellSize,
       lanes: cellSize,
     };
-    await run(binary, [
+    return run(binary, [
       "fleet",
       this.path,
       ...Object.entries(options).flatMap(([name, value]) => [`--${name}`, `${value}`]),
     ]);
+  }
+
+  /** One for each edge, with a relay, a mixer and its share of the cells. */
+  async #planWholeMachines({ edges, cells }: Size) {
+    await this.#plan(
+      { edges, relays: edges, mixers: edges, cells },
+      Array.from({ length: edges }, () => this.newMachine()),
+    );
+    for (const [name, nodes] of groupBy(this.#read(), ({ entry }) => String(entry.machine)))
+      this.machines.push(new Machine(name, nodes, this.folder, this.record));
+    for (const machine of this.machines) machine.install(binary);
+    return this.nodes;
+  }
+
+  /** Brings the file up to these totals. */
+  async add(size: Size) {
+    const missing = size.edges + size.relays + size.mixers + 2 * size.cells * this.cellSize - this.nodes.length;
+    const machines = Array.from({ length: missing }, () => this.newMachine());
+    await this.#plan(size, machines);
     // The planner puts relays and mixers beside edges, but the firewall tells nodes apart by their addresses.
     const file = readFleet(this.path);
     const added = file.node.filter((entry) => !this.nodes.some(({ name }) => name === entry.name));
-    for (const [place, entry] of added.entries()) [entry.machine, entry.address] = options.machines[place].split("=");
+    for (const [place, entry] of added.entries()) [entry.machine, entry.address] = machines[place].split("=");
     writeFileSync(this.path, stringify(file));
     return this.#read();
   }

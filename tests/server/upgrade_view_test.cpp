@@ -1,0 +1,54 @@
+#include "fleet/upgrade_view.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+
+namespace duelcast::test {
+namespace {
+
+using testing::HasSubstr;
+
+// Three machines with a member each.
+class UpgradeStatus : public testing::Test {
+ protected:
+  UpgradeStatus() {
+    for (const std::string number : {"1", "2", "3"}) {
+      NodeEntry& node = file.nodes.emplace_back();
+      node.member.name = "stage" + number;
+      node.member.cell = 1;
+      node.machine = "m" + number;
+    }
+  }
+  UpgradeView view(const boost::json::array& reports) const { return {file, reports}; }
+
+  FleetFile file;
+  const boost::json::object down{{"error", "refused"}};
+  const boost::json::object old{{"version", "0.9.0"}, {"format", 9}, {"newest_format", 9}};
+  const boost::json::object patched{{"version", "0.9.1"}, {"format", 9}, {"newest_format", 9}};
+  const boost::json::object next{{"version", "0.10.0"}, {"format", 9}, {"newest_format", 10}};
+  const boost::json::object raised{{"version", "0.10.0"}, {"format", 10}, {"newest_format", 10}};
+};
+
+TEST_F(UpgradeStatus, OffersOnlyASafeRestart) {
+  const UpgradeView canary = view({next, old, old});
+  EXPECT_THAT(canary.text(true, {}), HasSubstr("to 0.10.0. Machines on an earlier release: 2 of 3. m2 may"));
+  EXPECT_THAT(canary.text(true, {"stage2"}), HasSubstr("m3 may restart next"));
+  EXPECT_THAT(canary.text(true, {"stage2", "stage3"}), HasSubstr("UNSAFE"));
+  EXPECT_THAT(canary.text(false, {}), HasSubstr("Restart none"));
+}
+
+TEST_F(UpgradeStatus, AReleaseWithTheSameFormatNeedsNoFinalizing) {
+  EXPECT_THAT(view({patched, patched, old}).text(true, {}), HasSubstr("m3 may restart next"));
+  EXPECT_EQ(view({patched, patched, patched}).text(true, {}), "the fleet has format 9\n");
+}
+
+TEST_F(UpgradeStatus, FinalizingBeginsOnlyWithAllNodesAndGoesOnWithoutSome) {
+  EXPECT_EQ(view({next, old, next}).obstacle(), "an earlier release still runs on m2");
+  EXPECT_EQ(view({next, next, down}).obstacle(), "not all nodes answer on m3");
+  EXPECT_EQ(view({next, next, next}).obstacle(), "");
+  EXPECT_EQ(view({raised, next, down}).obstacle(), "");
+}
+
+}  // namespace
+}  // namespace duelcast::test
