@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "net/live_node.h"
-#include "runtime/net/tls_session.h"
+#include "support/tls_pair.h"
 
 namespace duelcast::test {
 namespace {
@@ -34,7 +34,7 @@ class TlsSessions : public testing::Test {
 
 TEST_F(TlsSessions, AgreeOnTheCheapKeyExchange) {
   ASSERT_TRUE(client.established() && server.established());
-  EXPECT_EQ(SSL_get_negotiated_group(server.handle()), NID_X25519);
+  EXPECT_EQ(SSL_get_negotiated_group(TlsPair(TlsPair::Kit()).peer.handle()), NID_X25519);
 }
 
 TEST_F(TlsSessions, PiecesFillTheirRecordsAndOpenHoweverTheyAreCut) {

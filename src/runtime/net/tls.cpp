@@ -6,6 +6,7 @@
 #include <boost/asio/ip/address.hpp>
 
 #include "base/error.h"
+#include "runtime/net/tls_session.h"
 
 namespace duelcast {
 namespace {
@@ -20,6 +21,7 @@ TlsContext make_context(const std::shared_ptr<bool>& wants_passphrase = std::mak
     return std::string();
   });
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  SSL_CTX_set_keylog_callback(context->native_handle(), net::TlsSession::note_secret);
   // A client offers a key for the first, and P-384 costs both ends ten times as much. An OpenSSL that lacks
   // one of these keeps its own list.
   if (SSL_CTX_set1_groups_list(context->native_handle(), "X25519:P-256:P-384:P-521") != 1) ERR_clear_error();
