@@ -95,6 +95,13 @@ class VideoScene final : public Scene {
   }
 
  private:
+  // What the layouts of one size share.
+  struct Panel {
+    std::once_flag drawn;
+    Picture backdrop;
+    lean::SharedPanel coded;
+  };
+
   std::vector<Track> mix_on(VideoChain& chain, Layout layout, size_t budget) {
     store_.share_decoding();
     std::call_once(sound_made_, [&] { sound_ = {TrackKind::sound, Bytes(cmaf_sound_fragment(*cut_))}; });
@@ -172,7 +179,8 @@ class VideoScene final : public Scene {
     const Layout layout = named.plain();
     const Detail detail = step.detail;
     const std::vector<PlacedTile> tiles = place_tiles(layout, cut_->header);
-    Picture canvas = draw_backdrop(*cut_, layout.size, tiles);
+    Picture canvas = bare_backdrop(layout.size).copy();
+    draw_tiles(canvas, *cut_, tiles);
     if (detail == Detail::black) canvas.fill(kBlack);
     const Picture under = under_inset(canvas, tiles);
     Encoding encoding = encoding_of(cut_->media, layout.size);
@@ -190,7 +198,7 @@ class VideoScene final : public Scene {
     if (chain.effort == Effort::lean && encoding.codec_version >= 5) {
       if (!chain.has_begun()) chain.lean_encoder = std::make_unique<lean::Encoder>(encoding);
       const lean::Segment segment{frames_, for_frames(bytes), for_frames(room),
-                                  source,  windows_of(tiles), &coded_panels_[layout.size]};
+                                  source,  windows_of(tiles), &panels_[layout.size].coded};
       fragment =
           cmaf_fragment(cut_->media, cut_->header.index, encoding, chain.lean_encoder->encode(segment));
     } else {
@@ -200,6 +208,12 @@ class VideoScene final : public Scene {
     if (fragment.size() <= room) return fragment;
     chain = VideoChain(chain.effort);
     return std::nullopt;
+  }
+
+  const Picture& bare_backdrop(Size size) {
+    Panel& panel = panels_[size];
+    std::call_once(panel.drawn, [&] { panel.backdrop = draw_backdrop(*cut_, size, {}); });
+    return panel.backdrop;
   }
 
   std::vector<lean::Window> windows_of(const std::vector<PlacedTile>& tiles) {
@@ -255,7 +269,7 @@ class VideoScene final : public Scene {
   CutPtr cut_;
   size_t frames_;
   TileStore store_;
-  std::array<lean::SharedPanel, kSizes> coded_panels_;
+  std::array<Panel, kSizes> panels_;
   std::once_flag sound_made_;
   Track sound_;
 };

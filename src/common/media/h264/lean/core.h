@@ -47,8 +47,8 @@ struct Guide {
   bool moves = false;
   // Whether any of it is drawn, as text and borders are.
   bool drawn = true;
-  // If it does not move: whether it differs from the segment before.
-  bool redrawn = false;
+  // If it does not move: whether it may differ from the segment before.
+  bool redrawn = true;
 };
 
 // What its neighbours and the deblocking filter need to know of a coded macroblock.

@@ -71,9 +71,9 @@ class InterCoder {
 
  private:
   // The errors, in steps, from which each kind of work tends to pay. Most macroblocks need none.
-  static constexpr int kWorthSearching = 12;
+  static constexpr int kWorthSearching = 14;
   static constexpr int kWorthIntra = 16;
-  static constexpr int kWorthShifting = 22;
+  static constexpr int kWorthRefining = 22;
   // In one 8x8 block, and in both planes.
   static constexpr int kWorthLuma = 8;
   static constexpr int kWorthChroma = 10;
@@ -88,11 +88,12 @@ class InterCoder {
       const Vector motion = guide.motion[job_.k];
       offer(vector_of((motion.x * guide.scale + 512) >> 10, (motion.y * guide.scale + 512) >> 10));
     }
+    if (guide.drawn) offer(Vector());
+    if (cost_ <= site_.steps(kWorthRefining)) return;
     offer(site_.predicted_vector);
     offer(site_.left().vector);
     offer(site_.above->vector);
-    if (guide.drawn) offer(Vector());
-    for (int round = 0; round < kMostShifts && cost_ > site_.steps(kWorthShifting); ++round) {
+    for (int round = 0; round < kMostShifts && cost_ > site_.steps(kWorthRefining); ++round) {
       const Vector shift = shift_towards(site_.source, *luma_);
       const auto quarters = [](int sixteenths) { return (sixteenths + (sixteenths < 0 ? -2 : 2)) / 4; };
       if (!offer(vector_of(vector_.x + quarters(shift.x), vector_.y + quarters(shift.y)))) break;

@@ -67,7 +67,7 @@ class SliceCoder {
   }
 
   LEAN_INLINE void code_macroblock(const Guide& guide) {
-    fetch_next_row(guide);
+    fetch_ahead(guide);
     const bool keyframe = job_.reference == nullptr;
     const bool stays = !guide.moves && (job_.k > 0 || !guide.redrawn);
     if (!keyframe && stays) return InterCoder(job_, site_).repeat();
@@ -90,24 +90,26 @@ class SliceCoder {
     fill_margins<2>(frame.chroma, frame, first / 2, end / 2);
   }
 
-  // A CPU does not foresee reads from so many rows at once. So each macroblock asks for its share of the
-  // memory that the next row needs.
-  LEAN_INLINE void fetch_next_row(const Guide& guide) const {
-    if (site_.y + 32 > job_.source->height()) return;
-    const auto fetch = [&](const uint8_t* plane, ptrdiff_t stride, int rows, int lines) {
-      const uint8_t* share = plane + (site_.y / 16 + 1) * rows * stride + site_.x * 4 * lines;
-      for (int line = 0; line < lines; ++line) __builtin_prefetch(share + 64 * line, 0, 2);
-    };
-    const auto& planes = job_.source->planes;
-    fetch(planes[0].data, planes[0].stride, 16, 4);
-    fetch(planes[1].data, planes[1].stride, 8, 1);
-    fetch(planes[2].data, planes[2].stride, 8, 1);
-    fetch(job_.decoded.luma, job_.decoded.stride, 16, 5);
-    fetch(job_.decoded.chroma, job_.decoded.stride, 8, 2);
+  // A CPU does not foresee reads from so many rows at once. A cache line lasts for four macroblocks, so each
+  // asks for a quarter of the rows, two lines ahead.
+  LEAN_INLINE void fetch(const uint8_t* block, ptrdiff_t stride, int rows) const {
+    const uint8_t* quarter = block + (site_.x >> 4 & 3) * (rows / 4) * stride + 128;
+    for (int y = 0; y < rows / 4; ++y) __builtin_prefetch(quarter + y * stride);
+  }
+
+  LEAN_INLINE void fetch_ahead(const Guide& guide) const {
+    const auto& [luma, u, v] = job_.source->planes;
+    fetch(luma.row(site_.y) + site_.x, luma.stride, 16);
+    fetch(u.row(site_.y / 2) + site_.x / 2, u.stride, 8);
+    fetch(v.row(site_.y / 2) + site_.x / 2, v.stride, 8);
+    const ptrdiff_t stride = job_.decoded.stride;
+    fetch(site_.luma_in(job_.decoded), stride, 16);
+    fetch(site_.chroma_in(job_.decoded), stride, 8);
     if (job_.reference == nullptr) return;
-    fetch(job_.reference->luma, job_.decoded.stride, 16, 5);
-    fetch(job_.reference->chroma, job_.decoded.stride, 8, 2);
-    __builtin_prefetch((&guide)[columns_].motion);
+    // Interpolation reaches a few rows further.
+    fetch(site_.luma_in(*job_.reference), stride, 20);
+    fetch(site_.chroma_in(*job_.reference), stride, 12);
+    if (site_.y + 16 < job_.decoded.height) __builtin_prefetch((&guide)[columns_].motion);
   }
 
   const Job job_;
