@@ -115,26 +115,39 @@ function drawVotes(show) {
  */
 function resultOf(show, result) {
   if (result.lost) return "No result";
-  const winners = show.winners;
+  const winners = show.sides(result.counts).filter(({ won }) => won);
   const doubt = result.inexact ? "Not all votes counted. " : "";
   if (winners.length === 0) return `${doubt}Voting has closed`;
-  const points = result.counts[winners[0]].toLocaleString("en");
+  const points = winners[0].points.toLocaleString("en");
   if (winners.length > 1) return `${doubt}A tie at ${points}`;
-  return `${doubt}${show.shortNameOf(winners[0])} ${result.inexact ? "is ahead" : "wins"} with ${points}`;
+  if (show.forfeited && !result.inexact) return `${winners[0].name} wins after a forfeit`;
+  return `${doubt}${winners[0].name} ${result.inexact ? "is ahead" : "wins"} with ${points}`;
+}
+
+/**
+ * @param {Show} show
+ * @param {Segment} segment
+ */
+function clockOf(show, { stale, overtime }) {
+  const { leftMs, stopped } = show.viewer.countdown;
+  const left = Math.ceil(leftMs / 1000);
+  const time = `${Math.floor(left / 60)}:${String(left % 60).padStart(2, "0")}`;
+  if (stopped) return `Clock stopped at ${time}`;
+  if (left === 0) return "Time is up";
+  return `${overtime ? "Overtime: " : ""}${time} left${stale ? ", count delayed" : ""}`;
 }
 
 /** @param {Show} show */
 export function statusOf(show) {
   if (show.final) return resultOf(show, show.final);
   if (!show.newest) return "";
-  const { phase, stale } = show.newest;
+  const { phase, counts } = show.newest;
+  if (phase === "lobby") return "Starting soon";
   if (phase === "voting") {
-    const { known, leftMs, stopped } = show.viewer.countdown;
-    if (!known) return "";
-    const left = Math.ceil(leftMs / 1000);
-    const time = `${Math.floor(left / 60)}:${String(left % 60).padStart(2, "0")}`;
-    if (stopped) return `Clock stopped at ${time}`;
-    return left > 0 ? `${time} left${stale ? ", count delayed" : ""}` : "Time is up";
+    if (!show.viewer.countdown.known) return "";
+    const teams = show.hasTeams ? show.sides(counts) : [];
+    const totals = teams.map(({ name, points }) => `${name} ${points.toLocaleString("en")}`);
+    return [clockOf(show, show.newest), ...totals].join(" · ");
   }
   return phase === "counting" ? "Counting" : resultOf(show, show.newest);
 }

@@ -11,11 +11,12 @@ import { id, joined, Reader, u16, u32, varint } from "./wire.js";
  * @property {boolean} bridge It stands in for a picture that came too late. A player passes over it.
  * @property {boolean} chained It may go on from the segment before it, with no keyframe of its own.
  * @property {number} index
- * @property {string} phase "voting", "counting", "result" or "ended"
+ * @property {string} phase "lobby", "voting", "counting", "result" or "ended"
  * @property {boolean} stale Part of the tally is silent, so the counts may be frozen.
  * @property {boolean} lost There is no result.
  * @property {boolean} inexact The result lacks some valid votes.
  * @property {boolean} clockStopped The battle cannot take votes, so the next segment has the same countdown.
+ * @property {boolean} overtime
  * @property {number} cutMs The stage's wall time at the cut.
  * @property {number} countdown In segments.
  * @property {number} version Read the battle again when it changes.
@@ -149,10 +150,11 @@ function readSegment(reader) {
     bridge: focus === BRIDGE,
     chained: !!(size & CHAINED),
     index,
-    phase,
+    phase: flags & 64 ? "lobby" : phase,
+    overtime: !!(flags & 128),
     stale: !!(flags & 1),
     lost: !!(flags & 4),
-    clockStopped: !!(flags & 8),
+    clockStopped: (flags & (8 | 64)) === 8,
     inexact: !!(flags & (16 | 32)),
     cutMs,
     countdown,

@@ -62,7 +62,7 @@ void Cutter::on_cut(const Staged& staged) {
   const auto& cut = staged.timeline.cuts.rbegin()->second;
   held_ += std::ranges::count(cut.states, TileState::held);
   if (cut.header.has(CutHeader::kStale)) ++stale_;
-  if (cut.header.has(CutHeader::kClockStopped)) ++stopped_;
+  if (cut.header.has(CutHeader::kClockStopped) && !cut.header.has(CutHeader::kLobby)) ++stopped_;
   if (staged.battle.newest == 0) return;
   Clock& clock = clocks_.at(staged.serial());
   const int64_t missed = (term_.node.now() - clock.slot) / staged.period();
