@@ -34,6 +34,7 @@ inline constexpr std::array kSettingKeys = {
     setting_key<&Settings::keep_vote_ids, std::chrono::seconds>("keep_vote_ids_s", 1, 86'400),
     setting_key<&Settings::keep_results, std::chrono::days>("keep_results_days", 1, 36'500),
     setting_key<&Settings::viewer_switches_per_s>("viewer_switches_per_s", 1, 1'000'000),
+    setting_key<&Settings::log_runs_percent>("log_runs_percent", 0, 100),
     setting_key<&Settings::viewer_votes_per_s>("viewer_votes_per_s", 1, 1'000'000),
     setting_key<&Settings::viewer_sockets>("viewer_sockets", 2, 1'000'000),
     setting_key<&Settings::log_snapshot_bytes>("log_snapshot_bytes", 4096, 1U << 30U),

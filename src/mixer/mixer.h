@@ -4,6 +4,7 @@
 #include "mixer/cut_cache.h"
 #include "mixer/mix_budget.h"
 #include "mixer/size_limits.h"
+#include "mixer/still_maker.h"
 
 namespace duelcast {
 
@@ -24,6 +25,7 @@ class Mixer {
   delivery::MixLimits limits() const;
 
   Node& node_;
+  StillMaker stills_{node_};
   Leaders leaders_;
   delivery::CutCache cuts_;
   delivery::MixQueue queue_;

@@ -2,6 +2,7 @@
 
 #include "stage/commands/announcer.h"
 #include "stage/commands/feed_announcer.h"
+#include "stage/commands/usage_meter.h"
 #include "stage/commands/watchers.h"
 #include "stage/cuts/cutter.h"
 #include "stage/hosts/seat_announcer.h"
@@ -44,6 +45,8 @@ class Leader {
     } else if constexpr (std::is_same_v<Request, roster::Report>) {
       request.way.push_back(from);
       cutter_.take(request);
+    } else if constexpr (std::is_same_v<Request, Used>) {
+      usage_.take(request);
     } else {
       watchers_.take(from, request);
     }
@@ -69,11 +72,12 @@ class Leader {
   Announcer announcer_{term_};
   FeedAnnouncer feed_announcer_{term_};
   SeatAnnouncer seat_announcer_{term_.node};
+  UsageMeter usage_{term_};
   Desk desk_{term_, scorer_.bars()};
   Watchers watchers_{term_, desk_, cuts_};
   Cutter cutter_{term_, scorer_, watchers_};
-  std::array<Observer*, 8> observers_{&scorer_,         &cutter_, &janitor_,  &announcer_,
-                                      &feed_announcer_, &desk_,   &watchers_, &seat_announcer_};
+  std::array<Observer*, 9> observers_{&scorer_, &cutter_,   &janitor_,        &announcer_, &feed_announcer_,
+                                      &desk_,   &watchers_, &seat_announcer_, &usage_};
   // By node and kind of client, until its session ends.
   std::map<std::pair<NodeId, uint16_t>, std::function<void()>> callers_;
 };

@@ -38,8 +38,11 @@ void GiftServer::sort(const Key& key, std::vector<Bytes> records) {
   auto all = std::make_shared<GiftPage>();
   node_.world().work(
       Workers::bulk,
-      [all, records = std::move(records)] {
-        for (const Bytes& piece : records) IdSet::add_gifts(piece.view(), all->gifts);
+      [all, records = std::move(records), times = lanes_[key.first.log]->state().gift_times(key.second)] {
+        all->gifts = IdSet::gifts_in(records, [&](uint64_t number) {
+          const auto after = std::ranges::upper_bound(times, number, {}, &tally::GiftTime::from);
+          return after == times.begin() ? 0 : std::prev(after)->wall_ms;
+        });
         std::ranges::sort(all->gifts, comes_before, &Gift::id);
       },
       [this, key, all] {

@@ -131,12 +131,19 @@ void IdSet::share_records(std::vector<Bytes>& pieces) const {
   }
 }
 
-void IdSet::add_gifts(std::string_view records, std::vector<Gift>& gifts) {
-  for (; !records.empty(); records.remove_prefix(bytes_of(records[sizeof(VoteId)]))) {
-    const Counted counted = read(&records.front());
-    if (counted.gift || counted.points == 0)
-      gifts.push_back({wire::decode<VoteId>(records), counted.host, counted.points});
+std::vector<Gift> IdSet::gifts_in(std::span<const Bytes> pieces,
+                                  const std::function<WallMs(uint64_t)>& time_of) {
+  std::vector<Gift> gifts;
+  uint64_t number = 0;
+  for (const Bytes& piece : pieces) {
+    for (std::string_view records = piece.view(); !records.empty();
+         ++number, records.remove_prefix(bytes_of(records[sizeof(VoteId)]))) {
+      const Counted counted = read(&records.front());
+      if (counted.gift || counted.points == 0)
+        gifts.push_back({wire::decode<VoteId>(records), counted.host, counted.points, {}, time_of(number)});
+    }
   }
+  return gifts;
 }
 
 void IdSet::insert_records(std::string_view records, uint32_t unknown,

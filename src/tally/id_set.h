@@ -57,8 +57,9 @@ class IdSet {
   size_t size() const { return size_; }
   // Appends the records so far, without copying. Later inserts leave those bytes alone.
   void share_records(std::vector<Bytes>& pieces) const;
-  // Appends the gifts among the records of one such piece, and those that may be gifts.
-  static void add_gifts(std::string_view records, std::vector<Gift>& gifts);
+  // The gifts among all a set's records, and those that may be gifts. `time_of` takes a record's number.
+  static std::vector<Gift> gifts_in(std::span<const Bytes> pieces,
+                                    const std::function<WallMs(uint64_t)>& time_of);
   // Inserts the records of one such piece. Format 1 kept no points, so `unknown` has a bit for each host
   // whose votes may have been gifts. Each limited vote is shown to `limited`.
   void insert_records(std::string_view records, uint32_t unknown = 0,

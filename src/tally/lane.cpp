@@ -155,7 +155,8 @@ void Lane::propose() {
                                         tally::EntryHead{.orders = std::exchange(orders_, {}),
                                                          .pause = tally_.headroom().pause_for(*this),
                                                          .round = round,
-                                                         .reign = reign_});
+                                                         .reign = reign_,
+                                                         .wall_ms = node_.world().wall_ms()});
     entry.reserve(entry.size() + std::min(batch_bytes_, 2 * kLargeEntryBytes));
     Proposal proposal{.made = node_.now(), .number = next_proposal_++};
     for (; next != senders.end() && next->round == round && entry.size() < kLargeEntryBytes; ++next) {

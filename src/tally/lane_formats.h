@@ -40,6 +40,14 @@ struct EntryHead {
   uint32_t round = 0;
   // Of its leader, or 0 before format 5.
   uint32_t reign = 0;
+  wire::Since<9> since9{};
+  WallMs wall_ms = 0;
+};
+
+// A battle's gifts counted then, from its ID with this number on.
+struct GiftTime {
+  uint64_t from = 0;
+  WallMs wall_ms = 0;
 };
 
 // A snapshot's first piece is the format and this. The others are the ID records of these battles, in order.
@@ -58,6 +66,7 @@ struct SavedLane {
     std::vector<Reign> reigns{};
     wire::Since<9> since9{};
     std::optional<HostSet> winners{};
+    std::vector<GiftTime> gift_times{};
   };
   absl::btree_map<LogId, uint64_t> marks;
   std::vector<Box> battles;

@@ -146,6 +146,8 @@ inline VoteAnswer LaneState::decide(const Step& step, const tally::EntryHead& he
   if (vote.host >= box->points.size()) box->points.resize(vote.host + 1);
   Points& points = box->points[vote.host];
   (vote.gift == 0 ? points.free : points.gift) += vote.points();
+  if (vote.gift != 0 && (box->gift_times.empty() ? 0 : box->gift_times.back().wall_ms) < head.wall_ms)
+    box->gift_times.push_back({box->ids.size() - 1, head.wall_ms});
   ++ids_;
   note_change(*box);
   return {Verdict::counted, vote.host};
@@ -409,6 +411,7 @@ void LaneState::drop_ids(Box& box) {
   ids_ -= box.ids.size();
   box.ids = IdSet(key_);
   box.spent = {};
+  box.gift_times = std::vector<tally::GiftTime>();
   box.status = Status::expired;
   box.reigns = std::vector<Reign>();
   spills_.erase(box.poll);
@@ -531,6 +534,7 @@ std::vector<Bytes> LaneState::snapshot(Format format) {
       saved.battles.back().spills = spill->second;
     saved.battles.back().reigns = box.reigns;
     saved.battles.back().winners = box.winners;
+    saved.battles.back().gift_times = box.gift_times;
   }
   pieces[0] = Bytes(wire::encode_in(format, format, saved));
   return pieces;
@@ -564,6 +568,7 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
     if (box.shut) spills_.emplace(battle.poll, battle.spills);
     box.reigns = battle.reigns;
     box.winners = battle.winners;
+    box.gift_times = battle.gift_times;
     box.points.assign(battle.points.begin(), battle.points.end());
     uint32_t unknown = 0;
     for (size_t host = 0; version == 1 && host < std::min(box.points.size(), kMaxHosts); ++host) {

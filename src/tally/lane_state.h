@@ -77,6 +77,8 @@ class LaneState {
   bool open(const Poll& poll) const { return status_of(poll) == Status::open; }
   // The ID records in a battle's final, which never change. Empty unless it is sealed.
   std::optional<std::vector<Bytes>> sealed_records(const Poll& poll);
+  // Of a battle that it holds.
+  const std::vector<tally::GiftTime>& gift_times(const Poll& poll) const { return find(poll)->gift_times; }
 
   bool holds(const LogId& shard) const;
   size_t ids() const { return ids_; }
@@ -125,6 +127,7 @@ class LaneState {
     // See Standing.
     uint8_t seal = 0;
     std::optional<HostSet> winners;
+    std::vector<tally::GiftTime> gift_times;
     // How many limited votes have counted, by the sum of their viewer's hash and their round. A chain of
     // lanes may come here twice, and must take each off the quota once.
     absl::flat_hash_map<uint64_t, uint16_t> spent;

@@ -79,6 +79,7 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
   EXPECT_EQ(result.at_pointer("/hosts/1/free_points"), 1);
   EXPECT_EQ(result.at_pointer("/hosts/2/gift_points"), 500);
   EXPECT_EQ(ok("GET", battle + "/gifts").at_pointer("/gifts/0/host"), "c/é");
+  EXPECT_EQ(ok("GET", battle + "/events").at_pointer("/events/1/name"), "glove");
   EXPECT_EQ(ok("GET", battle + "/gifts/" + to_string(VoteId{1, 0xab})).at("points"), 500);
   EXPECT_EQ(ok("POST", "/v1/battles/" + rematch + "/take-down").at("taken_down"), true);
 

@@ -430,5 +430,27 @@ TEST_P(LedgerFaults, NodesThatFailWhileALedgerIsCopiedLoseNoGift) {
 }
 INSTANTIATE_TEST_SUITE_P(Seed, LedgerFaults, testing::Range<uint64_t>(1, 9));
 
+using GiftTimes = StageTest;
+
+TEST_F(GiftTimes, OutliveARestartOfTheTally) {
+  const BattleId id = create();
+  std::vector<WallMs> times{sim.wall_ms()};
+  for (uint32_t points = 1; points <= 20; ++points) {
+    vote(id, 0, 300);
+    vote(id, 1, 1, points);
+    times.push_back(sim.wall_ms());
+  }
+  for (const NodeId member : sim.fleet().with_role(Role::tally)) sim.crash(member);
+  for (const NodeId member : sim.fleet().with_role(Role::tally)) sim.start<Tally>(member, disks[member]);
+  must(id, command::Close{});
+  sim.run_for(10s);
+  const std::vector<Gift> gifts = stores.at(leader(id)).list_gifts(id, {}, 100).gifts;
+  EXPECT_EQ(gifts.size(), 20);
+  for (const Gift& gift : gifts) {
+    EXPECT_GT(gift.counted_ms, times[gift.points - 1]);
+    EXPECT_LE(gift.counted_ms, times[gift.points]);
+  }
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -132,6 +132,56 @@ TEST_F(Match, AHostWhoIsCreatedBlankedAndMutedIsSoInTheFirstCut) {
   EXPECT_FALSE(must(id, command::Create{shown.spec}).hosts[0].blanked);
 }
 
+TEST_F(Match, AHostIsInTheRematchBeforeSheMovesThereAndHerOwnFeedTakesOver) {
+  const std::string rooms = R"("hosts": [{"id": "a", "room": "r"}, {"id": "b"}])";
+  const BattleId rematch = create(spec_of(rooms, R"(, "start": "manual")"));
+  BattleSpec spec = spec_of(rooms);
+  spec.result_ms = 1000;
+  id = create(spec);
+  must(id, command::NameNext{rematch});
+  const Grant grant{.room = "r", .host = "a"};
+  TestHost& first = connect(id, "a", 0, grant);
+  stream(first);
+  sim.run_for(3s);
+  EXPECT_EQ(newest(rematch).tiles[0].state, TileState::placeholder);
+  wait_for([&] { return first.goodbye.has_value(); });
+  EXPECT_EQ(first.goodbye->code, Code::ended);
+  const size_t from = cuts(rematch).size();
+  sim.run_for(1s);
+  TestHost& second = connect(rematch, "a", 1, grant, first.started->since);
+  stream(second);
+  sim.run_for(5s);
+  EXPECT_FALSE(second.goodbye);
+  EXPECT_THAT(states(rematch, 0).substr(from), testing::MatchesRegex("[LH]+L"));
+}
+
+TEST_F(Match, ItsHistoryHasEachChangeOnceAndIsStoredWithTheResult) {
+  using enum History::Kind;
+  play(kDuel, R"(, "start": "manual")");
+  must(id, command::Extend{{"long", 600'000}});
+  for (int repeat = 0; repeat < 2; ++repeat) must(id, command::Start{});
+  for (int second = 0; second < 200; ++second, sim.run_for(1s)) vote(id, 0, 1);
+  for (const Role role : {Role::tally, Role::stage}) {
+    for (const bool paused : {true, false}) {
+      for (const NodeId member : sim.fleet().with_role(role)) sim.pause(member, paused);
+      sim.run_for(4s);
+    }
+  }
+  must(id, command::MuteHost{"b"});
+  must(id, command::Close{.forfeit = "a"});
+  sim.run_for(5min);
+  EXPECT_TRUE(stores.at(leader(id)).find(id));
+  const History history = must(id, command::Read{.with_history = true}).history.value();
+  std::vector<History::Kind> kinds(history.events.size());
+  std::ranges::transform(history.events, kinds.begin(), &History::Event::kind);
+  EXPECT_THAT(kinds, testing::ElementsAre(extended, started, clock_stopped, clock_resumed, clock_stopped,
+                                          clock_resumed, muted, closed));
+  EXPECT_EQ(history.events.back().subject, "a");
+  EXPECT_THAT(history.scores.size(), testing::AllOf(testing::Gt(32), testing::Le(64)));
+  EXPECT_LE(history.scores.front().counts[0], 4);
+  EXPECT_THAT(history.scores.back().counts, testing::ElementsAre(200, 0));
+}
+
 TEST_F(Match, BadTeamsAreRefusedByName) {
   const auto why = [this](const std::string& teams) -> std::string {
     try {

@@ -17,6 +17,7 @@ void add_status(CLI::App& app);
 void add_inspect(CLI::App& app);
 void add_host(CLI::App& app);
 void add_watch(CLI::App& app);
+void add_record(CLI::App& app);
 void add_vote(CLI::App& app);
 void add_demo(CLI::App& app);
 void add_token(CLI::App& app);

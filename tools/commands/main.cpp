@@ -25,6 +25,7 @@ void add_commands(CLI::App& app) {
   add_inspect(app);
   add_host(app);
   add_watch(app);
+  add_record(app);
   add_vote(app);
   add_demo(app);
   add_token(app);

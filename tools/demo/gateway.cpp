@@ -44,17 +44,21 @@ bool Gateway::run_until(const std::function<bool()>& done, Duration limit) {
 }
 
 void Gateway::send(client::HttpRequest request, Reply<boost::json::value> reply) {
-  attempt(std::move(request), std::move(reply), client::steady_now() + kPatience, 0);
+  attempt(
+      std::move(request),
+      [reply = std::move(reply)](const Result<std::string>& body) {
+        body ? reply(parse_json(*body)) : reply(body.error());
+      },
+      client::steady_now() + kPatience, 0);
 }
 
-void Gateway::attempt(client::HttpRequest request, Reply<boost::json::value> reply, Time deadline,
-                      size_t tries) {
+void Gateway::attempt(client::HttpRequest request, Reply<std::string> reply, Time deadline, size_t tries) {
   const client::EdgeNumber edge = (*edges_)[(failures_ + passed_over_) % edges_->size()];
   const size_t round = tries / std::max<size_t>(edges_->size(), 3);
   client::HttpRequest timed = request;
   timed.timeout = std::min(request.timeout, kFirstTimeout * static_cast<int64_t>(1 + 3 * round));
   http_.send(edge, std::move(timed), [=, this](Result<client::HttpAnswer> answer) {
-    if (answer) return reply(parse_json(answer->body));
+    if (answer) return reply(std::move(answer->body));
     if (!is_transient(answer.error().code) || (round > 0 && client::steady_now() >= deadline))
       return reply(answer.error());
     ++failures_;
@@ -66,8 +70,14 @@ void Gateway::attempt(client::HttpRequest request, Reply<boost::json::value> rep
 }
 
 boost::json::value Gateway::call(client::HttpRequest request) {
-  std::optional<Result<boost::json::value>> answer;
-  send(std::move(request), [&](Result<boost::json::value> result) { answer = std::move(result); });
+  return parse_json(fetch(std::move(request)));
+}
+
+std::string Gateway::fetch(client::HttpRequest request) {
+  std::optional<Result<std::string>> answer;
+  attempt(
+      std::move(request), [&](Result<std::string> result) { answer = std::move(result); },
+      client::steady_now() + kPatience, 0);
   run_until([&] { return answer.has_value(); });
   if (answer->has_error()) throw Refusal(answer->error().code, answer->error().message);
   return **answer;

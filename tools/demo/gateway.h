@@ -37,6 +37,8 @@ class Gateway {
   void send(client::HttpRequest request, Reply<boost::json::value> reply);
   // The same, running the loop meanwhile. Throws Refusal.
   boost::json::value call(client::HttpRequest request);
+  // The same for a body that is not JSON.
+  std::string fetch(client::HttpRequest request);
   // Later calls begin at the next edge. One that is cut off answers from its old copy without an error.
   void pass_over_edge() { ++passed_over_; }
   // Where the battle's clients should connect.
@@ -49,7 +51,7 @@ class Gateway {
   size_t failures() const { return failures_; }
 
  private:
-  void attempt(client::HttpRequest request, Reply<boost::json::value> reply, Time deadline, size_t tries);
+  void attempt(client::HttpRequest request, Reply<std::string> reply, Time deadline, size_t tries);
 
   boost::asio::io_context io_;
   boost::asio::signal_set signals_;

@@ -27,7 +27,7 @@ bool serves(const Battle& battle, const Grant* grant, const Battles::Test& test)
 }  // namespace
 
 Battles::Entry::Entry(Battles& battles, const BattleId& id)
-    : ask(battles.node_, [&battles, id] { battles.ask(id); }) {}
+    : metered_from(battles.node_.now()), ask(battles.node_, [&battles, id] { battles.ask(id); }) {}
 
 Battles::Battles(Node& node, Leaders& leaders, Listener* listener)
     : node_(node),
@@ -173,7 +173,22 @@ void Battles::learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint
   }
 }
 
+// All at once, so that they share messages.
+void Battles::report_usage() {
+  const Time now = node_.now();
+  if (now < usage_due_) return;
+  usage_due_ = now + stage::Used::kEvery;
+  std::vector<stage::Used> reports;
+  for (const auto& [id, entry] : entries_) {
+    const uint64_t span_ms = (now - std::exchange(entry->metered_from, now)) / 1ms;
+    if (entry->used.bytes > 0) reports.push_back({id, span_ms, std::exchange(entry->used, {})});
+  }
+  std::ranges::sort(reports, {}, &stage::Used::battle);
+  for (const stage::Used& used : reports) tell(used);
+}
+
 void Battles::sweep() {
+  report_usage();
   const Time now = node_.now();
   guesses_.clear();
   std::vector<BattleId> due;

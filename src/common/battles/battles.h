@@ -16,6 +16,8 @@ class Battles : private BattleSource::Listener {
     BattlePtr battle;
     // On all edges together, roughly. It may stay 0 while one edge is enough for them.
     uint32_t viewers = 0;
+    // Holders add what they send, and it is reported to the stage.
+    mutable Usage used{};
   };
   using Listener = BattleSource::Listener;
   // Its battle follows the stage for as long as it is held. Each holder counts as a viewer.
@@ -47,6 +49,7 @@ class Battles : private BattleSource::Listener {
   // These pass it towards the stage, if the battle is watched here.
   void spend(const stage::Spent& spent) { source_.tell(spent); }
   void tell(const roster::Report& report) { source_.tell(report); }
+  void tell(const stage::Used& used) { source_.tell(used); }
   // It is told what the stage says of tokens.
   void hear_overdrawn(Overdrawn overdrawn) { overdrawn_ = std::move(overdrawn); }
 
@@ -74,6 +77,8 @@ class Battles : private BattleSource::Listener {
     Entry(Battles& battles, const BattleId& id);
 
     Time last_used;
+    // Of `used`.
+    Time metered_from;
     std::vector<Waiter> waiting;
     // `viewers_here`, as the source was last told.
     uint32_t reported = 0;
@@ -92,6 +97,7 @@ class Battles : private BattleSource::Listener {
   void on_overdrawn(const stage::Overdrawn& news) override { overdrawn_(news); }
   void on_unserved(const BattleId& id) override;
   void learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint64_t answered_question);
+  void report_usage();
   void sweep();
 
   Node& node_;
@@ -104,6 +110,7 @@ class Battles : private BattleSource::Listener {
   // By room: the battles that its tokens have named since the last sweep, and that are not known to exist.
   absl::flat_hash_map<std::string, int> guesses_;
   size_t waiting_ = 0;
+  Time usage_due_ = kLongAgo;
   uint64_t& confirmations_;
   Timer sweep_;
 };

@@ -47,8 +47,9 @@ class StageClient::Calls {
 
   void run(Ask ask, std::function<void(const Ruling&)> reply) {
     start(std::move(ask), [reply = std::move(reply)](Result<Found> result) {
-      reply(result ? Ruling{result->refusal, result->battles.front(), result->tag, result->owed}
-                   : Ruling{result.error()});
+      reply(result
+                ? Ruling{result->refusal, result->battles.front(), result->tag, result->owed, result->chunk}
+                : Ruling{result.error()});
     });
   }
 
@@ -115,8 +116,10 @@ class StageClient::Calls {
       return finish(answer.request,
                     Found{.battles = {nullptr}, .refusal = answer.error, .owed = answer.owed});
     if (answer.battle)
-      return finish(answer.request,
-                    Found{.battles = {share(*answer.battle)}, .refusal = answer.error, .tag = answer.tag});
+      return finish(answer.request, Found{.battles = {share(*answer.battle)},
+                                          .refusal = answer.error,
+                                          .tag = answer.tag,
+                                          .chunk = answer.chunk});
     if (answer.error.code != Code::unavailable) return finish(answer.request, answer.error);
     const auto found = calls_.find(answer.request);
     if (found == calls_.end() || !found->second.ticket) return;
@@ -164,6 +167,7 @@ class StageClient::Calls {
     Error refusal{};
     command::Tag tag{};
     std::optional<command::Legacy> owed{};
+    Bytes chunk{};
   };
   struct Watching {
     // The one that the watcher has.
@@ -390,7 +394,7 @@ void StageClient::watch(const BattleId& battle, uint32_t viewers) { calls_->watc
 
 void StageClient::count(const BattleId& battle, uint32_t viewers) { calls_->count(battle, viewers); }
 
-void StageClient::tell(const std::variant<Spent, roster::Report>& notice) {
+void StageClient::tell(const std::variant<Spent, Used, roster::Report>& notice) {
   std::visit([this](const auto& each) { calls_->tell(each); }, notice);
 }
 

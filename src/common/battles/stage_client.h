@@ -26,6 +26,7 @@ class StageClient {
     BattlePtr battle{};
     command::Tag tag{};
     std::optional<command::Legacy> owed{};
+    Bytes chunk{};
 
     Result<BattlePtr> result() const { return error.code == Code::ok ? Result<BattlePtr>(battle) : error; }
   };
@@ -57,7 +58,7 @@ class StageClient {
   // `viewers` are this watcher's part of the audience.
   void watch(const BattleId& battle, uint32_t viewers = 0);
   void count(const BattleId& battle, uint32_t viewers);
-  void tell(const std::variant<stage::Spent, roster::Report>& notice);
+  void tell(const std::variant<stage::Spent, stage::Used, roster::Report>& notice);
   bool has_leader(const BattleId& battle);
   void unwatch(const BattleId& battle);
 

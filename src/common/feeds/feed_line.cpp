@@ -11,6 +11,7 @@ namespace duelcast::stage {
 namespace {
 
 constexpr Duration kStartDeadline = 3s;
+constexpr Duration kSequelRetry = 1s;
 // A further chunk supersedes the oldest.
 constexpr size_t kMaxUnsaved = 4;
 
@@ -76,6 +77,46 @@ void FeedLines::receive(const FeedSpare& news) {
     found->second->spare_ = news.spare_ms * 1ms;
 }
 
+void FeedLines::receive(const FeedSequel& news) {
+  if (const auto found = lines_.find(news.feed); found != lines_.end()) found->second->on_sequel(news.next);
+}
+
+// A copy of a feed for the battle that follows, which so has the host's picture before she has moved there.
+class FeedLine::Sequel final : Listener {
+ public:
+  // Any feed of the host's own outranks it.
+  static constexpr uint64_t kSince = 1;
+
+  Sequel(FeedLine& of, const BattleId& next)
+      : line(of.lines_, of.grant_, *this), began(of.lines_.node_.now()) {
+    line.start(next, kSince, 0);
+  }
+
+  // The chunk was checked against the first battle.
+  void send(const FeedLine& of, const Bytes& chunk) {
+    if (!line.open() || line.media() != of.media()) return;
+    // Synthetic frames name their host.
+    if (line.media().codec == CodecKind::h264 || line.host() == of.host()) line.send(0, chunk);
+  }
+
+  FeedLine line;
+  Time began;
+
+ private:
+  void on_opened() override {}
+  void on_chunk_answered(uint32_t /*number*/, const Error& /*answer*/, Duration /*spare*/) override {}
+  void on_rung(size_t /*rung*/) override {}
+  void on_ended(const Error& /*why*/) override {}
+};
+
+// That battle may yet be created, or seat her.
+void FeedLine::on_sequel(const BattleId& next) {
+  if (!open() || asked_since_ == Sequel::kSince) return;
+  if (!sequel_ || sequel_->line.battle() != next ||
+      (sequel_->line.over() && lines_.node_.now() >= sequel_->began + kSequelRetry))
+    sequel_ = std::make_unique<Sequel>(*this, next);
+}
+
 FeedLine::FeedLine(FeedLines& lines, Grant grant, Listener& listener)
     : lines_(lines),
       listener_(listener),
@@ -102,6 +143,7 @@ void FeedLine::start(const BattleId& battle, uint64_t since, uint64_t waited_ms)
 }
 
 void FeedLine::send(uint32_t number, Bytes chunk) {
+  if (sequel_) sequel_->send(*this, chunk);
   if (unsaved_.size() == kMaxUnsaved) supersede(unsaved_.begin());
   unsaved_.push_back({number, ++last_sequence_, std::move(chunk)});
   // Chunks would pile up on a link that is stuck, and the newest would then wait behind those.

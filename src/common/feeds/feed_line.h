@@ -27,6 +27,7 @@ class FeedLines {
   void receive(const Answer& answer);
   void receive(const FeedNews& news);
   void receive(const FeedRung& news);
+  void receive(const FeedSequel& news);
   void receive(const FeedSpare& news);
 
  private:
@@ -91,7 +92,10 @@ class FeedLine {
     Bytes chunk;
   };
 
+  class Sequel;
+
   void resend();
+  void on_sequel(const BattleId& next);
   void on_battle(const Answer& answer);
   void on_news(const FeedNews& news);
   void on_rung(size_t rung);
@@ -121,6 +125,7 @@ class FeedLine {
   // Of the first request since the stage's last answer.
   Time asked_ = kNever;
   Timer deadline_;
+  std::unique_ptr<Sequel> sequel_;
 };
 
 }  // namespace duelcast::stage

@@ -22,7 +22,12 @@ struct Create {
   wire::Since<9> since9{};
   std::optional<BattleId> next{};
 };
-struct Read {};
+struct Read {
+  wire::Since<9> since9{};
+  bool with_history = false;
+  // The answer is to have the newest chunk of the host with this ID.
+  std::string chunk_of{};
+};
 // Seats a new or returning host in the lowest free seat, and gives a known one this name.
 struct SeatHost {
   HostSpec host;

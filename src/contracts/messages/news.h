@@ -21,7 +21,7 @@ struct Unserved {
 };
 
 using Requests = stage::Batch<510 | kNotice, stage::Watch, stage::Count, stage::Unwatch, Confirm,
-                              stage::Spent, roster::Report>;
+                              stage::Spent, stage::Used, roster::Report>;
 using Replies =
     stage::Batch<511 | kReply, stage::Watched, stage::Counted, Confirmed, Unserved, stage::Overdrawn>;
 

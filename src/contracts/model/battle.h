@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/wire.h"
+#include "contracts/model/history.h"
 #include "contracts/model/media.h"
 
 namespace duelcast {
@@ -233,7 +234,7 @@ struct Extension {
 // Committed state only.
 struct Battle {
   BattleId id;
-  // Rises with every change, apart from `newest`, `on_air`, `ledger` and the running `points`.
+  // Rises with every change, apart from `newest`, `on_air`, `ledger`, `usage` and the running `points`.
   uint64_t version = 0;
   // As created. `hosts` below is the roster now.
   BattleSpec spec;
@@ -279,6 +280,9 @@ struct Battle {
   bool overtime = false;
   // Her side gave the battle up.
   std::optional<HostNumber> forfeit{};
+  Usage usage{};
+  // Only once it is settled, or for a Read that asks, since each change takes a battle to all its watchers.
+  std::optional<History> history{};
 
   bool started() const { return !spec.manual_start || started_ms != 0; }
   bool in_lobby() const { return phase == Phase::voting && !started(); }

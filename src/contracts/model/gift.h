@@ -10,8 +10,14 @@ struct Gift {
   HostNumber host = 0;
   // 0 for an ID from a snapshot of format 1, which may also be a free vote's.
   uint32_t points = 0;
+  wire::Since<9> since9{};
+  // By the clock of its lane's leader, or 0.
+  WallMs counted_ms = 0;
 
-  bool operator==(const Gift&) const = default;
+  // As its sender knows it.
+  bool operator==(const Gift& other) const {
+    return std::tie(id, host, points) == std::tie(other.id, other.host, other.points);
+  }
 };
 
 inline bool comes_before(const VoteId& a, const VoteId& b) {

@@ -29,6 +29,8 @@ struct Grant {
   uint64_t subject = 0;
   // The same with or without a `jti`. Limits on free votes and bans go by it.
   uint64_t person = 0;
+  // As the token has it, for the log of runs.
+  std::string sub{};
 
   bool banned_in(const Battle& candidate) const { return candidate.bans(person) && host.empty(); }
   bool opens(const Battle& candidate) const {

@@ -317,6 +317,8 @@ json::object battle_to_json(const Battle& battle, bool for_platform) {
   add_voter_count(battle.voter_count, out);
   if (for_platform) {
     add_on_air(battle, out);
+    const auto& [peak, viewer_ms, bytes] = battle.usage;
+    out["usage"] = {{"peak_viewers", peak}, {"viewer_s", viewer_ms / 1000}, {"bytes", bytes}};
     if (!battle.banned.empty()) out["banned_viewers"] = battle.banned.size();
   } else {
     out.erase("reference");

@@ -156,8 +156,10 @@ Claims check_token(const Keys& keys, std::string_view token, WallMs now) {
         claims.issued = static_cast<WallMs>(issued_s * 1000);
     }
     const auto* sub = body.get_object().if_contains("sub");
-    if (sub != nullptr && !sub->is_null() && *sub != "")
-      claims.grant.person = person_of(sub->is_string() ? std::string(sub->get_string()) : json_text(*sub));
+    if (sub != nullptr && !sub->is_null() && *sub != "") {
+      claims.grant.sub = sub->is_string() ? std::string(sub->get_string()) : json_text(*sub);
+      claims.grant.person = person_of(claims.grant.sub);
+    }
     // Beside a `jti`, a `sub` may be shared by many viewers.
     if (!body.get_object().contains("jti")) claims.grant.subject = claims.grant.person;
     // Only the signed part counts, so that another spelling of the signature makes no other viewer.

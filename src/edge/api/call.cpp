@@ -147,8 +147,8 @@ uint64_t parse_whole(std::string_view what, std::string_view text, uint64_t leas
 const std::vector<Route>& routes() {
   static const std::vector<Route> all = [] {
     std::vector<Route> joined;
-    for (const auto group :
-         {socket_routes(), segment_routes(), hls_routes(), vote_routes(), gift_routes(), battle_routes()}) {
+    for (const auto group : {socket_routes(), segment_routes(), hls_routes(), vote_routes(), gift_routes(),
+                             record_routes(), battle_routes()}) {
       joined.insert(joined.end(), group.begin(), group.end());
     }
     return joined;

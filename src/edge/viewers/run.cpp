@@ -67,6 +67,7 @@ bool Run::stranded(Time now) const {
 void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
   if (over_) return;
   wake_.set_soon();
+  log_ = RunLog::open(audience_.node(), join_.battle, grant, next_.has_value());
   if (!battle) return end(battle.error().code);
   battle_ = *battle;
   if (!grant.host.empty()) host_ = std::make_unique<const std::string>(grant.host);
@@ -547,6 +548,7 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, Feed& fro
   outlet_.receipts().sent();
   outlet_.send_segment(now, prefix, segment.frame, picture, [this] { return audience_.node().now(); });
   ++(picture ? audience_.counters.segments : audience_.counters.bridges);
+  meter(picture, segment.frame.bytes.size());
   move_slot(now, index, picture);
   if (!std::exchange(started_, true)) ++audience_.counters.joins;
   if (picture) size_.allow(segment.sizes);
@@ -560,6 +562,14 @@ void Run::note_wait(Duration waited) {
   if (!drift_.note(waited, period)) return;
   const Duration spread = SlotDrift::spread(period, battle_.use_count(), audience_.runs());
   drift_.aim(slot_, outlet_.beat(), spread, spread * turn_ / UINT8_MAX);
+}
+
+void Run::meter(bool picture, size_t bytes) {
+  battle_->used.viewer_ms += picture ? media().segment_ms : 0;
+  battle_->used.bytes += bytes;
+  if (!log_) return;
+  ++(picture ? log_->segments : log_->bridges);
+  log_->bytes += bytes;
 }
 
 // Once this index has been sent.
@@ -602,6 +612,7 @@ void Run::sent_picture(Time now, bool switching) {
 
 void Run::end(Code code, bool by_viewer) {
   if (std::exchange(over_, true)) return;
+  if (log_) log_->end = by_viewer ? "left" : name_of(code);
   answer_tap(started_ ? Code::ended : Code::not_watching);
   if (!started_) {
     audience_.counters.refused_joins += by_viewer ? 0 : 1;

@@ -13,6 +13,7 @@
 #include "edge/sending/slot_drift.h"
 #include "edge/viewers/audience.h"
 #include "edge/viewers/place.h"
+#include "edge/viewers/run_log.h"
 #include "edge/viewers/size_choice.h"
 
 namespace duelcast {
@@ -116,6 +117,7 @@ class Run {
   Time hold_up(Time now);
   void send(Time now, Index index, const delivery::Stored& segment, Feed& from, std::string_view prefix);
   void note_wait(Duration waited);
+  void meter(bool picture, size_t bytes);
   void move_slot(Time now, Index index, bool picture);
   void sent_picture(Time now, bool switching);
 
@@ -125,6 +127,7 @@ class Run {
   protocol::Join join_;
   Time joined_at_;
   Battles::Held battle_;
+  std::unique_ptr<RunLog> log_;
   // Whose token has opened it, or null. That host may not even be in the battle yet.
   std::unique_ptr<const std::string> host_;
   // The layout of an open tap, or of a step of the automatic size.

@@ -33,7 +33,12 @@ void Desk::ask(Ask request, std::function<void(Answer)> send) {
     const Staged* staged = term_.state.find(id);
     // A stored result never changes, so any tag will do.
     const command::Tag tag = staged != nullptr ? staged->revisions.tag(id) : Revisions().tag(id);
-    if (result) return send({number, {}, **result, ticket, tag});
+    if (result) {
+      Answer served{number, {}, **result, ticket, tag};
+      if (const auto* read = std::get_if<command::Read>(&command); read != nullptr && staged != nullptr)
+        add_extras(*staged, *read, served);
+      return send(std::move(served));
+    }
     if (result.error().code == kLegacyFirst) {
       return send({.request = number,
                    .error = result.error(),
@@ -45,6 +50,15 @@ void Desk::ask(Ask request, std::function<void(Answer)> send) {
     send({number, result.error(), staged->battle, 0, tag});
   };
   run(request.battle, std::move(request.command), answer, request.seen, std::move(request.passed));
+}
+
+void Desk::add_extras(const Staged& staged, const command::Read& read, Answer& answer) const {
+  if (read.with_history) answer.battle->history = staged.chronicle.history;
+  const Host* host = find_host(staged.battle, read.chunk_of);
+  if (host == nullptr || !host->seat || staged.battle.phase == Phase::ended) return;
+  if (const auto& digest = staged.newest_chunks[*host->seat]) {
+    if (const Bytes* chunk = term_.services.chunks.find(*digest)) answer.chunk = *chunk;
+  }
 }
 
 void Desk::run(const BattleId& id, command::Command command, Answered answered,

@@ -27,6 +27,7 @@ class Desk : public Observer {
   void on_feed(const Feed& feed, uint64_t sequence, Code code) override;
 
  private:
+  void add_extras(const Staged& staged, const command::Read& read, Answer& answer) const;
   void search(step::RunCommand step, Answered answered);
   // Fills in what the leader picks for a new battle, or throws Refusal.
   void admit(step::RunCommand& step, const BattleSpec& spec);

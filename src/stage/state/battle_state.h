@@ -1,6 +1,7 @@
 #pragma once
 
 #include "contracts/messages/lane_report.h"
+#include "stage/state/chronicle.h"
 #include "stage/state/revisions.h"
 #include "stage/state/roster.h"
 #include "stage/state/steps.h"
@@ -60,6 +61,7 @@ struct BattleState {
     uint32_t spent_ms = 0;
   };
   ClockStart clock_start{};
+  Chronicle chronicle{};
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }

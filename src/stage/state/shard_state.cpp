@@ -59,7 +59,10 @@ class ShardState::Applier {
     try {
       Staged* staged = look_up(shard_.by_id_, step.battle);
       if (staged != nullptr) check_heard(*staged, step.command);
+      const uint64_t version = staged != nullptr ? staged->battle.version : 0;
       if (staged != nullptr) run_in_order(*staged, step);
+      if (format_ >= 9 && staged != nullptr && staged->battle.version != version)
+        staged->chronicle.note_command(staged->battle, wall_ms_, step.command);
       result = staged != nullptr ? &staged->battle : &create(step).battle;
     } catch (const Refusal& refusal) {
       result = refusal.error();
@@ -77,6 +80,7 @@ class ShardState::Applier {
     if (staged == nullptr) return;
     const Seat seat = *staged->battle.hosts[step.source.host].seat;
     staged->timeline.add_chunk(seat, step.sequence, step.digest);
+    staged->newest_chunks[seat] = step.digest;
     tell(&Observer::on_chunk, *staged, seat);
     tell(&Observer::on_feed, step.source.feed, step.sequence, Code::ok);
   }
@@ -157,7 +161,11 @@ class ShardState::Applier {
   void operator()(const step::CloseVoting& step) {
     Staged* staged = find(step.serial);
     if (staged == nullptr || staged->battle.phase != Phase::voting) return;
-    if (step.may_go_on && staged->begin_overtime()) return changed(*staged);
+    const bool goes_on = step.may_go_on && staged->begin_overtime();
+    if (format_ >= 9)
+      staged->chronicle.note(staged->battle, wall_ms_,
+                             goes_on ? History::Kind::overtime : History::Kind::timed_close);
+    if (goes_on) return changed(*staged);
     staged->forced |= step.forced;
     staged->battle.voter_count = staged->roster.count(roster::Stamp(step.zero_ms));
     run(*staged, command::Close{});
@@ -168,6 +176,14 @@ class ShardState::Applier {
     if (staged == nullptr || !shard_.doubts(*staged)) return;
     (*this)(step::CloseVoting{step.serial});
     staged->recall(step);
+  }
+
+  void operator()(const step::NoteUsage& step) {
+    Staged* staged = find(step.serial);
+    if (staged == nullptr || staged->sequence != 0) return;
+    Usage& usage = staged->battle.usage;
+    usage = {std::max(usage.peak_viewers, step.more.peak_viewers), usage.viewer_ms + step.more.viewer_ms,
+             usage.bytes + step.more.bytes};
   }
 
   void operator()(const step::Finalize& step) {
@@ -226,6 +242,8 @@ class ShardState::Applier {
       if (format_ >= 5) return changed(*staged);
       staged->battle.ledger = Ledger::missing;
     }
+    if (!staged->chronicle.history.scores.empty() || !staged->chronicle.history.events.empty())
+      staged->battle.history = staged->chronicle.history;
     staged->sequence = ++books_.settled;
     shard_.by_sequence_.emplace(staged->sequence, staged);
     changed(*staged);
@@ -332,7 +350,11 @@ class ShardState::Applier {
     if (format_ >= 9 && staged->battle.phase == Phase::voting)
       earlier_voters::enroll(staged->roster, roster::stamp_of(staged->age()));
     const uint64_t version = staged->battle.version;
+    const Duration age = staged->age();
     cut(*staged, step, cut_ms);
+    if (format_ >= 9)
+      staged->chronicle.note_cut(staged->battle, staged->timeline.cuts.rbegin()->second.header,
+                                 staged->age() - age);
     staged->cut_at = now_;
     staged->cut_proposed = proposed_;
     tell(&Observer::on_cut, *staged);
@@ -471,6 +493,7 @@ class ShardState::Applier {
       end_feed(staged.timeline.seats[seat].feed,
                battle.phase == Phase::ended ? Code::ended : Code::forbidden);
       staged.timeline.vacate(seat);
+      staged.newest_chunks[seat].reset();
     }
     if (battle.taken_down) staged.timeline = {};
     if (battle.phase != Phase::voting) staged.roster = {};

@@ -21,6 +21,8 @@ struct Staged : BattleState {
   Time final_at;
   // When the newest cut was proposed, if a running member remembers.
   Time cut_proposed = kLongAgo;
+  // By seat, for stills. A blanked host's is in no cut.
+  std::array<std::optional<Digest>, kSeats> newest_chunks{};
 
   // Whether a member that has kept running told this one when the newest cut was made.
   bool is_dated(Time now) const { return cut_proposed > now - deadline::kCutsKept; }

@@ -208,14 +208,21 @@ struct RecallClose {
   // See Standing.
   std::optional<HostSet> winners{};
 };
+// Since the leader's last.
+struct NoteUsage {
+  static constexpr Format kSince = 9;
+  uint64_t serial = 0;
+  Usage more;
+};
 
 }  // namespace step
 
-using Step = std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
-                          step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
-                          step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes,
-                          step::SkipResults, step::BeginEra, step::SkipSerials, step::DoubtCounts,
-                          step::HearLane, step::PostAgain, step::NoteVoters, step::MakeDatedCut,
-                          step::NoteSocketVoters, step::DropThrough, step::NoteRoster, step::RecallClose>;
+using Step =
+    std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
+                 step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
+                 step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes, step::SkipResults,
+                 step::BeginEra, step::SkipSerials, step::DoubtCounts, step::HearLane, step::PostAgain,
+                 step::NoteVoters, step::MakeDatedCut, step::NoteSocketVoters, step::DropThrough,
+                 step::NoteRoster, step::RecallClose, step::NoteUsage>;
 
 }  // namespace duelcast::stage

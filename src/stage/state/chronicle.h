@@ -1,0 +1,22 @@
+// Writes a battle's History as its shard's log is applied.
+#pragma once
+
+#include "contracts/messages/commands.h"
+#include "contracts/model/cut.h"
+
+namespace duelcast::stage {
+
+struct Chronicle {
+  History history;
+  // Of the newest cut.
+  bool stopped = false;
+  WallMs cut_ms = 0;
+
+  void note(const Battle& battle, WallMs now, History::Kind kind, std::string subject = {});
+  // For one that has changed the battle.
+  void note_command(const Battle& battle, WallMs now, const command::Command& command);
+  // `gap` is the battle's age since the cut before, while it is voting.
+  void note_cut(const Battle& battle, const CutHeader& header, Duration gap);
+};
+
+}  // namespace duelcast::stage
