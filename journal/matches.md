@@ -1,0 +1,33 @@
+# A match's life
+
+Tried as a platform would use it, a battle had no picture without a running clock, no teams and no way to add time. The options below were weighed by reasoning, and only the chosen ones were built.
+
+## The lobby is a flag
+
+| Option | Verdict |
+|---|---|
+| A fifth phase in the segment's header | Released clients know four, and code compares phases by their order |
+| **The phase `voting`, a stopped clock and a flag** | Chosen. Old clients show a stopped clock, and the roster already counts those who join early |
+
+The clock has a start of its own: a cut and an age. The lobby and overtime both move it, so neither uses up the minute for which a close may wait.
+
+A free vote in the lobby is `forbidden`. A new verdict would have been clearer, but the released JavaScript client takes an unknown one for `retry`, and would hoard taps until the start.
+A gift gets `retry`, since an earlier attempt may count after the start, and a lasting refusal would invite a refund.
+
+## Added time
+
+From 4 s after zero the roster clears voters and stops counting newcomers, because no screen can show time again. Added time makes that false.
+
+- An extension is refused from zero on. Otherwise every battle would have to count its late newcomers, and their Joins would wait for a commit.
+- Overtime is known at creation, so only those battles count them. It begins in the very entry that would have closed, so the tie is judged on committed counts and no lane is sealed.
+- Each report says whether its clearings are of the overtime. The shard voids the others, so an edge that never hears of the overtime cannot make `unheard_voters` too low.
+- A platform's sign-off names the added time that it knows. Without that, the retry of a sign-off that caused the overtime would sign the overtime off too.
+
+## The rematch
+
+Viewers and hosts moved to the next battle at the same moment, so it opened without video. Hosts could have opened a second connection early, but that doubles a phone's upload and leaves out released clients.
+Instead the host's edge copies her chunks to the next battle from zero on. The copy has the lowest rank, so any feed of her own displaces it. While she reconnects, her tile holds its last frame.
+
+## A wrong guess
+
+Two tests of the stage waited in vain for a close after a change of leader. The lobby was not the cause: that rig's edges answer no calls, so a close within a minute of any loss is `forced`.
