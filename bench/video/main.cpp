@@ -10,15 +10,16 @@
 #include "common/media/h264/chunk.h"
 #include "common/media/sound/test_sound.h"
 #include "common/media/tracks.h"
-#include "common/report.h"
+#include "common/peak_video.h"
 #include "contracts/model/segment.h"
+#include "contracts/placement/efforts.h"
 #include "ffmpeg.h"
 #include "ingest/media/video_file.h"
 
 namespace duelcast::bench {
 namespace {
 
-constexpr Media kMedia{.codec = CodecKind::h264};
+constexpr Media kMedia{.codec = CodecKind::h264, .segment_ms = 500};
 constexpr size_t kHosts = 4;
 constexpr int kSeconds = 8;
 constexpr size_t kSegments = kSeconds * 1000 / kMedia.segment_ms;
@@ -33,8 +34,9 @@ double cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 // Both sides get the same H.264 from the hosts.
 std::vector<CutPtr> record_battle() {
-  std::vector<Cut> cuts(kSegments,
-                        Cut{.media = kMedia, .header = {.seating = {0, 1, 2, 3, kNoHost, kNoHost}}});
+  std::vector<Cut> cuts(kSegments, Cut{.media = kMedia,
+                                       .header = {.seating = {0, 1, 2, 3, kNoHost, kNoHost}},
+                                       .effort = usual_effort(kMedia, {})});
   for (Seat seat = 0; seat < kHosts; ++seat) {
     film("camera.mp4", kSeconds, std::random_device()());
     ingest::VideoFile camera("camera.mp4");
@@ -102,7 +104,7 @@ void time_one_layout(const std::vector<CutPtr>& cuts, Report& report) {
   report["mix_360x640_cpu_ms"] = median(mixing);
 }
 
-Report measure() {
+Report compare_with_ffmpeg() {
   const std::vector<CutPtr> cuts = record_battle();
   const double ours = mix_busiest(cuts);
   double theirs = 0;
@@ -123,4 +125,11 @@ Report measure() {
 }  // namespace
 }  // namespace duelcast::bench
 
-int main() { return duelcast::bench::run_main(duelcast::bench::measure); }
+int main(int count, char** arguments) {
+  using namespace duelcast::bench;
+  return run_main([&] {
+    Report report = measure_peak_video(std::vector<std::string>(arguments + 1, arguments + count));
+    report.merge(compare_with_ffmpeg());
+    return report;
+  });
+}

@@ -39,6 +39,10 @@ inline constexpr std::array kSettingKeys = {
     setting_key<&Settings::viewer_sockets>("viewer_sockets", 2, 1'000'000),
     setting_key<&Settings::log_snapshot_bytes>("log_snapshot_bytes", 4096, 1U << 30U),
     setting_key<&Settings::ingest_senders>("ingest_senders", 1, 10'000),
+    setting_key<&Settings::lean_encoder>("lean_encoder", 0, 1),
+    setting_key<&Settings::crowd_viewers>("crowd_viewers", 1, UINT32_MAX),
+    setting_key<&Settings::viewers_for_540p>("viewers_for_540p", 0, UINT32_MAX),
+    setting_key<&Settings::viewers_for_720p>("viewers_for_720p", 0, UINT32_MAX),
 };
 
 static_assert(kSettingKeys.size() == field_count<Settings>(), "every field of Settings needs a key here");

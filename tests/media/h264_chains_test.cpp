@@ -124,13 +124,15 @@ TEST(H264, AHostsShortChunkHasEveryFrame) {
   for (uint32_t bits_per_s = 300'000; bits_per_s <= 1'200'000; bits_per_s += 50'000) {
     Media media = kShort;
     media.rung_bits_per_s.back() = bits_per_s;
+    // The picture suddenly gets busy.
+    Clip pictures;
+    for (size_t k = 0; k < 7; ++k) pictures.push_back(busy_picture(k, k < 3 ? 32 : 8));
     size_t frame = 0;
-    decode_chunk(media, busy_cut(0, Effort::standard, 2, media).tiles[0].chunk.view(), 7, false,
-                 [&](const Picture& picture) {
-                   EXPECT_TRUE(looks_like(picture, 144, 224, kSeatColours[frame % kSeats]))
-                       << frame << " at " << bits_per_s;
-                   ++frame;
-                 });
+    decode_chunk(media, make_chunk(media, pictures).view(), 7, false, [&](const Picture& picture) {
+      EXPECT_TRUE(looks_like(picture, 144, 224, kSeatColours[frame % kSeats]))
+          << frame << " at " << bits_per_s;
+      ++frame;
+    });
     EXPECT_EQ(frame, 7);
   }
 }

@@ -8,6 +8,22 @@
 
 namespace duelcast {
 
+std::array<uint8_t, kSeats> feed_rungs_for(std::span<const Layout> layouts, const CutHeader& header) {
+  // A tap can enlarge any host at once, and her feed follows only some cuts later.
+  constexpr uint8_t kLowest = 1;
+  std::array<uint8_t, kSeats> rungs{};
+  rungs.fill(kLowest);
+  for (const Layout layout : layouts) {
+    for (const h264::PlacedTile& tile : h264::place_tiles(layout.plain(), header)) {
+      // Her picture may be either way up.
+      const int side = std::max(tile.picture.width, tile.picture.height);
+      uint8_t& rung = rungs[tile.seat];
+      while (rung < layout.rung() && h264::picture_bounds(rung).width < side) ++rung;
+    }
+  }
+  return rungs;
+}
+
 // The picture will be encoded a second time, so it gets the next rung's bitrate.
 protocol::FeedSize feed_size_for(const Media& media, size_t rung) {
   const h264::Rect bounds = h264::picture_bounds(rung);
