@@ -125,7 +125,7 @@ void screen_as_today(Studio& studio, const Drawn& battle, Sums& sums) {
   const Settings settings;
   const auto sample = sample_of(battle);
   // An entry is plain until the next group, half of one on average.
-  const double plain_share = battle.entries * to_seconds(kToday.group() * kToday.segment()) / 2;
+  const double plain_share = battle.entries * to_seconds((kToday.group() + 1) * kToday.segment()) / 2;
   Cut first{.media = kToday, .effort = usual_effort(kToday, settings)};
   Audiences forms;
   for (const Layout layout : layouts_of(sample)) {
@@ -133,7 +133,7 @@ void screen_as_today(Studio& studio, const Drawn& battle, Sums& sums) {
     forms[layout.chain()] = battle.audiences.at(layout) * (1 - plain_share);
   }
   for (const auto& [form, viewers] : forms) {
-    if (viewers >= settings.crowd_viewers) first.efforts.emplace_back(form, Effort::high);
+    if (viewers >= settings.crowd_viewers) first.crowded.push_back(form);
   }
   const Screening screening = studio.screen(first, feeds_of(studio, battle, true), layouts_of(forms));
   sums.shared_cores += battle.battles * screening.shared_cores;
@@ -146,7 +146,7 @@ void screen_as_today(Studio& studio, const Drawn& battle, Sums& sums) {
 
 // Gives the viewers who get less than they ask for.
 double limit_sizes(Drawn& battle) {
-  const size_t top = top_rung_for(battle.viewers, {.viewers_for_540p = 20, .viewers_for_720p = 200});
+  const size_t top = top_rung_for(battle.viewers, {.viewers_for_540p = 20, .viewers_for_720p = 100});
   double lowered = 0;
   for (auto [asked, viewers] : std::exchange(battle.audiences, {})) {
     const size_t down = asked.rung() - std::min(asked.rung(), top);

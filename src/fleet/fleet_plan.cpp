@@ -11,6 +11,7 @@
 #include <set>
 
 #include "common/media/codec.h"
+#include "contracts/placement/efforts.h"
 #include "contracts/placement/homes.h"
 #include "contracts/placement/placement.h"
 
@@ -38,6 +39,34 @@ constexpr double kTallyCellHomes = 16;
 // The part of a mixer's bitrate that counts each rendition once: it has room to spare up to 60%, and a
 // rendition goes to about three nodes.
 constexpr double kMixerFill = 0.2;
+
+// As at the peak: the viewers for each rendition with a crowd, over `crowd_viewers`, and what hosts' pictures
+// cost to decode, over full ones.
+constexpr double kMeanCrowd = 10;
+constexpr double kFeedShare = 0.75;
+
+// Of all renditions. Audiences fall with a battle's rank as at the peak, and its layouts with their square
+// root.
+std::array<double, kRungs> shares_by_top_rung(double battles, double viewers, const Settings& settings) {
+  const auto for_ranks = [&](const auto& visit) {
+    for (uint64_t rank = 1; static_cast<double>(rank) <= std::max(battles, 1.0); rank += 1 + rank / 100) {
+      const uint64_t count = 1 + rank / 100;
+      visit(std::pow(rank, -1.1), static_cast<double>(count));
+    }
+  };
+  double all = 0;
+  double roots = 0;
+  for_ranks([&](double weight, double count) {
+    all += count * weight;
+    roots += count * std::sqrt(weight);
+  });
+  std::array<double, kRungs> shares{};
+  for_ranks([&](double weight, double count) {
+    shares[top_rung_for(static_cast<uint64_t>(viewers * weight / all), settings)] +=
+        count * std::sqrt(weight) / roots;
+  });
+  return shares;
+}
 
 double renditions_of(const WantedLoad& load) {
   return std::min(load.viewers, load.battles * kRenditionsPerBattle);
@@ -167,21 +196,33 @@ void check_minority(const FleetFile& file, const Member& member) {
 
 }  // namespace
 
-double mixing_cores(const Media& media, double battles, double renditions, double bits_per_s) {
+double mixing_cores(const Media& media, double battles, double viewers, double renditions, double bits_per_s,
+                    const Settings& settings) {
   const Codec& codec = *find_codec(media);
   Size size = 0;
   while (size + 1U < kRungs && media.rung_bits_per_s[size] < bits_per_s) ++size;
+  const auto mixing = [&](Size rung, Effort effort) {
+    return to_seconds(codec.mix_cost(media, {kGridFocus, std::min(size, rung)})) * codec.percent_at(effort) /
+           100;
+  };
+  const Effort usual = usual_effort(media, settings);
   const Cut one_host{media, {.seating = {0, kNoHost, kNoHost, kNoHost, kNoHost, kNoHost}}};
-  return (battles * kHostsPerBattle * to_seconds(codec.decode_cost(one_host)) +
-          renditions * to_seconds(codec.mix_cost(media, {kGridFocus, size}))) /
-         to_seconds(media.segment());
+  const double decoding = battles * kHostsPerBattle * to_seconds(codec.decode_cost(one_host));
+  if (!follows_audience(media))
+    return (decoding + renditions * mixing(size, usual)) / to_seconds(media.segment());
+
+  const double crowds = std::min(renditions, viewers / (kMeanCrowd * settings.crowd_viewers));
+  double seconds = decoding * kFeedShare + crowds * (mixing(size, Effort::high) - mixing(size, usual));
+  const auto shares = shares_by_top_rung(battles, viewers, settings);
+  for (Size rung = 0; rung < kRungs; ++rung) seconds += renditions * shares[rung] * mixing(rung, usual);
+  return seconds / to_seconds(media.segment());
 }
 
-double mixing_threads(const WantedLoad& load) {
-  const double cores =
-      load.codec == CodecKind::synthetic
-          ? renditions_of(load) * load.mix_cpu_ms / 1000
-          : mixing_cores({.codec = load.codec}, load.battles, renditions_of(load), load.viewer_kbit * 1000);
+double mixing_threads(const WantedLoad& load, const Settings& settings) {
+  const double cores = load.codec == CodecKind::synthetic
+                           ? renditions_of(load) * load.mix_cpu_ms / 1000
+                           : mixing_cores({.codec = load.codec}, load.battles, load.viewers,
+                                          renditions_of(load), load.viewer_kbit * 1000, settings);
   return cores / delivery::kSpareShare;
 }
 
@@ -203,11 +244,11 @@ FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span
   const auto homes = static_cast<double>(std::min(shape.edges, machines.size()));
   shape.relays = enough_for({2, homes});
   shape.mixers =
-      1 + enough_for(
-              {homes - 1, renditions / kMixerRenditions,
-               renditions * load.viewer_kbit / (kMixerFill * 1000 * settings.mixer_mbit_per_s),
-               feeds_kbit / kNodeKbit,
-               mixing_threads(load) * std::max(1.0, delivery::kSpareShare / left) / settings.mixer_threads});
+      1 + enough_for({homes - 1, renditions / kMixerRenditions,
+                      renditions * load.viewer_kbit / (kMixerFill * 1000 * settings.mixer_mbit_per_s),
+                      feeds_kbit / kNodeKbit,
+                      mixing_threads(load, settings) * std::max(1.0, delivery::kSpareShare / left) /
+                          settings.mixer_threads});
   shape.stage_cells =
       enough_for({load.battles / kCellBattles, feeds_kbit / kNodeKbit, homes / kStageCellHomes});
   shape.tally_cells = enough_for({load.votes_per_s / kCellVotesPerS, homes / kTallyCellHomes});

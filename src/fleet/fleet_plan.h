@@ -40,10 +40,11 @@ struct WantedLoad {
 };
 
 // By the codec's own estimates, which admission uses too. Each rendition has the lowest rung that reaches
-// `bits_per_s`.
-double mixing_cores(const Media& media, double battles, double renditions, double bits_per_s);
-// The mixing threads that a load needs in all, with every viewer at the size that it asks for.
-double mixing_threads(const WantedLoad& load);
+// `bits_per_s`, as far as the settings allow.
+double mixing_cores(const Media& media, double battles, double viewers, double renditions, double bits_per_s,
+                    const Settings& settings);
+// The mixing threads that a load needs in all, with no size lowered for lack of them.
+double mixing_threads(const WantedLoad& load, const Settings& settings);
 
 struct FleetMachine {
   std::string name;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "contracts/messages/stage.h"
 #include "contracts/model/cut.h"
 #include "runtime/log/leaders.h"
 
@@ -33,8 +34,8 @@ class CutSource : public Part {
   // Brings one cut of a followed battle. An index that is not cut yet is ignored, as following brings it.
   // A cut whose chunks are `included` or `gone` answers every fetch of its index.
   void fetch(const BattleId& battle, Index index, bool chunks = true);
-  // Says up to which rung this mixer needs the hosts' pictures of a followed battle.
-  void use_rung(const BattleId& battle, uint8_t rung);
+  // For a followed battle.
+  void wish(const stage::Wishes& wishes);
   // Whether a member that can serve the battle is in reach.
   bool served(const BattleId& battle);
   // Also drops the battle's open fetches.

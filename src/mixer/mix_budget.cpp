@@ -17,8 +17,6 @@ double insisted_share(Need need) {
   return kByNeed[std::min(static_cast<size_t>(need), kByNeed.size() - 1)];
 }
 
-int64_t per_second(const Media& media, Duration cost) { return cost.count() * 1000 / media.segment_ms; }
-
 MixBudget::Use together(const MixBudget::Use& a, const MixBudget::Use& b) {
   if (a.interest.resting != b.interest.resting) return a.interest.resting ? b : a;
   return {a.copies + b.copies,
@@ -41,14 +39,16 @@ MixCost MixBudget::Account::cost_at(size_t rung) const {
     Layout layout = held;
     if (!use.interest.fixed) layout.size -= layout.rung() - std::min(layout.rung(), rung);
     sum.bits += use.copies * media.rung_bits_per_s[layout.rung()];
-    if (!mixed[layout.number()]) sum.cpu_us += per_second(media, cost_of(media, layout));
+    if (!mixed[layout.number()]) sum.cpu_us += per_second(media, cost_of(media, layout, effort));
     mixed[layout.number()] = true;
   }
   return sum;
 }
 
-Duration MixBudget::cost_of(const Media& media, Layout layout) {
-  return find_codec(media)->mix_cost(media, layout) + kOverhead;
+Duration MixBudget::cost_of(const Media& media, Layout layout, Effort effort) {
+  const Codec& codec = *find_codec(media);
+  return codec.mix_cost(media, layout) * (layout.is_bridge() ? 100 : codec.percent_at(effort)) / 100 +
+         kOverhead;
 }
 
 // The layouts that an audience asks for grow about as its square root.
@@ -56,8 +56,8 @@ bool MixBudget::is_fair(Need need, double viewers, double own, double used) {
   return own <= std::sqrt(1 + viewers) * (insisted_share(need) - used);
 }
 
-bool MixBudget::admits(const Rendition& rendition, const Media& media, Duration decoding, Demand demand,
-                       MixLimits limits) const {
+bool MixBudget::admits(const Rendition& rendition, const Media& media, Effort effort, Duration decoding,
+                       Demand demand, MixLimits limits) const {
   static const Account none;
   const auto found = accounts_.find(rendition.battle);
   const bool first = found == accounts_.end();
@@ -80,14 +80,14 @@ bool MixBudget::admits(const Rendition& rendition, const Media& media, Duration 
   // It will go to as many nodes as the battle's other renditions do.
   int64_t copies = first ? 1 : 0;
   for (const auto& [layout, use] : account.uses) copies += use.copies;
-  MixCost added{per_second(media, cost_of(media, plain) + (first ? decoding : 0us)),
+  MixCost added{per_second(media, cost_of(media, plain, effort) + (first ? decoding : 0us)),
                 copies * media.rung_bits_per_s[rung] / std::max<int64_t>(std::ssize(account.uses), 1)};
   // Viewers who move up free the size that they leave, which a raise of their limit has counted on.
   if (enlarging && rung > 0) {
     const Layout smaller{plain.focus, static_cast<Size>(plain.size - 1)};
     const auto use = account.uses.find(smaller);
     if (use != account.uses.end() && !use->second.interest.fixed && !use->second.interest.resting) {
-      added = added - MixCost{per_second(media, cost_of(media, smaller)),
+      added = added - MixCost{per_second(media, cost_of(media, smaller, effort)),
                               int64_t{use->second.copies} * media.rung_bits_per_s[rung - 1]};
     }
   }
@@ -97,7 +97,7 @@ bool MixBudget::admits(const Rendition& rendition, const Media& media, Duration 
     // Decoding delays all the layouts alike, so it is no part of the burst. To a viewer who switches from the
     // burst's first segment to its last, that one must not be late.
     const Duration burst = Duration(own.cpu_us * media.segment_ms / 1000) - account.decoding;
-    return (total_ + added + MixCost{chains_us_}).share_of(limits) <= kSpareShare &&
+    return (total_with_extras() + added).share_of(limits) <= kSpareShare &&
            (first || burst <= deadline::kLateUpstream * limits.threads);
   }
   // An idle mixer takes anything, or a costly rendition could never be watched. What can shrink can be taken
@@ -107,12 +107,14 @@ bool MixBudget::admits(const Rendition& rendition, const Media& media, Duration 
   return is_fair(demand.need, account.viewers + demand.interest.viewers, own.share_of(limits), used);
 }
 
-void MixBudget::set(const Rendition& rendition, const Media& media, Duration decoding, Use use) {
+void MixBudget::set(const Rendition& rendition, const Media& media, Effort effort, Duration decoding,
+                    Use use) {
   Account& account = accounts_[rendition.battle];
   const auto [place, added] = account.forms.try_emplace(rendition.layout, use);
-  if (!added && place->second == use && account.decoding == decoding) return;
+  if (!added && place->second == use && account.decoding == decoding && account.effort == effort) return;
   place->second = use;
   account.media = media;
+  account.effort = effort;
   account.decoding = decoding;
   settle(account, rendition.layout);
 }
@@ -122,16 +124,18 @@ void MixBudget::remove(const Rendition& rendition) {
   account.forms.erase(rendition.layout);
   if (const auto chain = account.chains_us.extract(rendition.layout)) chains_us_ -= chain.mapped();
   settle(account, rendition.layout);
-  if (account.uses.empty()) accounts_.erase(rendition.battle);
+  if (!account.uses.empty()) return;
+  spend_on_crowds(account, 0);
+  accounts_.erase(rendition.battle);
 }
 
 bool MixBudget::spend_on_chain(const Rendition& rendition, MixLimits limits) {
   Account& account = accounts_.at(rendition.battle);
   const auto plain = account.forms.find(rendition.layout.plain());
   const bool alone = plain == account.forms.end() || plain->second.interest.mixes_nothing();
-  const Duration paid = alone ? cost_of(account.media, rendition.layout.plain()) : 0us;
-  const int64_t more =
-      per_second(account.media, std::max(cost_of(account.media, rendition.layout) - paid, 0us));
+  const Duration paid = alone ? cost_of(account.media, rendition.layout.plain(), account.effort) : 0us;
+  const int64_t more = per_second(
+      account.media, std::max(cost_of(account.media, rendition.layout, account.effort) - paid, 0us));
   int64_t& spent = account.chains_us[rendition.layout];
   chains_us_ -= spent;
   const bool fits = more == 0 || MixCost{total_.cpu_us + chains_us_ + more}.share_of(limits) <=

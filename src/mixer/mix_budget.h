@@ -11,6 +11,7 @@ struct MixLimits {
   // Over their measured slowdown.
   double threads = 0;
   double bits_per_s = 0;
+  double slowdown = 1;
 };
 
 // Of each second.
@@ -48,6 +49,8 @@ class MixBudget {
   // What one battle has of this mixer.
   struct Account {
     Media media;
+    // The usual one, at which all its renditions are admitted.
+    Effort effort = Effort::standard;
     Duration decoding{};
     // By rendition, and with both forms of a layout under the plain one.
     absl::btree_map<Layout, Use> forms;
@@ -62,25 +65,38 @@ class MixBudget {
     // A larger size within `top_rung` for which there was no room.
     Layout refused;
     Time refused_until;
+    // `wishes_for` sets these: the cut at which it last ran, and the renditions that should get the high
+    // effort.
+    std::optional<Index> wished_at;
+    std::vector<Layout> crowded;
+    int64_t crowded_us = 0;
 
     // Once the viewers who can have moved down to that rung.
     MixCost cost_at(size_t rung) const;
   };
 
-  static Duration cost_of(const Media& media, Layout layout);
+  static Duration cost_of(const Media& media, Layout layout, Effort effort);
+  static int64_t per_second(const Media& media, Duration cost) {
+    return cost.count() * 1000 / media.segment_ms;
+  }
   // Whether a battle may have its `own` share of a mixer of which `used` is taken in all.
   static bool is_fair(Need need, double viewers, double own, double used);
 
   // `decoding` is the cost of the battle's newest cut.
-  bool admits(const Rendition& rendition, const Media& media, Duration decoding, Demand demand,
+  bool admits(const Rendition& rendition, const Media& media, Effort effort, Duration decoding, Demand demand,
               MixLimits limits) const;
   // Adds a rendition, or brings its figures up to date.
-  void set(const Rendition& rendition, const Media& media, Duration decoding, Use use);
+  void set(const Rendition& rendition, const Media& media, Effort effort, Duration decoding, Use use);
   void remove(const Rendition& rendition);
   // Whether an admitted chain has room for its next segment, which is then set aside.
   bool spend_on_chain(const Rendition& rendition, MixLimits limits);
+  // Sets aside what the high effort adds to a second of that battle.
+  void spend_on_crowds(Account& account, int64_t cpu_us) {
+    crowded_us_ += cpu_us - std::exchange(account.crowded_us, cpu_us);
+  }
 
   MixCost total() const { return total_; }
+  MixCost total_with_extras() const { return total_ + MixCost{chains_us_ + crowded_us_}; }
   absl::btree_map<BattleId, Account>& accounts() { return accounts_; }
 
  private:
@@ -89,6 +105,7 @@ class MixBudget {
   absl::btree_map<BattleId, Account> accounts_;
   MixCost total_;
   int64_t chains_us_ = 0;
+  int64_t crowded_us_ = 0;
 };
 
 }  // namespace duelcast::delivery

@@ -41,6 +41,8 @@ class Mixer {
   uint64_t& mixed_;
   uint64_t& bridged_;
   uint64_t& chained_;
+  uint64_t& lean_;
+  uint64_t& high_;
   uint64_t& audited_;
   uint64_t& declined_;
   delivery::Streams streams_;

@@ -80,9 +80,9 @@ void SizeLimits::note_too_large(const Rendition& rendition) {
   }
 }
 
-SizeLimit SizeLimits::of(const Rendition& rendition) const {
+SizeLimit SizeLimits::of(const Rendition& rendition, uint8_t top_rung) const {
   const Account& account = budget_.accounts().at(rendition.battle);
-  SizeLimit limit{account.top_rung};
+  SizeLimit limit{std::min(account.top_rung, top_rung)};
   const Focus focus = rendition.layout.focus;
   for (auto use = account.uses.lower_bound({focus, 0});
        use != account.uses.end() && use->first.focus == focus; ++use)

@@ -22,8 +22,8 @@ class SizeLimits {
   bool alone_in_shortage() const;
   // A larger automatic size has insisted in vain, so its battle waits for a raise.
   void note_too_large(const Rendition& rendition);
-  // The rendition must be admitted.
-  SizeLimit of(const Rendition& rendition) const;
+  // The rendition must be admitted. `top_rung` is its cut's.
+  SizeLimit of(const Rendition& rendition, uint8_t top_rung) const;
   // The highest rung that hosts' pictures are needed for. The battle must have an admitted rendition.
   uint8_t useful_rung(const BattleId& battle) const;
 

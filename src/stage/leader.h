@@ -75,7 +75,7 @@ class Leader {
   UsageMeter usage_{term_};
   Desk desk_{term_, scorer_.bars()};
   Watchers watchers_{term_, desk_, cuts_};
-  Cutter cutter_{term_, scorer_, watchers_};
+  Cutter cutter_{term_, scorer_, watchers_, cuts_};
   std::array<Observer*, 9> observers_{&scorer_, &cutter_,   &janitor_,        &announcer_, &feed_announcer_,
                                       &desk_,   &watchers_, &seat_announcer_, &usage_};
   // By node and kind of client, until its session ends.

@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "contracts/placement/homes.h"
 #include "fleet/fleet_file.h"
+#include "fleet/fleet_plan.h"
 #include "fleet/zone_loss.h"
 #include "server/command.h"
 
@@ -99,8 +100,12 @@ TEST_F(FleetCommand, FieldCaseTheSampleFleetHasTheThreadsForRealVideo) {
     const FleetPtr fleet = write(machines(1, 6) + "--viewers 1000 --battles 20 " + codec).fleet();
     return fleet->with_role(Role::mixer).size() * fleet->settings().mixer_threads;
   };
-  // A battle takes a fifth of a core to decode, and a sixth for each of its 20 layouts.
-  EXPECT_GT(threads(""), 20 * (0.2 + 20.0 / 6) / 0.6);
+  // A battle takes a fifth of a core to decode. Each of its 20 layouts takes a sixth with x264, and a third
+  // of that with the lean encoder.
+  EXPECT_GT(threads(""), 20 * (0.2 + 20.0 / 18) / 0.6);
+  const WantedLoad load{.viewers = 1000, .battles = 20};
+  EXPECT_GT(mixing_threads(load, {.lean_encoder = 0}), 20 * (0.2 + 20.0 / 6) / 0.6);
+  EXPECT_LT(mixing_threads(load, {.viewers_for_540p = 100}), mixing_threads(load, {}) * 0.8);
   EXPECT_LT(threads("--viewer-kbit 300"), threads("") / 2);
   EXPECT_LT(threads("--codec synthetic"), 10);
   EXPECT_LT(threads("--mix-cpu-ms 1"), 10);

@@ -15,6 +15,7 @@
 #include "common/media/h264/cmaf.h"
 #include "common/media/h264/geometry.h"
 #include "common/media/h264/scaler.h"
+#include "common/media/h264/scene.h"
 #include "common/media/tracks.h"
 
 namespace duelcast::check {
@@ -90,16 +91,20 @@ std::string_view box(std::string_view boxes, std::string_view type) {
   }
 }
 
-// Each frame is one slice, which may follow other units.
-std::vector<std::string_view> slices_in(std::string_view data) {
-  std::vector<std::string_view> slices;
+// Each in Annex B. A slice that starts at the first macroblock starts a frame.
+std::vector<std::string> frames_in(std::string_view data) {
+  std::vector<std::string> frames;
   while (!data.empty()) {
     const uint64_t size = big_endian(data, 0, 4);
-    require(size > 0 && size <= data.size() - 4, "its fragment is cut short");
-    if ((data[4] & 0x1f) <= 5) slices.push_back(data.substr(4, size));
+    require(size > 1 && size <= data.size() - 4, "its fragment is cut short");
+    if ((data[4] & 0x1f) <= 5) {
+      if ((data[5] & 0x80) != 0) frames.emplace_back();
+      require(!frames.empty(), "it starts in the middle of a frame");
+      frames.back().append("\0\0\1", 3).append(data.substr(4, size));
+    }
     data.remove_prefix(4 + size);
   }
-  return slices;
+  return frames;
 }
 
 // A tile may also be a placeholder, which is a dark shade of its seat's colour.
@@ -155,23 +160,22 @@ Bytes Footage::chunk(HostNumber host, uint64_t number, std::optional<protocol::F
 void verify_footage(const Media& media, Layout layout, const CutHeader& header, std::string_view tracks) {
   const std::string_view fragment = video_track(tracks);
   const std::string_view track = box(box(fragment, "moof"), "traf");
-  const std::vector<std::string_view> slices = slices_in(box(fragment, "mdat"));
+  const std::vector<std::string> frames = frames_in(box(fragment, "mdat"));
   require(big_endian(box(track, "tfdt"), 4, 8) == header.index * media.segment_ms * h264::kTicksPerMs,
           "its fragment does not start at its index");
   const Index keyframe_every = std::exchange(layout, layout.plain()).chained() ? media.group() : 1;
   const bool stands_alone = header.index % keyframe_every == 0;
-  require(!slices.empty() && (!stands_alone || (slices[0][0] & 0x1f) == 5),
+  require(!frames.empty() && (!stands_alone || (frames[0][3] & 0x1f) == 5),
           "it does not start with a keyframe");
-  require(big_endian(box(track, "trun"), 4, 4) == slices.size() &&
-              (layout.is_bridge() || slices.size() == media.frames_in(header.index)),
+  require(big_endian(box(track, "trun"), 4, 4) == frames.size() &&
+              (layout.is_bridge() || frames.size() == media.frames_in(header.index)),
           "it has the wrong number of frames");
   if (layout.is_bridge() || !stands_alone ||
       (header.index / keyframe_every + layout.focus) % kDecodeEvery != 0)
     return;
 
-  const h264::Rect bounds = h264::picture_bounds(layout.size);
-  const std::vector<std::string> keyframe = {h264::parameter_sets({bounds.width, bounds.height, media.fps}) +
-                                             std::string("\0\0\1", 3) + std::string(slices[0])};
+  const std::vector<std::string> keyframe = {h264::parameter_sets(h264::encoding_of(media, layout.size)) +
+                                             frames[0]};
   h264::decode_chunk(media, video_chunk(wire::encode(keyframe)).view(), 1, false,
                      [&](const Picture& picture) { verify_tiles(picture, layout, header); });
 }

@@ -245,7 +245,7 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
                                    ? add_tls(file, machines, absolute(options.path).parent_path())
                                    : "";
   agree_on_zones(file, machines);
-  const double threads = std::ceil(mixing_threads(options.load));
+  const double threads = std::ceil(mixing_threads(options.load, file.settings));
   if (file.nodes.empty() && options.load.codec == CodecKind::h264 && !machines.empty()) {
     file.settings.mixer_threads = static_cast<uint32_t>(
         std::clamp(std::ceil(threads / static_cast<double>(machines.size())), 1.0, kMostMixerThreads));

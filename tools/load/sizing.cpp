@@ -76,10 +76,10 @@ Demand demand_of(const Scenario& scenario) {
     renditions += -layouts * std::expm1(-demand.viewers * odds.share(place) / layouts);
   }
   const double mixing = scenario.media.mix_cpu_us * 1e-6 * demand.mean_bits_per_s / rungs.back();
-  demand.mixing_cores =
-      scenario.media.codec == CodecKind::h264
-          ? mixing_cores(scenario.media, scenario.battles.count, renditions, demand.mean_bits_per_s)
-          : renditions * (mixing + kRenditionCores + kBitCores * demand.mean_bits_per_s);
+  demand.mixing_cores = scenario.media.codec == CodecKind::h264
+                            ? mixing_cores(scenario.media, scenario.battles.count, scenario.viewers.count,
+                                           renditions, demand.mean_bits_per_s, {})
+                            : renditions * (mixing + kRenditionCores + kBitCores * demand.mean_bits_per_s);
   return demand;
 }
 

@@ -68,13 +68,14 @@ struct Cut {
   // Those of `in_front()` who have no seat, with their names.
   std::vector<std::pair<HostNumber, std::string>> absent{};
   std::vector<Team> teams{};
-  // Of every layout that `efforts` does not name. A chain keeps that of its group's first cut.
+  // A crowded layout has the high one instead. A chain keeps the effort of its group's first cut.
   Effort effort = Effort::standard;
-  std::vector<std::pair<Layout, Effort>> efforts{};
+  std::vector<Layout> crowded{};
+  // For automatic sizes. No picture depends on it.
+  uint8_t top_rung = kRungs - 1;
 
   Effort effort_of(Layout layout) const {
-    const auto named = std::ranges::find(efforts, layout, &std::pair<Layout, Effort>::first);
-    return named != efforts.end() ? named->second : effort;
+    return std::ranges::count(crowded, layout) > 0 ? Effort::high : effort;
   }
   // The winners, or until there is a result, those who would win now.
   HostSet in_front() const {

@@ -111,7 +111,7 @@ void Watchers::on_chunk(const Staged& staged, Seat seat) {
   const Feed& feed = staged.timeline.seats[seat].feed;
   if (staged.battle.next && staged.battle.on_air.countdown == 0)
     term_.services.feeds.send(feed.edge, FeedSequel{feed.id, *staged.battle.next});
-  term_.services.feeds.send(feed.edge, FeedRung{feed.id, cuts_.useful_rung(staged.battle.id)});
+  term_.services.feeds.send(feed.edge, FeedRung{feed.id, cuts_.useful_rung(staged.battle.id, seat)});
 }
 
 void Watchers::resolve(const BattleId& id) {

@@ -1,6 +1,7 @@
 #include "stage/cuts/cut_server.h"
 
 #include "contracts/model/deadlines.h"
+#include "contracts/placement/efforts.h"
 #include "runtime/node/peer_clocks.h"
 #include "stage/state/thaw.h"
 
@@ -10,6 +11,8 @@ namespace {
 // Opens the reels' piece. A snapshot without one begins with its format, which is below this.
 constexpr uint8_t kReels = 128;
 constexpr Duration kLookAtClocks = 500ms;
+// For so long a new battle's audience may still be on its way from the last.
+constexpr Duration kGathering = 5s;
 
 }  // namespace
 
@@ -127,20 +130,40 @@ void CutServer::answer(NodeId from, const Fetch& fetch, Time came) {
   follower->early.emplace_back(fetch, came);
 }
 
-void CutServer::take(NodeId from, const UseRung& use) {
-  if (Follower* follower = follower_of(use.battle, from)) follower->rung = use.rung;
+void CutServer::take(NodeId from, const Wishes& wishes) {
+  if (Follower* follower = follower_of(wishes.battle, from)) follower->wishes = wishes;
 }
 
 void CutServer::take(NodeId from, const UseChunks& use) {
   if (Follower* follower = follower_of(use.battle, from)) follower->chunks = use.chunks;
 }
 
-uint8_t CutServer::useful_rung(const BattleId& id) const {
+uint8_t CutServer::useful_rung(const BattleId& id, Seat seat) const {
   std::optional<uint8_t> highest;
   if (const auto found = followers_.find(id); found != followers_.end()) {
-    for (const auto& [mixer, follower] : found->second) highest = std::max(highest, follower.rung);
+    for (const auto& [mixer, follower] : found->second) {
+      if (follower.wishes) highest = std::max(highest.value_or(0), follower.wishes->rungs[seat]);
+    }
   }
   return highest.value_or(kRungs - 1);
+}
+
+Efforts CutServer::efforts_for(const Staged& staged) const {
+  Efforts efforts{usual_effort(staged.battle.spec.media, node_.settings())};
+  const auto found = followers_.find(staged.battle.id);
+  if (found == followers_.end()) return efforts;
+  std::set<Layout> crowded;
+  uint64_t viewers = 0;
+  for (const auto& [mixer, follower] : found->second) {
+    // Those who take over from a silent mixer may have less room.
+    if (!follower.wishes || !node_.healthy(mixer)) continue;
+    crowded.insert(follower.wishes->crowded.begin(), follower.wishes->crowded.end());
+    viewers += follower.wishes->viewers;
+  }
+  efforts.crowded.assign(crowded.begin(), crowded.end());
+  if (viewers > 0 && staged.period() * staged.battle.newest.value_or(0) >= kGathering)
+    efforts.top_rung = top_rung_for(viewers, node_.settings());
+  return efforts;
 }
 
 void CutServer::forget(NodeId peer) {

@@ -22,11 +22,13 @@ class CutServer : public Observer {
   void take(NodeId from, const Follow& follow);
   void take(NodeId from, const Unfollow& unfollow);
   void take(NodeId from, const Fetch& fetch) { answer(from, fetch, node_.now()); }
-  void take(NodeId from, const UseRung& use);
+  void take(NodeId from, const Wishes& wishes);
   void take(NodeId from, const UseChunks& use);
   void forget(NodeId peer);
   // The highest that a mixer has named, or else the top.
-  uint8_t useful_rung(const BattleId& id) const;
+  uint8_t useful_rung(const BattleId& id, Seat seat) const;
+  // By the settings and the mixers' wishes.
+  Efforts efforts_for(const Staged& staged) const;
   // Goes on with the cuts that waited for chunks.
   void resume();
 
@@ -62,7 +64,7 @@ class CutServer : public Observer {
     // Fetches that wait for the window, for chunks, or for a cut that it had from a member ahead of this one.
     // Each has the time at which it came.
     std::vector<std::pair<Fetch, Time>> early;
-    std::optional<uint8_t> rung;
+    std::optional<Wishes> wishes;
   };
 
   Follower* follower_of(const BattleId& id, NodeId mixer);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "contracts/placement/efforts.h"
+
 namespace duelcast::stage {
 namespace {
 
@@ -19,10 +21,11 @@ Cutter::Clock::Clock(Cutter& cutter, const Staged& staged)
   if (staged.battle.phase == Phase::voting) voting.emplace(cutter.term_, staged, cutter.watchers_, slot);
 }
 
-Cutter::Cutter(Term& term, Scorer& scorer, const Watchers& watchers)
+Cutter::Cutter(Term& term, Scorer& scorer, const Watchers& watchers, const CutServer& server)
     : term_(term),
       scorer_(scorer),
       watchers_(watchers),
+      server_(server),
       cuts_(term.node.metrics().counter("stage_cuts_total", "Cuts committed as the leader")),
       missed_(
           term.node.metrics().counter("stage_missed_periods_total", "Periods in which a battle had no cut")),
@@ -87,6 +90,10 @@ void Cutter::on_chunk(const Staged& staged, Seat seat) {
 
 void Cutter::propose_cut(const Staged& staged, Clock& clock) {
   if (!secure_chunks(staged)) return clock.cut.set_in(Term::kTick);
+  if (follows_audience(staged.battle.spec.media)) {
+    if (Efforts efforts = server_.efforts_for(staged); efforts != staged.timeline.efforts)
+      term_.propose(step::SetEfforts{staged.serial(), std::move(efforts)});
+  }
   step::MakeCut cut{staged.serial(), scorer_.stale(staged.battle), pick_skips(staged, clock)};
   term_.propose(clock.voting ? clock.voting->stamped(cut) : cut);
 }

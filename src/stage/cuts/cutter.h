@@ -14,7 +14,7 @@ namespace duelcast::stage {
 // A cut names only chunks that the leader holds. A new leader first looks for those that it lacks.
 class Cutter : public Observer {
  public:
-  Cutter(Term& term, Scorer& scorer, const Watchers& watchers);
+  Cutter(Term& term, Scorer& scorer, const Watchers& watchers, const CutServer& server);
 
   void take(const CallPost::Address& from, const calls::Mark& mark);
   void take(const roster::Report& report);
@@ -48,6 +48,7 @@ class Cutter : public Observer {
   Term& term_;
   Scorer& scorer_;
   const Watchers& watchers_;
+  const CutServer& server_;
   // The battles that have not ended, by serial.
   std::map<uint64_t, Clock> clocks_;
   uint64_t& cuts_;

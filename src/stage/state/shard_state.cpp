@@ -93,6 +93,10 @@ class ShardState::Applier {
     if (Staged* staged = find(step.serial)) staged->timeline.lose(step.chunk);
   }
 
+  void operator()(const step::SetEfforts& step) {
+    if (Staged* staged = find(step.serial)) staged->timeline.efforts = step.efforts;
+  }
+
   void operator()(const step::MakeCut& step) { make_cut(step, wall_ms_); }
 
   void operator()(const step::MakeDatedCut& step) { make_cut(step.cut, step.cut_ms); }

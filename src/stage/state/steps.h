@@ -214,6 +214,11 @@ struct NoteUsage {
   uint64_t serial = 0;
   Usage more;
 };
+struct SetEfforts {
+  static constexpr Format kSince = 9;
+  uint64_t serial = 0;
+  Efforts efforts;
+};
 
 }  // namespace step
 
@@ -223,6 +228,6 @@ using Step =
                  step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes, step::SkipResults,
                  step::BeginEra, step::SkipSerials, step::DoubtCounts, step::HearLane, step::PostAgain,
                  step::NoteVoters, step::MakeDatedCut, step::NoteSocketVoters, step::DropThrough,
-                 step::NoteRoster, step::RecallClose, step::NoteUsage>;
+                 step::NoteRoster, step::RecallClose, step::NoteUsage, step::SetEfforts>;
 
 }  // namespace duelcast::stage

@@ -54,6 +54,7 @@ void Timeline::cut(const Battle& battle, CutHeader header, HostSet removed) {
   KeptCut& kept = cuts[header.index];
   kept.header = std::move(header);
   kept.removed = removed;
+  kept.efforts = efforts;
   kept.header.seating.fill(kNoHost);
   kept.states.fill(TileState::placeholder);
   for (size_t number = 0; number < battle.hosts.size(); ++number) {
@@ -79,6 +80,9 @@ Cut Timeline::expand(const Battle& battle, const KeptCut& kept) {
           .chunks = kept.drawable ? Chunks::left_out : Chunks::gone,
           .removed = kept.removed,
           .winners = kept.header.phase >= Phase::result ? battle.winners() : 0};
+  cut.effort = kept.efforts.usual;
+  cut.crowded = kept.efforts.crowded;
+  cut.top_rung = kept.efforts.top_rung;
   const auto name_of = [&](HostNumber host) {
     return name_at(kept.header.index, host, battle.hosts[host].spec.name, battle.former_names);
   };

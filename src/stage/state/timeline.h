@@ -28,6 +28,15 @@ struct SeatQueue {
   uint8_t held = 0;
 };
 
+// As in Cut.
+struct Efforts {
+  Effort usual = Effort::standard;
+  std::vector<Layout> crowded{};
+  uint8_t top_rung = kRungs - 1;
+
+  bool operator==(const Efforts&) const = default;
+};
+
 struct KeptCut {
   CutHeader header;
   std::array<TileState, kSeats> states{};
@@ -38,6 +47,8 @@ struct KeptCut {
   // False if the release that made it drew its pictures otherwise, so that only its bridges can be made
   // again.
   bool drawable = true;
+  wire::Since<9> since9{};
+  Efforts efforts{};
 
   // Leaves what a release before 0.4.0 made of it.
   void date_back(const Media& media);
@@ -50,6 +61,9 @@ struct Timeline {
   std::map<Index, KeptCut> cuts;
   ChunkNumber last_chunk = 0;
   absl::btree_map<ChunkNumber, Digest> chunks;
+  wire::Since<9> since9{};
+  // For the cuts to come.
+  Efforts efforts{};
 
   // The `cut_window_s` that gave that many.
   uint32_t window_ms(const Media& media) const {

@@ -22,7 +22,7 @@ function decode(history: History, contents: Content[]) {
   // The other host's inset takes the last third of the strip's row.
   const filter = `crop=2:2:${even((width * 2) / 3) - 6}:${height - 8},scale=1:1:in_color_matrix=bt709`;
   const options =
-    "-v error -threads 1 -filter_threads 1 -xerror -err_detect explode -f mp4 -i - -fps_mode passthrough -pix_fmt rgb24 -f rawvideo".split(
+    "-v error -threads 1 -filter_threads 1 -xerror -err_detect explode -f mp4 -i - -fps_mode passthrough -enc_time_base -1 -pix_fmt rgb24 -f rawvideo".split(
       " ",
     );
   const input = Buffer.concat(

@@ -30,6 +30,8 @@ export class Fleet {
     const settings = {
       // Small, so that a short run has snapshots and a returning member needs one.
       log_snapshot_bytes: 65536,
+      // So that renditions change their encoder.
+      ...(plan.codec === "h264" && !upgrades(plan) && { crowd_viewers: 2 }),
       ...(upgrades(plan) && { keep_vote_ids_s: keepIdsSeconds(plan), cut_window_s: keepIdsSeconds(plan) }),
     };
     writeFileSync(fleet.path, stringify({ ...parse(readFileSync(fleet.path, "utf8")), settings, webhook }));

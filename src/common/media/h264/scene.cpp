@@ -61,11 +61,10 @@ constexpr BridgeStep kBridgeLadder[] = {{{16, true}, 100},     {{8, true}, 74}, 
 
 // A plain segment is the first of a chain that goes no further.
 struct VideoChain final : ChainState {
-  explicit VideoChain(Effort effort) : effort(effort) {}
+  explicit VideoChain(Effort kept) { effort = kept; }
 
   bool has_begun() const { return encoder || lean_encoder; }
 
-  Effort effort;
   // One of these, once it has its keyframe.
   std::unique_ptr<Encoder> encoder;
   std::unique_ptr<lean::Encoder> lean_encoder;
