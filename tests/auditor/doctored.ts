@@ -560,6 +560,19 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     "a new battle in a drained stage cell": set("placed", { nodes: ["stage0"] }),
     "new votes in a drained tally cell": set("voting", { nodes: ["tally0"] }),
   },
+  match: {
+    "a vote that counts in the lobby": set("match", { inLobby: ["counted", "counted"] }),
+    "a winner from the losing team": each("match", ({ final }) => Object.assign(final, { winners: ["host0"] })),
+    "an extension that counts twice": each("match", ({ final }) => Object.assign(final, { added_s: 8 })),
+    "a winner who gave up": each("match", ({ givenUp }) => givenUp.winners.push("host3")),
+    "a call that is listed twice": each("match", ({ events }) => events.unshift("banned")),
+  },
+  free_votes: {
+    "one vote over the limit": each("match", ({ votes }) => {
+      for (const vote of votes.filter(({ sub }) => sub === "a").slice(0, 4)) vote.verdicts = ["counted", "counted"];
+    }),
+    "a banned viewer's vote": each("match", ({ votes }) => some(votes.at(-1)).verdicts.fill("counted")),
+  },
   hand_over: {
     "a picture that comes 1.1 s late as a node stops": (record) => {
       const stops = record.all("stopped").filter(({ from }) => !record.harmed("", from - 1000, from + 3000));

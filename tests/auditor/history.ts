@@ -48,6 +48,7 @@ export const upgrades = (plan: Plan) => plan.faults === "upgrade";
 /** Brief in an upgrade, so that its battles soon leave the memory, and are read from the stores. */
 export const keepIdsSeconds = (plan: Plan) => (upgrades(plan) ? 5 : 120);
 export const playsSeasons = (plan: Plan) => plan.faults !== "drills";
+export const playsMatch = (plan: Plan) => !plan.fleet && ["all", "minority"].includes(plan.faults);
 export const drills = (start: string) => (plan: Plan) => plan.drills.some((name) => name.startsWith(start));
 export const ownFleet = (plan: Plan) => !plan.fleet;
 

@@ -4,6 +4,7 @@ import { bitrateChecks } from "./checks/bitrate.ts";
 import { bridgeChecks } from "./checks/bridges.ts";
 import { changeChecks } from "./checks/changes.ts";
 import { closeChecks } from "./checks/close.ts";
+import { matchChecks } from "./checks/match.ts";
 import { pictureChecks } from "./checks/pictures.ts";
 import { runChecks } from "./checks/runs.ts";
 import { soundChecks } from "./checks/sound.ts";
@@ -27,6 +28,7 @@ export const CHECKS: Record<string, Check> = {
   ...soundChecks,
   ...bitrateChecks,
   ...battleChecks,
+  ...matchChecks,
   ...changeChecks,
   ...troubleChecks,
 };

@@ -1,4 +1,5 @@
 import { join } from "node:path";
+import { playMatch } from "./clients/match.ts";
 import { playSeason, type Schedule } from "./clients/season.ts";
 import { Session, until } from "./clients/session.ts";
 import { listenForResults } from "./clients/webhook.ts";
@@ -8,7 +9,7 @@ import { killEverything, playFaults } from "./cluster/faults.ts";
 import { Fleet } from "./cluster/fleet.ts";
 import { watchLeaders } from "./cluster/leaders.ts";
 import { Upgrade } from "./cluster/upgrade.ts";
-import { changesFleet, upgrades } from "./history.ts";
+import { changesFleet, playsMatch, upgrades } from "./history.ts";
 import { now, type Plan, Recorder } from "./record.ts";
 
 function playBattles(session: Session, schedule: Schedule) {
@@ -39,6 +40,7 @@ async function playOnOwnFleet(plan: Plan, folder: string, record: Recorder) {
   } else {
     await Promise.all([
       playBattles(session, schedule),
+      playsMatch(plan) && playMatch(session),
       playFaults(session, fleet.nodes, closeAt, () => battles().at(-1) ?? ""),
     ]);
   }

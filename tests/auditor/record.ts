@@ -44,6 +44,10 @@ export type Battle = {
   created_ms: number;
   closed_ms: number | null;
   grace_s?: number;
+  winners: string[];
+  overtime?: boolean;
+  added_s?: number;
+  banned_viewers?: number;
   newest_index: number | null;
   hosts: {
     id: string;
@@ -108,6 +112,14 @@ type Fields = {
   verdict: { ballot: number; verdict: string; host: number; points?: number };
   /** What one token's flood of votes added to a final, and the answers to its first votes before it and after it. */
   flood: { from: number; sent: number; points: number; firstAnswers: string[]; resentAnswers: string[] };
+  /** A match of teams and its rematch. Each vote was sent twice, and a gift has no `sub`. */
+  match: {
+    inLobby: string[];
+    votes: { host: number; sub: string; points: number; verdicts: string[] }[];
+    final: Battle;
+    events: string[];
+    givenUp: Battle;
+  };
   content: Segment & { battle: string; hash: string; bytes: number };
   copy: { battle: string; layout: Layout; index: number; hash: string; mixer: string };
   init: { battle: string; size: number | "sound"; data: string };

@@ -25,10 +25,16 @@ test("a moderator gets a still of a blanked host, in her own colour", async () =
   const battle = await cluster.create(["Ana", "Bo"], VIDEO);
   await cluster.call("POST", `battles/${battle}/hosts/host0/blank`);
   cluster.feed(battle, 0);
-  const still = await until("a still", () => get(`battles/${battle}/hosts/host0/still.jpg`).then((got) => got.ok && got));
-  const [red, green, blue] = execFileSync("ffmpeg", "-v error -f mjpeg -i - -s 1x1 -pix_fmt rgb24 -f rawvideo -".split(" "), {
-    input: Buffer.from(await still.arrayBuffer()),
-  });
+  const still = await until("a still", () =>
+    get(`battles/${battle}/hosts/host0/still.jpg`).then((got) => got.ok && got),
+  );
+  const [red, green, blue] = execFileSync(
+    "ffmpeg",
+    "-v error -f mjpeg -i - -s 1x1 -pix_fmt rgb24 -f rawvideo -".split(" "),
+    {
+      input: Buffer.from(await still.arrayBuffer()),
+    },
+  );
   assert.ok(red > green + 80 && red > blue + 80, `${[red, green, blue]}`);
   assert.match(await (await get(`battles/${battle}/hosts/host1/still.jpg`)).text(), /sending no video/);
   assert.match(await (await get(`battles/${battle}/hosts/nobody/still.jpg`)).text(), /unknown_host/);
@@ -41,7 +47,12 @@ test("a battle's events, its gifts' times, its usage and a viewer's run can be r
     fleet.settings = { ...fleet.settings, log_runs_percent: 100 };
   });
   const battle = await cluster.create(["Ana", "Bo"]);
-  const viewer = await Viewer.connect(cluster.edges, cluster.token({ role: "viewer", battle, sub: 'fan\n"7"' }), battle, {});
+  const viewer = await Viewer.connect(
+    cluster.edges,
+    cluster.token({ role: "viewer", battle, sub: 'fan\n"7"' }),
+    battle,
+    {},
+  );
   t.after(() => viewer.close());
   viewer.join(battle, { focus: GRID, size: 0 });
   await until("a picture", () => viewer.countdown.known);
@@ -55,10 +66,24 @@ test("a battle's events, its gifts' times, its usage and a viewer's run can be r
   const [{ counted_ms }] = (await cluster.call("GET", `battles/${battle}/gifts`)).gifts;
   assert.ok(sent <= counted_ms && counted_ms <= answered);
   const { events, scores } = await cluster.call("GET", `battles/${battle}/events`);
-  assert.deepEqual(events.map(({ kind, host }) => [kind, host]), [["muted", "host0"], ["end", undefined]]);
+  assert.deepEqual(
+    events.map(({ kind, host }) => [kind, host]),
+    [
+      ["muted", "host0"],
+      ["end", undefined],
+    ],
+  );
   assert.deepEqual(scores.at(-1).points, { host0: 0, host1: 50 });
   const logs = () => cluster.fleet.node.map(({ name }) => readFileSync(join(cluster.folder, "data", `${name}.log`)));
-  const run = JSON.parse((await until("the run's line", () => logs().join("").match(/run (\{.*)/)))[1]);
+  const run = JSON.parse(
+    (
+      await until("the run's line", () =>
+        logs()
+          .join("")
+          .match(/run (\{.*)/),
+      )
+    )[1],
+  );
   assert.deepEqual([run.battle, run.sub, run.end, run.segments > 0], [battle, 'fan\n"7"', "ended", true]);
 });
 
@@ -67,7 +92,15 @@ test("a recording has every frame through an edge's death, and follows to the ne
   const battle = await cluster.create(["Ana", "Bo"], { ...VIDEO, next });
   cluster.feed(battle, 0);
   const file = join(cluster.folder, "evening.mp4");
-  const recorder = cluster.spawn(binary, ["record", "--fleet", cluster.fleetPath, battle, file, "--layout", "grid.portrait0"]);
+  const recorder = cluster.spawn(binary, [
+    "record",
+    "--fleet",
+    cluster.fleetPath,
+    battle,
+    file,
+    "--layout",
+    "grid.portrait0",
+  ]);
   const exited = once(recorder, "exit");
   let said = "";
   recorder.stdout.on("data", (text) => {
@@ -88,7 +121,10 @@ test("a recording has every frame through an edge's death, and follows to the ne
   for (const [track, longestS] of Object.entries({ v: 0.09, a: 0.045 })) {
     const probe = `-v error -select_streams ${track} -show_entries packet=pts_time -of json`.split(" ");
     const times = JSON.parse(execFileSync("ffprobe", [...probe, file])).packets.map(({ pts_time }) => Number(pts_time));
-    assert.ok(times.slice(1).every((time, place) => time > times[place] && time - times[place] < longestS), track);
+    assert.ok(
+      times.slice(1).every((time, place) => time > times[place] && time - times[place] < longestS),
+      track,
+    );
     assert.ok(times.at(-1) > (closed_ms - began) / 1000 + 1, `${track} ends at ${times.at(-1)}`);
   }
 });

@@ -96,15 +96,16 @@ export const battleChecks: Record<string, Check> = {
           posts: posts.get(battle)?.length,
         });
       }
+      const matches = history.all("match").flatMap(({ final, givenUp }) => [final, givenUp]);
       for (const post of history.all("webhook")) {
         const body: Battle = JSON.parse(post.body);
-        const final = history.finals.get(body.id);
+        const final = history.finals.get(body.id) ?? matches.find(({ id }) => id === body.id);
         const signed =
           post.signature === post.expectedSignature && Math.abs(Number(post.timestamp) - post.at / 1000) < 60;
         expect(
           signed &&
             !!final &&
-            body.outcome === history.finals.get(body.id)?.outcome &&
+            body.outcome === final.outcome &&
             body.reference === final.reference &&
             same(tallyOf(body), tallyOf(final)),
           post.at,
