@@ -20,8 +20,8 @@ struct Shot {
 // Feeds an encoder, and keeps its frames with what it expects decoders to show.
 class Recording {
  public:
-  Recording(Size size, int finest, bool chained)
-      : encoding_(encoding_at(size, finest, chained)), encoder_(encoding_) {}
+  explicit Recording(const Encoding& encoding) : encoding_(encoding), encoder_(encoding) {}
+  Recording(Size size, int finest, bool chained) : Recording(encoding_at(size, finest, chained)) {}
 
   // Gives the bytes that it took.
   size_t add(const Picture& backdrop, const std::vector<Shot>& shots, size_t count, size_t bytes) {
@@ -174,6 +174,12 @@ TEST(Lean, DecodersAgreeOnNoiseAtEveryQp) {
     recording.expect_both_decoders_to_agree();
     EXPECT_TRUE(record().frames == recording.frames);
   }
+}
+
+TEST(Lean, NeedsNoPanel) {
+  Recording recording({.width = 288, .height = 512});
+  recording.add(filled(0, kBlack), {{picture_bounds(0), pan(8, 3, -5, 4, 1)}}, 4, 20'000);
+  recording.expect_both_decoders_to_agree();
 }
 
 TEST(Lean, KeepsItsCapThroughASuddenChangeOfSceneAndFreezesNoFrame) {

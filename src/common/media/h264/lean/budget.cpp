@@ -57,8 +57,8 @@ void Budget::plan_text(const Census& text, const Census& pictures) {
   const int usual = finest_where(std::max(finest_ + 1, finest_keyframe_ - 2), [&](int qp) {
     return text_bytes(text, qp - kSharper) + picture_bytes(pictures, macroblocks_, qp) <= usual_share;
   });
-  // With only even QPs, more layouts share a panel.
-  text_qp_ = usual == kCoarsestQp ? usual : valid_qp(even(usual - kSharper));
+  // With only odd QPs, more layouts share a panel.
+  text_qp_ = usual == kCoarsestQp ? usual : valid_qp((usual - kSharper) | 1);
 }
 
 void Budget::plan_keyframe(size_t taken_by_text, const Census& pictures) {

@@ -89,6 +89,7 @@ struct Job {
   // Its place in the segment. What is drawn changes only at 0.
   size_t k = 0;
   int qp = 0;
+  bool deblocked = true;
   // The first rows of macroblocks hold text, and have a QP of their own.
   int text_rows = 0;
   int text_qp = 0;

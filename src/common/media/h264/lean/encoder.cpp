@@ -77,15 +77,7 @@ std::string Encoder::encode_keyframe(Job job, SharedPanel& shared) {
   const Picture& whole = *job.source;
   const Census census = core().count_levels(whole, text_rows_, rows_);
   budget_.plan_text(core().count_levels(whole, 0, text_rows_), census);
-  const SharedPanel::Slice& panel = shared.at(budget_.text_qp(), [&, top = job]() mutable {
-    SharedPanel::Slice slice{.decoded = OwnedFrame(columns_, text_rows_)};
-
-    top.decoded = slice.decoded;
-    top.qp = budget_.text_qp();
-
-    slice.unit = slice_unit(top, 0, core().code_slice(top).bytes);
-    return slice;
-  });
+  const SharedPanel::Slice& panel = shared.at(budget_.text_qp(), [&] { return encode_panel(job); });
   budget_.plan_keyframe(panel.unit.size(), census);
 
   const Frame decoded = job.decoded;
@@ -95,8 +87,18 @@ std::string Encoder::encode_keyframe(Job job, SharedPanel& shared) {
   job.first_macroblock = columns_ * text_rows_;
   job.guides += job.first_macroblock;
   std::string units = encode_slice(job, panel.unit);
-  copy_to_top(decoded, panel.decoded);
+  if (text_rows_ > 0) copy_to_top(decoded, panel.decoded);
   return units;
+}
+
+SharedPanel::Slice Encoder::encode_panel(Job job) const {
+  if (text_rows_ == 0) return {};
+  OwnedFrame decoded(columns_, text_rows_);
+  job.decoded = decoded;
+  job.qp = budget_.text_qp();
+  // The filter would only blur the letters.
+  job.deblocked = false;
+  return {slice_unit(job, 0, core().code_slice(job).bytes), std::move(decoded)};
 }
 
 std::string Encoder::encode_slice(Job job, const std::string& above) {

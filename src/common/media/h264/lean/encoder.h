@@ -1,6 +1,6 @@
-// The lean H.264 encoder, for renditions with few viewers. It takes about a fifth of x264's CPU for the same
-// bits and quality, because it knows what a mixer's pictures hold: each host's motion is searched once for
-// all layouts, what is drawn changes only between segments, and layouts of one size have the same panel.
+// The lean H.264 encoder, for renditions with few viewers. It takes about a quarter of x264's CPU for the
+// same bits and quality, because it knows what a mixer's pictures hold: each host's motion is searched once
+// for all layouts, what is drawn changes only between segments, and layouts of one size have the same panel.
 //
 // It writes High profile with the commonest tools alone: CABAC, one reference frame, one vector for a
 // macroblock, and intra blocks of 4x4 or 8x8. It computes only with integers. See journal/lean-encoder.md.
@@ -45,7 +45,6 @@ struct Segment {
 
 class Encoder {
  public:
-  // It needs 16 sharp rows or more, and as many others.
   explicit Encoder(const Encoding& encoding);
 
   // One string for each frame. The first segment begins with a keyframe. The frames fit unless the bytes are
@@ -58,6 +57,7 @@ class Encoder {
  private:
   std::vector<std::string> encode_once(const Segment& segment);
   std::string encode_keyframe(Job job, SharedPanel& shared);
+  SharedPanel::Slice encode_panel(Job job) const;
   // From the job's first row on. `above` is the frame's slice before that.
   std::string encode_slice(Job job, const std::string& above);
 

@@ -46,10 +46,14 @@ std::string slice_header(const Job& job, size_t number) {
     bits.put(2, 0);        // ref_pic_list_modification_flag_l0, adaptive_ref_pic_marking_mode_flag
     bits.put_unsigned(0);  // cabac_init_idc
   }
-  bits.put_signed(job.qp - 26);         // slice_qp_delta
-  bits.put_unsigned(keyframe ? 2 : 0);  // disable_deblocking_filter_idc
-  bits.put_signed(0);                   // slice_alpha_c0_offset_div2
-  bits.put_signed(0);                   // slice_beta_offset_div2
+  bits.put_signed(job.qp - 26);  // slice_qp_delta
+  // disable_deblocking_filter_idc
+  enum { everywhere, nowhere, within_the_slice };
+  bits.put_unsigned(!job.deblocked ? nowhere : keyframe ? within_the_slice : everywhere);
+  if (job.deblocked) {
+    bits.put_signed(0);  // slice_alpha_c0_offset_div2
+    bits.put_signed(0);  // slice_beta_offset_div2
+  }
   return bits.filled_with_ones();
 }
 

@@ -66,11 +66,11 @@ class Duel {
     }
     errors = half_totals(errors);
     transform(r_);
-    const Ints mended = half_totals(quantise(r_, steps_, kIntraThrift.rounding));
+    const Ints mended = half_totals(quantise(r_, steps_, kThrift.rounding));
     const auto maps = maps_of(r_);
-    const int gains[] = {gain_of(maps[0], mended[0], kIntraThrift.price),
-                         gain_of(maps[1], mended[4], kIntraThrift.price)};
-    const int64_t lead = std::max(gains[1], 0) - std::max(gains[0], 0) - 4 * kIntraThrift.price * handicap;
+    const int gains[] = {gain_of(maps[0], mended[0], kThrift.price),
+                         gain_of(maps[1], mended[4], kThrift.price)};
+    const int64_t lead = std::max(gains[1], 0) - std::max(gains[0], 0) - 4 * kThrift.price * handicap;
     winner_ = lead * site.step * site.step > int64_t{errors[4] - errors[0]} * 65'536;
     map_ = gains[winner_] > 0 ? maps[winner_] : 0;
   }
@@ -89,6 +89,8 @@ class Duel {
   }
 
  private:
+  static constexpr Thrift kThrift = n == 8 ? kIntraThrift : kGenerousThrift;
+
   LEAN_INLINE static Words side_by_side(const Square<n>& a, const Square<n>& b, int y) {
     const auto row_of = [y](const Square<n>& square) {
       return n == 8 ? load_8(square.row(y)) : _mm_cvtsi32_si128(load<int32_t>(square.row(y)));
@@ -186,7 +188,7 @@ inline void code_intra_chroma(Site& site, const Frame& frame) {
   if (site.x > 0) best.offer(from_left, error(from_left) + site.price_of(2));
   if (site.y > 0) best.offer(from_top, error(from_top) + site.price_of(2));
   site.own->chroma_mode = best.choice();
-  if (best.cost() > site.steps(kQuiet8x8)) code_chroma(site, kIntraChromaThrift, predicted[best.choice()]);
+  if (best.cost() > site.steps(kQuiet8x8)) code_chroma(site, kGenerousThrift, predicted[best.choice()]);
   predicted[best.choice()].write(to, stride);
 }
 

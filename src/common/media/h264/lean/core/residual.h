@@ -14,7 +14,8 @@ struct Thrift {
 };
 
 inline constexpr Thrift kIntraThrift{.rounding = 5, .price = 4};
-inline constexpr Thrift kIntraChromaThrift{.rounding = 7, .price = 4};
+// For text, and for the colour of intra macroblocks.
+inline constexpr Thrift kGenerousThrift{.rounding = 7, .price = 4};
 inline constexpr Thrift kInterThrift{.rounding = 4, .price = 7};
 
 // The upper and lower 8x8 blocks on one side of an inter macroblock.

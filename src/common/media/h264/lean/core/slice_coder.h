@@ -82,7 +82,7 @@ class SliceCoder {
 
   void finish_row(int row) const {
     const Frame& frame = job_.decoded;
-    deblock_row(frame, row, macroblocks_of(row), macroblocks_of(row - 1));
+    if (job_.deblocked) deblock_row(frame, row, macroblocks_of(row), macroblocks_of(row - 1));
     // The next row's filter reaches three pixels into this one.
     const int first = std::max(0, 16 * row - 4);
     const int end = row + 1 < rows_ ? 16 * row + 12 : frame.height;
