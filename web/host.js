@@ -43,6 +43,8 @@ let live;
  */
 let show;
 let trouble = "";
+/** @type {Promise<WakeLockSentinel | undefined> | undefined} */
+let wakeLock;
 
 async function goLive() {
   const chosen = seat();
@@ -72,7 +74,13 @@ async function goLive() {
   live = own;
   show = canPlay() ? new Show(video("picture"), EDGE, battle, link, new Ballots(), "portrait0") : undefined;
   video("mirror").srcObject = stream;
-  navigator.wakeLock?.request().catch(() => {});
+  keepAwakeWhileLive();
+}
+
+/** A browser takes the lock away whenever the page is hidden. */
+function keepAwakeWhileLive() {
+  wakeLock?.then((lock) => lock?.release());
+  wakeLock = live && !document.hidden ? navigator.wakeLock?.request().catch(() => undefined) : undefined;
 }
 
 /** @param {MediaStream} [stream] */
@@ -84,6 +92,7 @@ function stop(why = "", keepsShow = false) {
   live?.host.close();
   release(live?.stream);
   [live, trouble, video("mirror").srcObject] = [undefined, why, null];
+  keepAwakeWhileLive();
   if (keepsShow) return;
   show?.retire();
   show = undefined;
@@ -132,5 +141,6 @@ element("microphone").onclick = () => {
   for (const track of live?.stream.getAudioTracks() ?? []) track.enabled = !track.enabled;
 };
 addEventListener("hashchange", followAddress);
+document.addEventListener("visibilitychange", keepAwakeWhileLive);
 followAddress();
 draw();

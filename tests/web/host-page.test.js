@@ -142,3 +142,39 @@ test("on a slow uplink her picture shrinks, and on one that delivers nothing she
   assert.equal(await page.textContent("#status"), "Connecting");
   assert.deepEqual(refusals, []);
 });
+
+test("she goes on air with an encoder that holds its frames back, as Firefox's does", async () => {
+  await page.addInitScript(() => {
+    window.VideoEncoder = class extends VideoEncoder {
+      constructor({ output, error }) {
+        const held = [];
+        super({ output: (frame) => held.push(frame) > 42 && output(held.shift()), error });
+        this.flush = () => super.flush().then(() => held.splice(0).forEach(output));
+      }
+    };
+  });
+  const id = await create();
+  await goLive(id);
+  await until("her feed", () => feeding(id));
+});
+
+test("the screen stays awake while she is live, also after the page was hidden", async () => {
+  await page.addInitScript(() => {
+    window.locks = new Set();
+    navigator.wakeLock.request = async () => {
+      const lock = { release: async () => locks.delete(lock) };
+      locks.add(lock);
+      return lock;
+    };
+  });
+  const holds = (count) => page.waitForFunction((wanted) => locks.size === wanted, count);
+  await goLive(await create());
+  await holds(1);
+  await page.evaluate(() => {
+    locks.clear();
+    document.dispatchEvent(new Event("visibilitychange"));
+  });
+  await holds(1);
+  await page.tap("#live");
+  await holds(0);
+});

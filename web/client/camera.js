@@ -172,8 +172,20 @@ export class Camera {
       this.#filming++;
       this.#configure();
     }
+    if (this.#pictures.state !== "configured") return;
     // A slow encoder gets fewer frames.
-    if (this.#pictures.state !== "configured" || this.#pictures.encodeQueueSize > (keyFrame ? 8 : 2)) return;
+    if (this.#pictures.encodeQueueSize <= (keyFrame ? 8 : 2)) this.#encode(number, keyFrame);
+    // Firefox's encoder holds over a second of frames back, unless it is told that no more are coming.
+    const last = number + 1 === this.#firstFrame(this.#filming + 1);
+    if (last && (this.#frames.at(-1)?.number ?? -1) < this.#firstFrame(this.#filming))
+      this.#pictures.flush().catch(() => {});
+  }
+
+  /**
+   * @param {number} number
+   * @param {boolean} keyFrame
+   */
+  #encode(number, keyFrame) {
     this.#canvas
       .getContext("2d", { alpha: false })
       ?.drawImage(this.#video, 0, 0, this.#canvas.width, this.#canvas.height);
