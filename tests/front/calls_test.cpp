@@ -415,7 +415,7 @@ TEST_F(Door, BrowsersOfOtherOriginsMayCall) {
   const Response response = client->call(request_text("OPTIONS", "/v1/battles/any/votes"));
   EXPECT_EQ(response.result_int(), 204);
   EXPECT_EQ(response["Access-Control-Allow-Origin"], "*");
-  EXPECT_THAT(std::string(response["Access-Control-Allow-Headers"]), HasSubstr("Authorization"));
+  EXPECT_THAT(std::string(response["Access-Control-Allow-Headers"]), HasSubstr("Authorization, *"));
 }
 
 TEST_F(Door, ThePlayersFilesAreServedAsTheyAreAndNothingElse) {

@@ -102,11 +102,13 @@ void name_by_visit(Call& call, const Route& route) {
   call.claims->grant.subject = hash64(*visit, call.claims->grant.person);
 }
 
+// Players add headers of their own, such as CMCD. The star never covers Authorization, nor any in old
+// browsers.
 HttpResponse preflight() {
   return {.status = 204,
           .headers =
               "Access-Control-Allow-Methods: GET, POST, PUT, DELETE\r\n"
-              "Access-Control-Allow-Headers: Authorization, Content-Type, If-Match, Range\r\n"
+              "Access-Control-Allow-Headers: Content-Type, If-Match, Range, Authorization, *\r\n"
               "Access-Control-Max-Age: 86400\r\n"};
 }
 

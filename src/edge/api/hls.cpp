@@ -113,11 +113,13 @@ void entry(const Call& call) {
         const h264::Rect bounds = h264::picture_bounds(layout.size);
         std::string text = fmt::format(
             "#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n"
-            "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"mix\",NAME=\"Hosts\",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="
+            "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"mix\",NAME=\"Hosts\",LANGUAGE=\"und\",DEFAULT=YES,AUTOSELECT="
+            "YES,CHANNELS="
             "\"1\","
             "URI=\"{4}/{5}/sound.m3u8\"\n"
-            "#EXT-X-STREAM-INF:BANDWIDTH={0},CODECS=\"avc1.640020,mp4a.40.2\",RESOLUTION={1}x{2},"
-            "FRAME-RATE={3}.000,AUDIO=\"mix\"\n{4}/{5}/live.m3u8\n",
+            "#EXT-X-STREAM-INF:BANDWIDTH={0},AVERAGE-BANDWIDTH={0},CODECS=\"avc1.640020,mp4a.40.2\","
+            "RESOLUTION={1}x{2},"
+            "FRAME-RATE={3}.000,CLOSED-CAPTIONS=NONE,AUDIO=\"mix\"\n{4}/{5}/live.m3u8\n",
             media.rung_bits_per_s[layout.rung()], bounds.width, bounds.height, media.fps, signature,
             to_string(layout));
         const auto serve = [=, &edge, body = Bytes(std::move(text))](bool listed) {
