@@ -150,8 +150,8 @@ TEST_P(WideBattle, SpillsToOtherMixersBeforeOneSendsMoreThanItsBitrate) {
   double total = 0;
   double declined = 0;
   for (const NodeId mixer : cluster->with_role(Role::mixer)) {
-    EXPECT_LE(metric(mixer, "mixer_bits_per_s"), 1e6);
-    total += metric(mixer, "mixer_bits_per_s");
+    EXPECT_LE(8 * metric(mixer, "mixer_bytes_per_second"), 1e6);
+    total += 8 * metric(mixer, "mixer_bytes_per_second");
     declined += metric(mixer, "renditions_declined_total");
   }
   EXPECT_GT(declined, 0);

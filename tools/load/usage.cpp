@@ -89,7 +89,7 @@ void UsageMeter::add(const std::string& name, Reading reading) {
   usage_.segments_mixed += growth(R"(duelcast_segments_mixed_total{for="viewers"})");
   usage_.origin_requests += growth("duelcast_origin_requests_total");
   usage_.origin_requests_peak_per_s =
-      std::max(usage_.origin_requests_peak_per_s, reading["duelcast_origin_requests_peak_per_s"]);
+      std::max(usage_.origin_requests_peak_per_s, reading["duelcast_origin_requests_peak_per_second"]);
   const double more_memory = std::max(reading[kMemory] - peak_rss_[name], 0.0);
   peak_rss_[name] += more_memory;
   usage_.peak_rss_bytes[role] += more_memory;

@@ -73,8 +73,8 @@ Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Subsc
   node.metrics().gauge("edge_load_share",
                        "The share in use of the nearest limit: viewers, bitrate, connections or CPU",
                        [this] { return load(); });
-  node.metrics().gauge("viewer_bits_per_s", "The sum of the viewers' bitrates",
-                       [this] { return bits_per_s_; });
+  node.metrics().gauge("viewer_bytes_per_second", "The sum of the viewers' bitrates",
+                       [this] { return bits_per_s_ / 8.0; });
 }
 
 uint32_t Audience::add(Viewer& viewer) {
