@@ -107,6 +107,16 @@ TEST(Sound, AHostWhoIsMutedLateOrDamagedFadesWithoutAClick) {
   }
 }
 
+TEST(Sound, LoudHostsAreTurnedDownWithoutDistortionOrASeam) {
+  const Wave low = tone(310, 23'000);
+  const Wave high = tone(730, 23'000);
+  for (const uint16_t segment_ms : {250, 333, 500}) {
+    const Heard heard({.codec = CodecKind::h264, .segment_ms = segment_ms, .fps = 4}, {low, high});
+    EXPECT_LT(heard.error([&](int64_t at) { return (low(at) + high(at)) * 24'576 / 46'000; }), 1800)
+        << segment_ms;
+  }
+}
+
 TEST(Sound, SixLoudHostsBendTheMixAndDoNotWrapIt) {
   const Heard heard(h264::kSlowVideo, std::vector(6, tone(223, 30'000)));
   for (int64_t at = 0; at < std::ssize(heard.samples); ++at) {

@@ -8,7 +8,7 @@ namespace duelcast::h264 {
 
 // What golden_hash gives with the reference libraries. Pictures are made only from chunks, which are in
 // memory, so a change that alters it needs a new version of the links, or else of the codec.
-inline constexpr uint64_t kGoldenHash = 0xc0f1dd0bc45b2843;
+inline constexpr uint64_t kGoldenHash = 0xf9ab1d7463fe2cdb;
 
 // The hash of a small segment and its init segment, which between them use the decoders, the scaler, the
 // fonts, the encoders under their caps, and the muxer.

@@ -15,9 +15,39 @@ constexpr int64_t kFramesBefore = 4;
 constexpr int64_t kFramesAfter = 2;
 static_assert((kFramesBefore + 1) * kFrameSamples <= kLeadIn && kFramesAfter * kFrameSamples <= kLeadOut);
 
-// Above three quarters of full scale it bends towards the limit. It has no memory, which would cross cuts.
+// Three quarters of full scale.
+constexpr int64_t kKnee = 24'576;
+
+// Lowers the gain round each peak above the knee. The gain at a block's start is the mean of kRamp holds,
+// each of which covers the blocks on both sides. So it depends only on samples that neighbouring cuts share.
+void turn_down(std::span<int32_t> samples) {
+  constexpr int64_t kBlock = 256;
+  constexpr int64_t kHold = 12;
+  constexpr int64_t kRamp = 4;
+  constexpr int64_t kUnity = 1 << 16;
+  static_assert(kHold * kBlock <= (kFramesBefore - 1) * kFrameSamples &&
+                kRamp * kBlock <= (kFramesAfter - 1) * kFrameSamples);
+  const int64_t blocks = std::ssize(samples) / kBlock;
+  // With quiet blocks before and after.
+  std::vector<int32_t> peaks(kHold - 1 + blocks + kRamp, kKnee);
+  for (int64_t at = 0; at < std::ssize(samples); ++at) {
+    int32_t& peak = peaks[kHold - 1 + at / kBlock];
+    peak = std::max(peak, std::abs(samples[at]));
+  }
+  std::vector<int64_t> gains(blocks + 1);
+  for (int64_t block = 0; block <= blocks; ++block) {
+    for (int64_t hold = block; hold < block + kRamp; ++hold)
+      gains[block] += kUnity / kRamp * kKnee / std::ranges::max(std::span(peaks).subspan(hold, kHold));
+  }
+  for (int64_t at = 0; at < std::ssize(samples); ++at) {
+    const auto [block, within] = std::div(at, kBlock);
+    const int64_t gain = gains[block] + (gains[block + 1] - gains[block]) * within / kBlock;
+    samples[at] = static_cast<int32_t>(samples[at] * gain / kUnity);
+  }
+}
+
+// Above the knee it bends towards the limit. It has no memory, which would cross cuts.
 float limited(int32_t sum) {
-  constexpr int64_t kKnee = 24'576;
   constexpr int64_t kHeadroom = 7'000;
   const int64_t over = std::max<int64_t>(std::abs(sum) - kKnee, 0);
   const int64_t level = std::abs(sum) - over + kHeadroom * over / (kHeadroom + over);
@@ -95,6 +125,7 @@ std::vector<std::string> mix_packets(const Cut& cut) {
   std::vector<int32_t> sum = sum_of_hosts(cut);
   const auto samples =
       std::span(sum).subspan(offset, (kFramesBefore + frames + kFramesAfter) * kFrameSamples);
+  if (media.codec_version >= 5) turn_down(samples);
   // The encoder's rate is not a guarantee. Silence always fits.
   const size_t most = size_t{bits_per_s(media)} * media.segment_ms / 8000 * 3 / 2;
   for (const uint32_t divisor : {1, 2}) {
