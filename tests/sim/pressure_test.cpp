@@ -85,9 +85,12 @@ TEST_F(UnderPressure, NoNumberOfBadLinksPoolsTheVotesOfAGoodOne) {
   SimViewer& healthy = *people.back();
   for (int turn = 0; turn < 5; ++turn) {
     lose_packets_of(kViewers - 1);
-    const VoteId id = healthy.vote(0);
-    cluster.run_for(100ms);
-    EXPECT_TRUE(healthy.answers.contains(id));
+    // Its answer may wait in a rush, and a pool would outlast that.
+    for (const Duration limit : {190ms, 100ms}) {
+      const VoteId id = healthy.vote(0);
+      cluster.run_for(limit);
+      EXPECT_TRUE(healthy.answers.contains(id));
+    }
   }
 }
 

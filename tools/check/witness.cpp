@@ -46,6 +46,7 @@ void Witness::set_path(const Path* path, Duration round_trip) {
 
 void Witness::prefetch_parts(Prefetching::Reach reach) const {
   if (reach == Prefetching::Reach::near) meter_.prefetch_history();
+  if (reach == Prefetching::Reach::far && last_vote_timely_) prefetch(timely_.back());
 }
 
 void Witness::violate(Promise promise, std::string example) {

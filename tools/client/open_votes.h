@@ -38,6 +38,7 @@ class OpenVotes {
   std::vector<Entry>& entries() { return entries_; }
   size_t size() const { return entries_.size(); }
   Time next_send() const;
+  void prefetch() const { __builtin_prefetch(entries_.data()); }
 
  private:
   std::vector<Entry> entries_;

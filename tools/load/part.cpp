@@ -208,6 +208,17 @@ class Part {
     return action;
   }
 
+  // Says whether more may be due.
+  bool perform_some(Duration until) {
+    std::array<Action, 8> room;
+    size_t count = 0;
+    for (std::optional<Action> action; count < room.size() && (action = next_action(until));)
+      room[count++] = *action;
+    pool_.expect({room.data(), count});
+    for (const Action& action : std::span(room).first(count)) perform(steady_now(), action);
+    return count == room.size();
+  }
+
   void seat_viewers(const std::vector<Action>& arrivals) {
     const size_t total = arrivals.size();
     const size_t before = pool_.served();
@@ -266,10 +277,8 @@ class Part {
     run_until(poll_every_, [&](Time began) {
       read_notices(began);
       for (; began >= next_sample; next_sample += *sample_every) sample_mixers();
-      while (const std::optional<Action> action = next_action(began - context_.zero)) {
-        const Time now = steady_now();
-        perform(now, *action);
-        if (now >= began + std::max(kLongestTurn, poll_every_)) return false;
+      while (perform_some(began - context_.zero)) {
+        if (steady_now() >= began + std::max(kLongestTurn, poll_every_)) return false;
       }
       return began >= context_.zero + scenario.duration;
     });

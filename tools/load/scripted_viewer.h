@@ -30,6 +30,7 @@ class ScriptedViewer final : public client::ViewerListener,
   bool finished() const { return state_ == State::finished; }
   size_t open_votes() const { return viewer_.open_votes() + (detour_ ? detour_->open_votes() : 0); }
   std::optional<ViewerPool::Seen> newest() const;
+  void load_ahead(int step) const { socket_.load_ahead(step); }
 
  private:
   enum class State : uint8_t { arriving, voting, awaiting_final, moving, finished };
@@ -42,7 +43,10 @@ class ScriptedViewer final : public client::ViewerListener,
   void on_silence(Time now) override;
   void on_connection_lost(Time now, const Error& error) override;
 
-  void prefetch_parts(Reach reach) const override { witness_.prefetch_parts(reach); }
+  void prefetch_parts(Reach reach) const override {
+    witness_.prefetch_parts(reach);
+    if (reach == Reach::near) viewer_.prefetch_votes();
+  }
 
   BadLink& link();
   bool dropped() const { return link_ && link_->dropped(); }

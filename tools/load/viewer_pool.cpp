@@ -42,6 +42,15 @@ void ViewerPool::perform(Time now, const Action& action) {
   }
 }
 
+void ViewerPool::expect(std::span<const Action> actions) const {
+  for (int step = 0; step < 3; ++step) {
+    for (const Action& action : actions) {
+      if (const auto found = viewers_.find(action.slot); found != viewers_.end())
+        found->second->load_ahead(step);
+    }
+  }
+}
+
 void ViewerPool::dismiss(Time now, Slot slot) {
   if (const auto place = viewers_.extract(slot)) place.mapped()->leave(now);
 }

@@ -20,6 +20,10 @@ constexpr size_t kMostRefused = 1024;
 // From the last report of an edge until its voters have moved.
 constexpr Duration kMove = roster::kReportEvery + deadline::kQuietAfterLoss;
 
+// In a rush of votes, an answer waits for a segment or further answers until its vote is this old.
+constexpr Duration kAnswerRide = 140ms;
+static_assert(kAnswerRide + 2 * (Beat::kTick + Beat::kMoment) < deadline::kVoteAnswer);
+
 int64_t ping_units(Time time) { return (time - kLongAgo) / kPingUnit; }
 
 }  // namespace
@@ -171,15 +175,18 @@ void Viewer::vote(const protocol::CastVote& request, bool doubled) {
   voted_ = true;
   seat_for_vote(request.battle, doubled);
   tags_[request.tag] = request.id;
-  auto answered = [&audience = audience_, number = number_, request, doubled,
+  const bool rides = run_ && audience_.voting.in_rush();
+  const Time due = rides ? last_heard_ + kAnswerRide - outlet_.transit().round_trip() : last_heard_;
+  auto answered = [&audience = audience_, number = number_, request, doubled, due,
                    seated = find_seat(request.battle) != nullptr](std::span<const VoteAnswer> answers) {
     Viewer* viewer = audience.find(number);
+    prefetch(viewer, sizeof(Viewer));
     if (viewer == nullptr || viewer->closed_) return;
     // The battle may have come here only for this vote.
     if (!seated) viewer->seat_for_vote(request.battle, doubled);
     const Seat* seat = viewer->find_seat(request.battle);
     if (seat == nullptr || seat->saved || !answers[0].saved())
-      return viewer->take_answer(request, answers[0]);
+      return viewer->take_answer(request, answers[0], due);
     viewer->await_roster(*seat, [request, answer = answers[0]](Viewer& same, bool saved) {
       same.take_answer(request, saved ? answer : VoteAnswer{Verdict::retry});
     });
@@ -188,11 +195,11 @@ void Viewer::vote(const protocol::CastVote& request, bool doubled) {
   audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered, asker);
 }
 
-void Viewer::take_answer(const protocol::CastVote& request, VoteAnswer answer) {
+void Viewer::take_answer(const protocol::CastVote& request, VoteAnswer answer, Time due) {
   const auto open = tags_.find(request.tag);
   if (open == tags_.end() || open->second != request.id) return;
   if (is_lasting(answer)) tags_.erase(open);
-  answer_vote(request, answer);
+  answer_vote(request, answer, due);
 }
 
 void Viewer::take_token(const std::string& token) {
@@ -220,7 +227,7 @@ void Viewer::share_answers(const BattleId& id, size_t votes) {
     outlet_.pacer().keep_beside(battle->spec.media);
 }
 
-void Viewer::answer_vote(const protocol::CastVote& request, VoteAnswer answer) {
+void Viewer::answer_vote(const protocol::CastVote& request, VoteAnswer answer, Time due) {
   receipt_at_ = kNever;
   if (is_lasting(answer)) {
     refused_.erase(request.id);
@@ -229,8 +236,9 @@ void Viewer::answer_vote(const protocol::CastVote& request, VoteAnswer answer) {
   } else {
     refused_too_many_ |= !refused_.contains(request.id);
   }
+  answers_due_ = outlet_.idle() ? due : std::min(answers_due_, due);
   outlet_.queue_answer(request.tag, answer);
-  wake_.set_by(outlet_.beat().wake_at(audience_.node().now(), Beat::kTick));
+  wake_.set_by(outlet_.beat().wake_at(std::max(answers_due_, audience_.node().now()), Beat::kTick));
 }
 
 void Viewer::leave() {
@@ -371,6 +379,13 @@ void Viewer::send_away(Time when, Code why) {
   wake_.set_by(when);
 }
 
+// Unless flattened, g++ 12 drops Abseil's prefetch.
+[[gnu::flatten]] void Viewer::expect_message(int step) const {
+  if (step == 0) return prefetch(*this);
+  tags_.prefetch(0);
+  audience_.allowance.expect(grant_.token);
+}
+
 void Viewer::prefetch_parts(Reach reach) const {
   if (reach == Reach::near) outlet_.prefetch_socket();
   if (run_) run_->prefetch_parts(reach);
@@ -390,7 +405,10 @@ void Viewer::step() {
   if (now >= receipt_at_ && !run_) outlet_.queue_receipt();
   if (now >= receipt_at_) receipt_at_ = kNever;
   wake = std::min(wake, receipt_at_);
-  if (!outlet_.idle() && (!run_ || !run_->sends_soon(now))) wake = std::min(wake, outlet_.flush(now));
+  if (!outlet_.idle() && (!run_ || !run_->sends_soon(now))) {
+    const bool waits = now < answers_due_ && !outlet_.has_messages();
+    wake = std::min(wake, waits ? answers_due_ : outlet_.flush(now));
+  }
 
   if (leave_for_ == Code::draining && !audience_.draining()) leave_at_ = kNever;
   // Just after a segment or a Hold, the viewer has the most time to resume.

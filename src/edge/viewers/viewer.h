@@ -12,6 +12,7 @@ class Viewer : public Session, private Prefetching {
   Viewer(Audience& audience, Socket& socket, Grant grant, const TokenChecker* keys);
   ~Viewer() override;
 
+  void expect_message(int step) const override;
   void on_message(std::string_view message) override;
   void on_pong(uint16_t payload) override;
   size_t max_message_bytes() const override { return protocol::NewToken::kMostBytes; }
@@ -54,7 +55,7 @@ class Viewer : public Session, private Prefetching {
   void take(const protocol::Report& report);
   void tap(const protocol::Switch& request);
   void vote(const protocol::CastVote& request, bool doubled);
-  void take_answer(const protocol::CastVote& request, VoteAnswer answer);
+  void take_answer(const protocol::CastVote& request, VoteAnswer answer, Time due = kLongAgo);
   void take_token(const std::string& token);
   bool token_lapsed() const;
   void leave();
@@ -72,7 +73,7 @@ class Viewer : public Session, private Prefetching {
   void give_up_seat(const Seat& seat, bool done, bool passed_on = false);
   // So many votes also go through another edge.
   void share_answers(const BattleId& id, size_t votes);
-  void answer_vote(const protocol::CastVote& request, VoteAnswer answer);
+  void answer_vote(const protocol::CastVote& request, VoteAnswer answer, Time due = kLongAgo);
   bool may_tap();
   void step();
   void prefetch_parts(Reach reach) const override;
@@ -98,6 +99,8 @@ class Viewer : public Session, private Prefetching {
   Time last_heard_;
   Allowance taps_;
   Time receipt_at_ = kNever;
+  // The answers that are queued may wait until then.
+  Time answers_due_ = kLongAgo;
   Time leave_at_ = kNever;
   Time idle_at_;
   Grant grant_;

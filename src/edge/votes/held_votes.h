@@ -56,6 +56,7 @@ class HeldVotes {
   // Under its name in the tally. Those of one cast lie side by side.
   const Vote& vote(Ticket ticket) const { return casts_[ticket.cast].votes[ticket.place]; }
   Time arrived(Ticket ticket) const { return casts_[ticket.cast].arrived; }
+  size_t casts() const { return casts_.size() - free_.size(); }
   size_t votes() const { return votes_; }
   size_t bytes() const { return bytes_; }
 

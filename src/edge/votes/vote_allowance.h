@@ -24,6 +24,7 @@ class VoteAllowance {
 
   // Whether the vote may go to the tally. If not, its answer is `rate_limited`.
   bool admit(uint64_t token, const BattleId& battle, const VoteId& id);
+  void expect(uint64_t token) const { tokens_.prefetch(token); }
   // Holds each token to the limit that its battle's stage keeps for all edges together.
   void share(Battles& battles);
 

@@ -52,6 +52,7 @@ class VoteRouter : public Part {
 
   Progress progress(const Ballot& ballot) const;
   // Of any battle.
+  size_t casts() const { return held_.casts(); }
   Time last_returned() const { return last_returned_; }
 
   bool drained() const override;

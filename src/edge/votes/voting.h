@@ -37,10 +37,15 @@ class Voting {
   // For a viewer's vote that no resend shares an answer with. Sockets' askers have lower numbers.
   VoteRouter::Asker new_asker() { return VoteRouter::Asker{uint64_t{1} << 63U | ++askers_}; }
   void keep_unchecked(const BattleId& id, const Unchecked& unchecked);
+  // So many votes come one by one that a packet for each answer matters.
+  bool in_rush() const { return router_.casts() >= kRushCasts; }
   // It also keeps the battle watched.
   VoteRouter::Progress progress(const BattleId& id);
 
  private:
+  // Under way at about 1,000 a second.
+  static constexpr size_t kRushCasts = 64;
+
   // All that votes need of a battle. A ballot's first lanes never change, and a roster only grows.
   struct Route {
     Ballot ballot;

@@ -4,12 +4,29 @@
 #include <boost/asio/post.hpp>
 #include <csignal>
 
+#include "base/prefetch.h"
+
 namespace duelcast::http {
 namespace {
 
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kSweepPeriod = 200ms;
+
+// A viewer lies several pointers behind its socket, and all of them have left the cache. So each step is
+// taken for a group of sockets at once.
+constexpr size_t kGroup = 8;
+
+void load_ahead(std::span<const epoll_event> events) {
+  constexpr size_t kSocketBytes = 160;
+  constexpr int kSteps = 5;
+  for (const epoll_event& event : events) prefetch(event.data.ptr, kSocketBytes);
+  for (int step = 0; step < kSteps; ++step) {
+    for (const epoll_event& event : events) {
+      if (event.data.ptr != nullptr) static_cast<const Pollable*>(event.data.ptr)->expect_ready(step);
+    }
+  }
+}
 
 }  // namespace
 
@@ -72,7 +89,8 @@ void Poller::poll() {
     unhandled_ = std::span(events_).first(std::max(count, 0));
   }
   const auto end = Clock::now() + kTurn;
-  while (!unhandled_.empty()) {
+  for (size_t handled = 0; !unhandled_.empty(); ++handled) {
+    if (handled % kGroup == 0) load_ahead(unhandled_.first(std::min(kGroup, unhandled_.size())));
     const epoll_event event = unhandled_.front();
     unhandled_ = unhandled_.subspan(1);
     if (event.data.ptr != nullptr) static_cast<Pollable*>(event.data.ptr)->on_ready(event.events);

@@ -22,6 +22,8 @@ class Pollable {
   Pollable& operator=(const Pollable&) = delete;
   virtual ~Pollable() = default;
 
+  // As Session::expect_message.
+  virtual void expect_ready(int /*step*/) const {}
   virtual void on_ready(uint32_t events) = 0;
   virtual void on_deadline() = 0;
   // Asked for by Poller::revisit. False has it destroyed.

@@ -31,8 +31,9 @@ inline WallMs wall_now() { return std::chrono::system_clock::now().time_since_ep
 class Alarm
     : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  // A `prompt` one does not wait for that, so its owner must itself read what concerns it.
-  enum Kind : uint8_t { patient, prompt };
+  // A `prompt` one does not wait for that, so its owner must itself read what concerns it. Those that are
+  // always due `at_once` are prompt too, and cheaper to set.
+  enum Kind : uint8_t { patient, prompt, at_once };
 
   Alarm(Network& network, std::function<void(Time now)> ring, Kind kind = patient)
       : network_(network), ring_(std::move(ring)), kind_(kind) {}
@@ -120,7 +121,7 @@ class Network {
   Time pass_began_;
   size_t events_since_ = 0;
   // By their kind. A list that has become empty stays until it is the first.
-  std::array<absl::btree_map<Time, std::unique_ptr<Alarms>>, 2> alarms_;
+  std::array<absl::btree_map<Time, std::unique_ptr<Alarms>>, 3> alarms_;
   std::vector<char> buffer_;
   uint64_t random_;
   bool lacked_descriptors_ = false;

@@ -30,7 +30,10 @@ class WebSocket final : public Transport {
     owner_ = owner;
   }
   // Call it after a call on the client that may have moved a deadline without sending anything.
-  void review_deadline() { alarm_.set_by(Time()); }
+  void review_deadline() { review_.set_by(Time()); }
+  // Starts to load what a call on the client will need. Each step, from 0 to 2, reads what the last has
+  // loaded.
+  void load_ahead(int step) const;
 
   void connect(Slot slot, EdgeNumber edge) override;
   void send(Slot slot, std::string_view message) override;
@@ -76,8 +79,6 @@ class WebSocket final : public Transport {
     bool broken = false;
   };
 
-  void prefetch_owner() const { prefetch_around(this, 64, 1536); }
-  void prefetch_parts(Prefetching::Reach reach) const;
   void on_ready(int descriptor);
   void on_alarm(Time now);
   void trickle(Time now);
@@ -97,6 +98,8 @@ class WebSocket final : public Transport {
   std::array<std::unique_ptr<Link>, kSlots> links_;
   PolledSocket::Ticket ticket_;
   Alarm alarm_;
+  // Most reviews leave the deadline where it is, among thousands of others.
+  Alarm review_;
   Time next_trickle_;
   // Counts each slot's links that are gone, to tell whether a callback has ended this one.
   std::array<uint32_t, kSlots> generations_{};
