@@ -23,8 +23,8 @@ GROWN = {
     "EntryHead": "src/tally/lane_formats.h",
     "SavedLane": "src/tally/lane_formats.h",
 }
-# No node runs these, so they are not worth compiling twice.
-CLIENT_COMMANDS = ["demo", "host", "load", "token", "vote", "watch"]
+# The others are not worth compiling twice.
+COMMANDS = ["finalize", "inspect", "machine", "node", "status", "up"]
 
 
 def edit(name: str, pattern: str, replacement: str):
@@ -48,9 +48,9 @@ def copy_source():
     shutil.copy2(ROOT / "CMakeLists.txt", SOURCE)
     edit("CMakeLists.txt", r"include\(packaging/.*?\)", "")
     edit("cmake/libraries.cmake", r"library\(tools/commands .*?\)", "library(tools/commands app)")
-    edit("tools/commands/main.cpp", rf"add_({'|'.join(CLIENT_COMMANDS)})\(app\);", "")
-    for name in *CLIENT_COMMANDS, "access":
-        for path in SOURCE.glob(f"tools/commands/{name}.*"):
+    edit("tools/commands/main.cpp", rf"add_(?!commands|{'|'.join(COMMANDS)})\w+\(app\);", "")
+    for path in SOURCE.glob("tools/commands/*"):
+        if path.stem not in [*COMMANDS, "commands", "main", "options"]:
             path.unlink()
 
 
@@ -66,6 +66,8 @@ def move_ahead():
     edit("src/contracts/protocol/battle_json.cpp", r"void write_settings\(.*?\{", r'\g<0> out["ahead"] = spec.ahead;')
 
 
+# A failed build must not leave an earlier program to be tested.
+(BUILD / "duelcast").unlink(missing_ok=True)
 copy_source()
 move_ahead()
 options = [
