@@ -59,8 +59,10 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
     -march=x86-64-v3 -fno-tree-vectorize $<$<NOT:$<BOOL:${DUELCAST_SANITIZE}>>:-O3>)
 endif()
 
-find_library(AES_LIBRARY IPSec_MB REQUIRED)
-target_link_libraries(duelcast_runtime PRIVATE ${AES_LIBRARY})
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  find_library(AES_LIBRARY IPSec_MB REQUIRED)
+  target_link_libraries(duelcast_runtime PRIVATE ${AES_LIBRARY})
+endif()
 
 # The build of libsrt that Debian's FFmpeg loads too.
 find_library(SRT_LIBRARY srt-gnutls REQUIRED)

@@ -29,7 +29,7 @@ install_missing() {
 install_packages() {
   local last='$' packages
   [[ $1 == build ]] && last='/^# tests/'
-  mapfile -t packages < <(sed -n "1,${last}p" scripts/packages.txt | grep '^[a-z0-9]')
+  mapfile -t packages < <(sed -n "1,${last}p" scripts/packages.txt | grep -Ex "[a-z0-9][^:]*(:$(dpkg --print-architecture))?")
   install_missing "${packages[@]}"
 }
 

@@ -238,8 +238,11 @@ Time Crowd::tend(Name name, Voter& voter, Seat& seat, Duration quiet) {
 
 void Crowd::go_round(Duration quiet, Hearing& hearing) {
   Time next = kNever;
+  last_round_.begin(voters_.size());
   for (auto at = voters_.begin(); at != voters_.end();) {
     auto& [name, voter] = *at;
+    // The tree's links lie before it.
+    last_round_.pass(&*at, 4 * sizeof(void*), sizeof *at);
     for (Seat& seat : voter.seats) {
       next = std::min(next, tend(name, voter, seat, quiet));
       seat.silent ? hearing.missed.push_back(seat.asked) : void(++hearing.answering);

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/retrace.h"
 #include "contracts/messages/calls.h"
 #include "edge/close/reporter.h"
 #include "edge/votes/voting.h"
@@ -111,6 +112,7 @@ class Crowd {
   BattleId battle_;
   bool allows_overtime_;
   std::map<roster::Name, Voter> voters_;
+  Retrace last_round_;
   size_t seats_ = 0;
   roster::Summary summary_;
   bool draining_ = false;

@@ -1,7 +1,9 @@
 #include "runtime/net/record_key.h"
 
+#ifdef __x86_64__
 #define NO_COMPAT_IMB_API_053
 #include <intel-ipsec-mb.h>
+#endif
 #include <openssl/hmac.h>
 #include <openssl/ssl.h>
 
@@ -15,31 +17,9 @@
 namespace duelcast::net {
 namespace {
 
-// OpenSSL 3.0 has no code for the wide AES instructions, and takes four times as long.
-const IMB_MGR* aes_library() {
-  static const IMB_MGR* const kLibrary = [] {
-    IMB_ARCH found = IMB_ARCH_NONE;
-    IMB_MGR* made = __builtin_cpu_supports("aes") ? alloc_mb_mgr(0) : nullptr;
-    if (made != nullptr) init_mb_mgr_auto(made, &found);
-    return found >= IMB_ARCH_SSE ? made : nullptr;
-  }();
-  return kLibrary;
-}
-
 const uint8_t* octets(const char* bytes) { return reinterpret_cast<const uint8_t*>(bytes); }
 
 }  // namespace
-
-struct RecordKey::Cipher {
-  alignas(64) gcm_key_data tables;
-  uint64_t serial;
-  aes_gcm_init_t begin;
-  aes_gcm_enc_dec_update_t encrypt;
-  aes_gcm_enc_dec_finalize_t end;
-  aes_gcm_enc_dec_t decrypt;
-};
-
-bool RecordKey::usable() { return aes_library() != nullptr; }
 
 void RecordKey::set_secret(std::span<const uint8_t> secret) {
   static std::atomic<uint64_t> serials = 0;
@@ -69,6 +49,41 @@ void RecordKey::expand_label(std::string_view label, std::span<uint8_t> into) co
   std::copy_n(block.begin(), into.size(), into.begin());
 }
 
+std::array<uint8_t, 12> RecordKey::next_nonce() {
+  std::array<uint8_t, 12> nonce = iv_;
+  for (size_t at = 0; at < sizeof sequence_; ++at) nonce[nonce.size() - 1 - at] ^= sequence_ >> (8 * at);
+  ++sequence_;
+  return nonce;
+}
+
+#ifdef __x86_64__
+
+namespace {
+
+// OpenSSL 3.0 has no code for the wide AES instructions, and takes four times as long.
+const IMB_MGR* aes_library() {
+  static const IMB_MGR* const kLibrary = [] {
+    IMB_ARCH found = IMB_ARCH_NONE;
+    IMB_MGR* made = __builtin_cpu_supports("aes") ? alloc_mb_mgr(0) : nullptr;
+    if (made != nullptr) init_mb_mgr_auto(made, &found);
+    return found >= IMB_ARCH_SSE ? made : nullptr;
+  }();
+  return kLibrary;
+}
+
+}  // namespace
+
+struct RecordKey::Cipher {
+  alignas(64) gcm_key_data tables;
+  uint64_t serial;
+  aes_gcm_init_t begin;
+  aes_gcm_enc_dec_update_t encrypt;
+  aes_gcm_enc_dec_finalize_t end;
+  aes_gcm_enc_dec_t decrypt;
+};
+
+bool RecordKey::usable() { return aes_library() != nullptr; }
+
 // Making a key's 1 KB of tables anew is as quick as loading them from memory, so a thread keeps only the
 // last.
 const RecordKey::Cipher& RecordKey::cipher() const {
@@ -82,13 +97,6 @@ const RecordKey::Cipher& RecordKey::cipher() const {
   last.end = wide ? aes.gcm256_enc_finalize : aes.gcm128_enc_finalize;
   last.decrypt = wide ? aes.gcm256_dec : aes.gcm128_dec;
   return last;
-}
-
-std::array<uint8_t, 12> RecordKey::next_nonce() {
-  std::array<uint8_t, 12> nonce = iv_;
-  for (size_t at = 0; at < sizeof sequence_; ++at) nonce[nonce.size() - 1 - at] ^= sequence_ >> (8 * at);
-  ++sequence_;
-  return nonce;
 }
 
 size_t RecordKey::seal(char* into, uint8_t type, std::span<const std::string_view> pieces) {
@@ -120,5 +128,13 @@ bool RecordKey::open(char* into, std::string_view record) {
               next_nonce().data(), head, kHeadBytes, tag.data(), tag.size());
   return CRYPTO_memcmp(tag.data(), head + kHeadBytes + size, tag.size()) == 0;
 }
+
+#else
+
+bool RecordKey::usable() { return false; }
+size_t RecordKey::seal(char*, uint8_t, std::span<const std::string_view>) { std::abort(); }
+bool RecordKey::open(char*, std::string_view) { std::abort(); }
+
+#endif
 
 }  // namespace duelcast::net

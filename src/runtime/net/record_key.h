@@ -16,7 +16,7 @@ class RecordKey {
   // To a record's content, with its type.
   static constexpr size_t kAddedBytes = kHeadBytes + 1 + kTagBytes;
 
-  // False on a processor without AES instructions.
+  // Whether `seal` and `open` may be called. They need x86-64 with AES instructions.
   static bool usable();
 
   // A traffic secret of 32 bytes is for AES-128 with SHA-256, and one of 48 for AES-256 with SHA-384.
