@@ -27,7 +27,10 @@ class Watching : public Talk {
   void received(Line& line, std::span<char> bytes) override {
     if (upgrade_) open(line, bytes);
     if (upgrade_) return;
-    while (const auto message = frames_.next(bytes, SIZE_MAX)) line.got_message(message->payload);
+    while (const auto message = frames_.next(bytes, SIZE_MAX)) {
+      if (message->opcode == Opcode::ping) send_frame(line, Opcode::pong, message->payload);
+      if (message->opcode == Opcode::binary) line.got_message(message->payload);
+    }
   }
 
  private:
@@ -40,8 +43,12 @@ class Watching : public Talk {
   }
 
   static void say(Line& line, const auto& message) {
+    send_frame(line, Opcode::binary, protocol::encode(message));
+  }
+
+  static void send_frame(Line& line, Opcode opcode, std::string_view payload) {
     std::string frame;
-    client::append_masked_frame(frame, Opcode::binary, protocol::encode(message), tools::random_number());
+    client::append_masked_frame(frame, opcode, payload, tools::random_number());
     line.send(frame);
   }
 
