@@ -26,7 +26,8 @@ void use_huge_pages() {
   // mimalloc has mapped its first segment before `main`.
   constexpr size_t kSegmentBytes = size_t{32} << 20U;
   const auto within = std::make_unique<char>();
-  madvise(within.get() - reinterpret_cast<uintptr_t>(within.get()) % kSegmentBytes, kSegmentBytes, MADV_HUGEPAGE);
+  madvise(within.get() - reinterpret_cast<uintptr_t>(within.get()) % kSegmentBytes, kSegmentBytes,
+          MADV_HUGEPAGE);
 }
 
 #endif

@@ -5,8 +5,8 @@ namespace duelcast {
 // Segments, chunks and pictures come and go at every cut. By default their memory goes back to the kernel in
 // between, and faulting it in again takes up to a sixth of the CPU.
 void keep_freed_memory();
-// A node finds each viewer gone from the TLB when its turn comes. The price is that its heap no longer shrinks. See
-// journal/tls-records.md.
+// A node finds each viewer gone from the TLB when its turn comes. The price is that its heap no longer
+// shrinks. See journal/tls-records.md.
 void use_huge_pages();
 
 }  // namespace duelcast

@@ -8,8 +8,8 @@
 
 namespace duelcast {
 
-// A walk over linked objects that have left the cache waits for each in turn. This remembers where the last walk
-// went, and loads those places ahead of the next. Objects may come and go in between.
+// A walk over linked objects that have left the cache waits for each in turn. This remembers where the last
+// walk went, and loads those places ahead of the next. Objects may come and go in between.
 class Retrace {
  public:
   // Before each walk. A short one is not worth it.
