@@ -52,6 +52,9 @@ The machine was busy, so rivals ran at the same time on one core.
 A macroblock takes about 650 to 1,000 cycles in other frames than keyframes, where x264 takes 4,400 and a rough floor is 200. In a keyframe it takes about 5,000, against 14,800 and 1,800.
 No hot spot is left. Interpolation, the arithmetic coder and intra prediction have about a fifth, a fifth and a tenth of the encoder's time.
 
+Two runs of `bench/run video`, on footage that we had not tuned to, came before and after the change to the panel. `peak_cores_ratio` was 2.55 and 2.72, and `ffmpeg_cpu_ratio` 7.1 and 6.3. The mean gain was 0.01 and 0.11 dB, and the worst loss 0.69 and 0.47 dB.
+Decoding the hosts is a third of the cores that are left.
+
 ## What failed
 
 - **Remembering each macroblock's last error,** to skip it while that does not grow. We expected most of the speed from this. Once both were tuned, plain thresholds scored the same, so it went.
