@@ -331,8 +331,11 @@ TEST_F(FleetRun, ViewersWhomTheirMachineTurnsAwayLeaveIt) {
     viewers = {count = 20, switches_per_s = 10}
     votes = {per_s = 50}
     event = [{kind = "join", at_s = 0, count = 3500, over_s = 3}])";
-  const json::value report = rehearse("--machines 5 --edges 2 --set edge_viewers=1400");
+  const json::value report = rehearse("--machines 5 --edges 2 --set edge_viewers=1400 --watch-packets");
   EXPECT_GT(report.at("across_network_share").to_number<double>(), 0);
+  // They go by ferry, so the link of the machine that plays them carries none of their connections.
+  EXPECT_THAT(in_folder("zcat m*-out/seconds.jsonl.gz").output,
+              testing::AllOf(testing::HasSubstr("link"), testing::Not(testing::HasSubstr("client syn"))));
 }
 
 TEST_F(FleetRun, AMachineThatNeverCallsIsReported) {

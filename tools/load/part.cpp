@@ -8,6 +8,7 @@
 #include "check/footage.h"
 #include "check/packing.h"
 #include "load/excuses.h"
+#include "load/ferry.h"
 #include "load/owned_battles.h"
 #include "load/sizing.h"
 #include "load/viewer_pool.h"
@@ -357,6 +358,7 @@ class Part {
   std::deque<Action> ahead_;
   boost::asio::io_context io_{1};
   client::Network network_;
+  Ferry ferry_{network_, options_.docks};
   Platform platform_;
   check::Recorder recorder_;
   PartRecord record_;

@@ -22,6 +22,8 @@ struct PartOptions {
   std::filesystem::path notices;
   // Added to this machine's clock, so that the parts' records can be compared.
   Duration clock_offset{};
+  // See Ferry.
+  std::vector<std::string> docks;
 };
 
 // What a part and the process that started it tell each other. A part is prepared once the viewers of all

@@ -40,6 +40,8 @@ ScriptedViewer::ScriptedViewer(ViewerPool& pool, const Action& arrival)
   if (random_.chance(scenario.viewers.stall_share)) {
     link().make_stalling(Duration(random_.below(kMishapPeriod.count())));
   }
+  // A bad link needs the kernel's buffers.
+  if (!link_) socket_.use_carrier();
 }
 
 BadLink& ScriptedViewer::link() {

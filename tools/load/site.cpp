@@ -1,6 +1,7 @@
 #include "load/site.h"
 
 #include <fmt/format.h>
+#include <fmt/ostream.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
@@ -49,6 +50,7 @@ void Site::idle(Duration span) {
 void Site::clear() {
   machine_meter_.reset();
   hiccups_.reset();
+  dock_.reset();
   parts_.clear();
   throttles_.clear();
   cluster_.reset();
@@ -86,17 +88,26 @@ void Site::take(const order::StartParts& order, Answer& /*answer*/) {
                                               : plan_roster(scenario_, fleet, *ids_, options_.roster);
   const Territory territory(scenario_, plan_, fleet, *ids_, roster.size());
   replace_file(notices(), "");
+  const std::vector<std::string> all_docks = docks(roster);
+  std::map<uint32_t, std::string> docked;
   for (uint32_t part = 0; part < roster.size(); ++part) {
     if (roster[part] != options_.machine) continue;
+    std::vector<std::string> far_docks;
+    if (!all_docks.empty() && !all_docks[part].empty()) {
+      docked[part] = fleet.edge_urls()[part];
+      std::ranges::replace_copy(all_docks, std::back_inserter(far_docks), all_docks[part], std::string());
+    }
     parts_.emplace_back(scenario_, fleet,
                         PartOptions{.share = {territory, part},
                                     .ids = *ids_,
                                     .machine = options_.machine,
                                     .ca = options_.ca,
                                     .notices = notices(),
-                                    .clock_offset = clock_offset_},
+                                    .clock_offset = clock_offset_,
+                                    .docks = std::move(far_docks)},
                         options_.folder);
   }
+  if (!docked.empty()) dock_.emplace(all_docks[docked.begin()->first], docked);
   machine_meter_.emplace(
       fleet, MachineMeter::Options{.interface = interface(),
                                    .nodes = options_.local() ? std::vector<std::string>() : nodes_,
@@ -106,8 +117,21 @@ void Site::take(const order::StartParts& order, Answer& /*answer*/) {
                                    .watch_packets = options_.watch_packets});
 }
 
+// By edge, if its own machine plays its viewers. Those who leave must meet a blackout or a lag themselves.
+std::vector<std::string> Site::docks(const std::vector<std::string>& roster) const {
+  if (options_.local() || options_.fleet.client_tls || scenario_.has_hiccups()) return {};
+  std::vector<std::string> urls;
+  for (const NodeEntry& node : options_.fleet.nodes) {
+    if (node.member.role != Role::edge) continue;
+    const boost::asio::ip::tcp::endpoint dock(boost::asio::ip::make_address(node.address), options_.port + 1);
+    urls.push_back(roster[urls.size()] == node.machine ? fmt::format("http://{}", fmt::streamed(dock)) : "");
+  }
+  return urls;
+}
+
 Reading Site::parts_totals() {
   Reading totals;
+  if (dock_) totals["generator_cores"] = dock_->cpu_s();
   for (PartProcess& part : parts_) {
     totals["generator_cores"] += part.board().cpu_s;
     totals["pictures"] += static_cast<double>(part.board().pictures);
@@ -230,6 +254,8 @@ void Site::take(const order::Finish& /*order*/, Answer& answer) {
   note_dead_nodes(answer);
   for (const std::string& failure : hiccups_ ? hiccups_->failures() : std::vector<std::string>())
     answer.failures.push_back(answer.machine.name + ": " + failure);
+  if (dock_ && dock_->lacked_descriptors())
+    answer.failures.push_back(answer.machine.name + ": the dock ran out of descriptors");
   for (PartProcess& part : parts_) {
     if (part.board().lacked_descriptors)
       answer.failures.push_back(answer.machine.name + ": a part ran out of descriptors");

@@ -4,6 +4,7 @@
 
 #include "fleet/children.h"
 #include "fleet/local_cluster.h"
+#include "load/dock.h"
 #include "load/hiccups.h"
 #include "load/machine_meter.h"
 #include "load/orders.h"
@@ -61,6 +62,7 @@ class Site {
 
   // Leaves the process with one thread, and no child.
   void clear();
+  std::vector<std::string> docks(const std::vector<std::string>& roster) const;
   void note_dead_nodes(Answer& answer);
   Reading parts_totals();
   std::string interface() const;
@@ -87,6 +89,7 @@ class Site {
   Duration clock_offset_{};
   std::optional<BattleIds> ids_;
   std::deque<PartProcess> parts_;
+  std::optional<Dock> dock_;
   std::optional<Hiccups> hiccups_;
   std::optional<MachineMeter> machine_meter_;
 };

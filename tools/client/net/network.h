@@ -16,6 +16,7 @@
 
 #include "client/client.h"
 #include "client/net/address.h"
+#include "client/net/carrier.h"
 #include "runtime/net/tls.h"
 
 namespace duelcast::client {
@@ -80,6 +81,8 @@ class Network {
   void pass_over(Address& address, uint32_t failed_turn, bool reached);
   // Says that the edge is on this machine.
   void set_own(EdgeNumber edge) { addresses_[edge].own = true; }
+  // For the sockets that ask for it. It needs `poll_every`.
+  void set_carrier(Carrier* carrier) { carrier_ = carrier; }
   // Whether an attempt to connect has ever failed for want of a descriptor.
   bool lacked_descriptors() const { return lacked_descriptors_; }
 
@@ -107,6 +110,7 @@ class Network {
   boost::asio::io_context& io_;
   TlsContext tls_;
   Duration poll_every_;
+  Carrier* carrier_ = nullptr;
   std::deque<Address> addresses_;
   boost::asio::ip::tcp::resolver resolver_{io_};
   absl::flat_hash_map<std::string, EdgeNumber> numbers_;

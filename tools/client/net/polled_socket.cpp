@@ -74,6 +74,7 @@ PolledSocket::~PolledSocket() {
 }
 
 std::optional<size_t> PolledSocket::read(std::span<char> into) {
+  if (passage_) return passage_->read(into);
   const std::optional<size_t> size = outcome(session_ ? SSL_read(session_, into.data(), into.size())
                                                       : recv(descriptor_, into.data(), into.size(), 0));
   plain_bytes_ += size.value_or(0);
@@ -98,6 +99,10 @@ uint64_t PolledSocket::bytes_read() const {
 }
 
 std::optional<size_t> PolledSocket::write(std::string_view bytes) {
+  if (passage_) {
+    passage_->write(bytes);
+    return bytes.size();
+  }
   return outcome(session_ ? SSL_write(session_, bytes.data(), bytes.size())
                           : send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL));
 }

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "client/net/address.h"
+#include "client/net/carrier.h"
 
 namespace duelcast::client {
 
@@ -25,6 +26,9 @@ class PolledSocket {
 
   // Starts to connect. If the process has no descriptor left, it has -1 and is gone at once.
   PolledSocket(const Address& address, boost::asio::ssl::context& tls, const Tuning& tuning);
+  explicit PolledSocket(int accepted) : descriptor_(accepted) {}
+  // It has no descriptor.
+  explicit PolledSocket(std::unique_ptr<Passage> passage) : descriptor_(-1), passage_(std::move(passage)) {}
   PolledSocket(const PolledSocket&) = delete;
   PolledSocket& operator=(const PolledSocket&) = delete;
   ~PolledSocket();
@@ -50,6 +54,7 @@ class PolledSocket {
   std::optional<size_t> outcome(ssize_t result) const;
 
   int descriptor_;
+  std::unique_ptr<Passage> passage_;
   SSL* session_ = nullptr;
   uint64_t plain_bytes_ = 0;
 };

@@ -45,6 +45,9 @@ class WebSocket final : public Transport {
   // Bytes that the kernel has not taken yet.
   size_t unsent() const;
 
+  // Later connections go by the network's carrier, where that takes them.
+  void use_carrier() { carried_ = true; }
+
   // The rest imitates bad links.
 
   // For later connections. With the default, the kernel would hide minutes of a thin stream from the edge.
@@ -67,6 +70,7 @@ class WebSocket final : public Transport {
   struct Link {
     Link(Network& network, EdgeNumber to, const PolledSocket::Tuning& tuning)
         : stream(network.address(to), network.tls(), tuning), edge(to), turn(network.address(to).turn) {}
+    Link(std::unique_ptr<Passage> passage, EdgeNumber to) : stream(std::move(passage)), edge(to), turn(0) {}
     void flush();
 
     PolledSocket stream;
@@ -80,6 +84,8 @@ class WebSocket final : public Transport {
   };
 
   void on_ready(int descriptor);
+  void on_carried(Slot slot, Duration waited);
+  void serve(Slot slot);
   void on_alarm(Time now);
   void trickle(Time now);
   void read(Slot slot, size_t most);
@@ -111,6 +117,7 @@ class WebSocket final : public Transport {
   Slot being_read_ = 0;
   bool reading_ = true;
   bool silent_ = false;
+  bool carried_ = false;
 };
 
 }  // namespace duelcast::client
