@@ -17,7 +17,7 @@
 namespace duelcast::net {
 namespace {
 
-const uint8_t* octets(const char* bytes) { return reinterpret_cast<const uint8_t*>(bytes); }
+const uint8_t* octets(std::string_view bytes) { return reinterpret_cast<const uint8_t*>(bytes.data()); }
 
 }  // namespace
 
@@ -44,7 +44,7 @@ void RecordKey::expand_label(std::string_view label, std::span<uint8_t> into) co
   info.append(label).append({0, 1});
   Wiped<48> block{};
   invariant(HMAC(secret_bytes_ == 48 ? EVP_sha384() : EVP_sha256(), secret_.data(), secret_bytes_,
-                 octets(info.data()), info.size(), block.data(), nullptr) != nullptr,
+                 octets(info), info.size(), block.data(), nullptr) != nullptr,
             "there is memory for a TLS key");
   std::copy_n(block.begin(), into.size(), into.begin());
 }
@@ -109,7 +109,7 @@ size_t RecordKey::seal(char* into, uint8_t type, std::span<const std::string_vie
   gcm_context_data state{};
   aes.begin(&aes.tables, &state, next_nonce().data(), head.data(), head.size());
   for (const std::string_view piece : pieces) {
-    aes.encrypt(&aes.tables, &state, at, octets(piece.data()), piece.size());
+    aes.encrypt(&aes.tables, &state, at, octets(piece), piece.size());
     at += piece.size();
   }
   aes.encrypt(&aes.tables, &state, at, &type, 1);
@@ -120,7 +120,7 @@ size_t RecordKey::seal(char* into, uint8_t type, std::span<const std::string_vie
 bool RecordKey::open(char* into, std::string_view record) {
   if (record.size() < kHeadBytes + kTagBytes) return false;
   const size_t size = record.size() - kHeadBytes - kTagBytes;
-  const uint8_t* head = octets(record.data());
+  const uint8_t* head = octets(record);
   const Cipher& aes = cipher();
   gcm_context_data state{};
   std::array<uint8_t, kTagBytes> tag{};
