@@ -75,6 +75,17 @@ TEST(Voters, WhoWereCutOffMinutesBeforeZeroMakeTheResultForced) {
   EXPECT_EQ(await_final(cluster, battle)->outcome, Outcome::forced);
 }
 
+TEST(Voters, WhoWereCutOffHaveNotLeftWhenTheirEdgeClosesTheirIdleSockets) {
+  Cluster cluster;
+  BattleSpec spec = thin_battle(2, 150s);
+  spec.media.segment_ms = 250;
+  const BattleId battle = cluster.create(spec);
+  for (SimViewer* viewer : join(cluster, battle, 5, 0)) viewer->line().offline = true;
+  const BattlePtr final = await_final(cluster, battle);
+  EXPECT_EQ(final->outcome, Outcome::forced);
+  EXPECT_EQ(final->voter_count.value().unheard_recent, 0);
+}
+
 TEST(Voters, WhoComeBackSlowlyAreAllAwaited) {
   Contest contest(1, 0s, kSixEdges, 10s, 12);
   const Viewers all = contest.viewers;

@@ -441,6 +441,8 @@ void Viewer::close(Code code, const std::string& message) {
   if (std::exchange(closed_, true)) return;
   // Otherwise its next edge could not tell which battle it is back in.
   sent_on_ = (run_ || grant_.battle) && (code == Code::draining || code == Code::overloaded);
+  // One who answers no pings may be cut off, and has not left because this edge gives up.
+  sent_on_ |= audience_.node().now() > last_heard() + 2 * roster::kQuiet;
   protocol::Goodbye goodbye{code, message};
   if (run_ ? is_transient(code) : code == Code::draining)
     goodbye.edges = audience_.other_edges(run_ ? run_->battle_id() : grant_.battle.value_or(BattleId{}));

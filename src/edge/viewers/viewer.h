@@ -87,7 +87,7 @@ class Viewer : public Session, private Prefetching {
   bool watched_ = false;
   bool voted_ = false;
   bool closed_ = false;
-  // It was told to go on at another edge, or its connection broke.
+  // It was told to go on at another edge, or its connection broke or fell silent.
   bool sent_on_ = false;
   // One that joins without reports may not know TokenAnswer either, and would resend its vote for ever.
   // Without a Join nothing tells, so one that stays silent for a while after it was asked is taken for such.
