@@ -31,3 +31,9 @@ Instead the host's edge copies her chunks to the next battle from zero on. The c
 ## A wrong guess
 
 Two tests of the stage waited in vain for a close after a change of leader. The lobby was not the cause: that rig's edges answer no calls, so a close within a minute of any loss is `forced`.
+
+## Bars that show a lead and never shrink
+
+Each doubling of the points added a 30th to a bar, so 35,000 against 12,000 was 50% against 45%. A bar that depends on its own points alone cannot do much better at every scale.
+A share of the total would, but it shrinks. So the shard now keeps the lengths: the leader's grows with the time and her margin, and the others follow in proportion where that lets them grow.
+A steady lead of that size ends at 89% against 30%. A lead that is won in the last seconds of a level battle still shows less, about 89% against 69%.

@@ -9,6 +9,12 @@ import { GRID, LEADER, seatFocus, tilesOf } from "./client/layouts.js";
 /** @param {string} id */
 export const element = (id) => /** @type {HTMLButtonElement} */ (document.getElementById(id));
 
+// As in the picture.
+const COLOURS = ["#dc2828", "#2864e6", "#1e9632", "#c88c00", "#aa32d2", "#00a0aa"];
+// A result stays for so long, even if the next battle follows at once.
+const RESULT_SHOWN_MS = 4000;
+const lastResult = { text: "", at: -Infinity };
+
 /** @type {Map<string, string>} */
 const drawn = new Map();
 
@@ -62,7 +68,7 @@ function drawTiles(show) {
   const segment = show?.seen;
   const tiles = !segment
     ? []
-    : tilesOf(segment).map((tile) => {
+    : tilesOf(segment, show?.style).map((tile) => {
         const host = segment.seating[tile.seat];
         const focus = tile.big || host === null ? GRID : seatFocus(tile.seat);
         return { ...tile, focus, label: host === null || tile.big ? "Show everyone" : `Make ${show.nameOf(host)} big` };
@@ -81,7 +87,9 @@ function drawTiles(show) {
     );
   }
   if (segment) element("stage").className = segment.layout.size < 4 ? "portrait" : "landscape";
+  if (tiles.length > 0) document.body.style.setProperty("--panel", String(tiles[0].y));
   for (const [id, focus] of Object.entries({ grid: GRID, leader: LEADER })) {
+    element(id).hidden = show?.offers(id) === false;
     element(id).ariaPressed = String(wanted === focus);
     element(id).disabled = !show?.viewer.wantedLayout;
     onTap(id, () => show?.look(focus));
@@ -90,22 +98,37 @@ function drawTiles(show) {
 }
 
 /**
- * Each seat has its place for the whole battle, counted from the bottom.
+ * The style of a button in the host's colour.
+ * @param {Show | undefined} show
+ * @param {number} host
+ * @param {number} seat
+ */
+function paintOf(show, host, seat) {
+  const place = show?.colourOf(host, seat) ?? seat;
+  const colour = show?.style?.colours?.[place] ?? COLOURS[place] ?? "#272a33";
+  const [red, green, blue] = [1, 3, 5].map((at) => (Number.parseInt(colour.slice(at, at + 2), 16) / 255) ** 2);
+  return `--colour: ${colour}; --ink: ${21 * red + 72 * green + 7 * blue > 21 ? "#000" : "#fff"}`;
+}
+
+/**
+ * Each seat has its place for the whole battle, in the order of the grid's tiles.
  * @param {Show | undefined} show
  */
 function drawVotes(show) {
   const hosts = ((show?.mayVote && show.newest?.seating) || []).flatMap((host, seat) =>
-    host === null ? [] : { host, seat, name: show?.nameOf(host), disabled: !show?.takesVotes(seat) },
+    host === null
+      ? []
+      : { host, seat, name: show?.nameOf(host), colour: paintOf(show, host, seat), disabled: !show?.takesVotes(seat) },
   );
-  fill("votes", hosts, () => {
-    const rows = 1 + Math.floor(Math.max(...hosts.map(({ seat }) => seat)) / 2);
-    return hosts.map(({ host, seat, name, disabled }) => {
+  fill("votes", hosts, () =>
+    hosts.map(({ host, seat, name, colour, disabled }) => {
       const made = Object.assign(button(`Vote for ${name}`, seat), { textContent: name, value: host, disabled });
       made.dataset.drum = "true";
-      made.style.gridArea = `${rows - Math.floor(seat / 2)} / ${1 + (seat % 2)}`;
+      made.style.cssText = colour;
+      made.style.gridArea = `${1 + Math.floor(seat / 2)} / ${1 + (seat % 2)}`;
       return made;
-    });
-  });
+    }),
+  );
   onTap("votes", (host) => show?.viewer.countdown.leftMs && show.vote(host));
 }
 
@@ -156,7 +179,10 @@ export function statusOf(show) {
 export function draw(show) {
   if (show) say(show.trouble);
   write("status", show ? statusOf(show) : "");
-  write("notice", show?.notice ?? "");
+  const hasResult = show && (show.final || show.newest?.phase === "result");
+  if (hasResult) Object.assign(lastResult, { text: statusOf(show), at: performance.now() });
+  const recalls = show?.newest && !hasResult && performance.now() - lastResult.at < RESULT_SHOWN_MS;
+  write("notice", show?.notice || (recalls ? `Last battle: ${lastResult.text}` : ""));
   element("play").hidden = !show?.screen?.needsTap;
   onTap("play", () => show?.screen?.play());
   const video = /** @type {HTMLVideoElement} */ (document.getElementById("picture"));

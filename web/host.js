@@ -100,6 +100,7 @@ function stop(why = "", keepsShow = false) {
 
 function addressTrouble() {
   if (!given("battle") || !given("token")) return "The address needs #battle=ID&token=TOKEN.";
+  if (claimsOf(given("token")).role !== "host") return "This is not a host's link, or it is incomplete.";
   if (!isSecureContext) return "A browser gives its camera only to an https address.";
   return canHost() ? "" : "This browser cannot encode video. Use a newer one, or OBS.";
 }
@@ -133,7 +134,8 @@ function draw() {
   else write("status", show?.final ? statusOf(show) : "");
   write("notice", trouble || (live ? noticeWhile(live) : ""));
   write("live", live ? "Stop" : "Go live");
-  Object.assign(element("microphone"), { disabled: !live, ariaPressed: String(muted) });
+  write("microphone", muted ? "Unmute me" : "Mute me");
+  Object.assign(element("microphone"), { disabled: !live, className: muted ? "calling" : "" });
 }
 
 element("live").onclick = () => (live ? stop() : goLive());

@@ -11,13 +11,17 @@ const BLANK = 8;
  */
 export function drawPreview(canvas, show) {
   const [screen, seen] = [show?.screen, show?.seen];
-  const needed = seen?.phase === "voting" && (seen !== screen?.showing || !canvas.hidden);
+  // Shaped tiles would not cover the picture that plays.
+  const needed =
+    seen?.phase.match(/lobby|voting/) && !show?.style?.tile_shape && (seen !== screen?.showing || !canvas.hidden);
   canvas.hidden = true;
-  if (!needed || !screen || !globalThis.VideoFrame || screen.video.readyState < screen.video.HAVE_CURRENT_DATA) return;
+  if (!needed || !seen || !screen || !globalThis.VideoFrame || screen.video.readyState < screen.video.HAVE_CURRENT_DATA)
+    return;
   // The video's clock can be a few frames from its picture, so the pixels and their layout come from one frame.
   const frame = new VideoFrame(screen.video);
   const playing = screen.segmentAt(frame.timestamp / 1e6);
-  if (playing && playing.layout.focus !== seen.layout.focus) rearrange(canvas, frame, playing, seen.layout.focus);
+  if (playing && playing.layout.focus !== seen.layout.focus)
+    rearrange(canvas, frame, playing, seen.layout.focus, show?.style);
   frame.close();
 }
 
@@ -26,8 +30,9 @@ export function drawPreview(canvas, show) {
  * @param {VideoFrame} frame
  * @param {import("./client/messages.js").Segment} playing The frame's.
  * @param {number} focus
+ * @param {import("./client/layouts.js").Style} [style]
  */
-function rearrange(canvas, frame, playing, focus) {
+function rearrange(canvas, frame, playing, focus, style) {
   const [width, height] = [frame.displayWidth, frame.displayHeight];
   // This also clears it.
   Object.assign(canvas, { width, height, hidden: false });
@@ -36,8 +41,8 @@ function rearrange(canvas, frame, playing, focus) {
   /** @param {import("./client/layouts.js").Rect} tile */
   const pictureOf = (tile) =>
     [tile.x * width, tile.y * height, tile.width * width, tile.height * height - strip].map(Math.round);
-  const sources = tilesOf(playing);
-  for (const tile of tilesOf({ ...playing, layout: { ...playing.layout, focus } })) {
+  const sources = tilesOf(playing, style);
+  for (const tile of tilesOf({ ...playing, layout: { ...playing.layout, focus } }, style)) {
     const source = sources.find(({ seat }) => seat === tile.seat);
     if (!source) continue;
     const [[x, y, w, h], [toX, toY, toW, toH]] = [pictureOf(source), pictureOf(tile)];

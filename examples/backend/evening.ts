@@ -15,7 +15,8 @@ const match = {
   overtime_s: votingS,
   result_s: resultS,
   free_votes_per_viewer: 10,
-  media: { codec: setting("CODEC", "h264") },
+  media: { codec: "h264" },
+  style: { panel: "strip", colours: ["#ff2d55", "#20d5ec"], words: { "Overtime {}": "Extra time {}" } },
 };
 
 const mint = async (after?: string) => (await duelcast.call<{ id: string }>("POST", "battle-ids", { after })).id;
@@ -49,9 +50,12 @@ await Promise.all([gift(battle, "ana", 1000), gift(battle, "bo", 600), gift(batt
 
 if ((await duelcast.until(battle, ({ overtime, phase }) => overtime || phase !== "voting")).overtime) {
   console.log("Overtime");
+  await duelcast.call("PUT", `battles/${battle}/banner`, { text: "Every gift counts now", seconds: 5 });
   await gift(battle, "di", 50);
 }
 announce(await duelcast.untilEnded(battle));
+const { events } = await duelcast.call<{ events: { kind: string }[] }>("GET", `battles/${battle}/events`);
+console.log(`Its events: ${events.map(({ kind }) => kind).join(", ")}`);
 
 await duelcast.call("POST", `battles/${rematch}/start`);
 await gift(rematch, "bo", 100);

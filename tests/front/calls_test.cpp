@@ -67,6 +67,7 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
   const std::string rematch = to_string(id_of(create()));
   ok("POST", battle + "/sign-off");
   ok("PUT", battle + "/bans/troll");
+  ok("PUT", battle + "/banner", kKey, R"({"text": "Thanks"})");
   ok("POST", battle + "/end", kKey, R"({"next": ")" + rematch + "\"}");
   sim.run_for(3s);
   EXPECT_EQ(ok("POST", battle + "/votes", viewer, vote_body(2, "bo")),

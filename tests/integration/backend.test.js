@@ -184,10 +184,11 @@ test("the evening goes from a lobby through overtime to a rematch that is given 
   const cluster = new Cluster();
   t.after(() => cluster.stop());
   await cluster.start();
-  const prints = startBackend(cluster, "evening.ts", { VOTING_S: "2", RESULT_S: "2", CODEC: "synthetic" });
+  const prints = startBackend(cluster, "evening.ts", { VOTING_S: "2", RESULT_S: "2" });
   const [, battle, token] = await prints(/Ana hosts at .*battle=(\w+)&token=(.*)\n/);
   cluster.spawn(binary, ["host", battle, "--edge", cluster.edges[0], "--token", token]).stdout.resume();
   await prints(/Overtime\n/);
   await prints(/Blue wins: Red 1000, Blue 1050\n/);
+  await prints(/Its events: banned, started, extended, overtime, banner, timed_close\n/);
   await prints(/Red wins: bo gave up\n/);
 });

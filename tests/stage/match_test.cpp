@@ -1,6 +1,7 @@
 // A battle's lobby, added time, forfeit and teams.
 #include "contracts/protocol/battle_json.h"
 #include "stage/rig.h"
+#include "stage/state/bar_lengths.h"
 
 namespace duelcast::test {
 namespace {
@@ -180,6 +181,57 @@ TEST_F(Match, ItsHistoryHasEachChangeOnceAndIsStoredWithTheResult) {
   EXPECT_THAT(history.scores.size(), testing::AllOf(testing::Gt(32), testing::Le(64)));
   EXPECT_LE(history.scores.front().counts[0], 4);
   EXPECT_THAT(history.scores.back().counts, testing::ElementsAre(200, 0));
+}
+
+TEST_F(Match, ABannerShowsForItsTimeAndARepeatDoesNotLengthenThat) {
+  play(kDuel);
+  for (int repeat = 0; repeat < 2; ++repeat, sim.run_for(1s))
+    must(id, command::ShowBanner{"Double points", 2000});
+  sim.run_for(2s);
+  const auto shows = [](const auto& seen) { return seen.cut->banner == "Double points"; };
+  EXPECT_EQ(std::ranges::count_if(cuts(id), shows) * newest(id).media.segment(), 2s);
+  must(id, command::ShowBanner{"A mistake", 60'000});
+  must(id, command::ShowBanner{"", 1});
+  sim.run_for(1s);
+  EXPECT_EQ(newest(id).banner, "");
+}
+
+TEST_F(Match, ABadStyleIsRefusedByName) {
+  const auto why = [this](const std::string& style) -> std::string {
+    try {
+      const std::string three =
+          R"("hosts": [{"id": "a"}, {"id": "b"}, {"id": "c"}], "media": {"codec": "h264"})";
+      return refusal(mint(), command::Create{spec_of(three, R"(, "style": )" + style)}).message;
+    } catch (const Refusal& refused) {
+      return refused.what();
+    }
+  };
+  EXPECT_THAT(why(R"({"panel": "strip"})"), HasSubstr("two hosts or two teams"));
+  EXPECT_THAT(why(R"({"colours": ["red"]})"), HasSubstr("style.colours[0]"));
+  EXPECT_THAT(why(R"({"words": {"final": "Fin"}})"), HasSubstr("Counting, Final"));
+  EXPECT_THAT(why(R"({"logo": "R0lGODlh"})"), HasSubstr("PNG"));
+}
+
+TEST(BarLengths, ShowAThreefoldLeadAtAnyScaleAndNeverShrinkOrMislead) {
+  for (const uint64_t scale : {1, 1000, 1'000'000'000}) {
+    std::vector<uint8_t> bars;
+    for (uint64_t elapsed = 0; elapsed <= 255; ++elapsed)
+      stage::grow_bars(bars, std::array{35 * scale * elapsed / 255, 12 * scale * elapsed / 255}, {}, elapsed);
+    EXPECT_GT(bars[0], 2.8 * bars[1]);
+  }
+  std::mt19937_64 random(1);
+  std::vector<uint8_t> bars(3);
+  std::array<uint64_t, 3> counts{};
+  for (int elapsed = 0; elapsed <= 255; ++elapsed) {
+    counts[random() % 3] += random() % (uint64_t{2} << (elapsed / 8));
+    const std::vector<uint8_t> before = bars;
+    stage::grow_bars(bars, counts, {}, elapsed);
+    for (size_t host = 0; host < 3; ++host) {
+      EXPECT_GE(bars[host], before[host]);
+      for (size_t other = 0; other < 3; ++other)
+        EXPECT_TRUE(counts[host] < counts[other] || bars[host] >= bars[other]);
+    }
+  }
 }
 
 TEST_F(Match, BadTeamsAreRefusedByName) {

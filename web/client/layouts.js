@@ -3,6 +3,7 @@
 /**
  * @typedef {import("./messages.js").Segment} Segment
  * @typedef {{x: number, y: number, width: number, height: number}} Rect In shares of the picture.
+ * @typedef {{panel?: string, top_percent?: number, tile_shape?: number, colours?: string[]}} Style
  */
 
 export const GRID = 0;
@@ -50,11 +51,17 @@ function split(rect, axis, count) {
  * @param {Rect} area
  * @param {number} count
  * @param {boolean} landscape
+ * @param {number} [shape] A tile's width over its height.
  */
-function grid(area, count, landscape) {
+function grid(area, count, landscape, shape) {
   const rows = Math.ceil(count / (landscape ? 4 : 2));
   const columns = Math.ceil(count / rows);
-  return split(area, "y", rows).flatMap((row, i) => split(row, "x", Math.min(columns, count - i * columns)));
+  const wide = shape ? ((shape * columns) / rows) * (landscape ? 9 / 16 : 16 / 9) : area.width / area.height;
+  const width = Math.min(area.width, area.height * wide);
+  const shaped = { x: (1 - width) / 2, y: area.y, width, height: width / wide };
+  return split(shape ? shaped : area, "y", rows).flatMap((row, i) =>
+    split(row, "x", Math.min(columns, count - i * columns)),
+  );
 }
 
 /**
@@ -74,15 +81,19 @@ function focused(area, big, small, landscape) {
 /**
  * The tiles of a segment's picture, the big ones first. A later one may lie over an earlier one. A bridge has none.
  * @param {Segment} segment
+ * @param {Style} style The battle's, if it has one.
  * @returns {(Rect & {seat: number, big: boolean})[]}
  */
-export function tilesOf(segment) {
+export function tilesOf(segment, style = {}) {
   if (segment.bridge) return [];
   const big = bigSeats(segment);
   const small = [...segment.seating.keys()].filter((seat) => segment.seating[seat] !== null && !big.includes(seat));
   const landscape = segment.layout.size >= 4;
-  const panel = landscape ? 1 / 4 : 1 / 6;
+  const parts = style.panel === "strip" ? [11, 6] : [6, 4];
+  const panel = (style.top_percent ?? 0) / 100 + 1 / parts[Number(landscape)];
   const area = { x: 0, y: panel, width: 1, height: 1 - panel };
-  const rects = big.length ? focused(area, big.length, small.length, landscape) : grid(area, small.length, landscape);
+  const rects = big.length
+    ? focused(area, big.length, small.length, landscape)
+    : grid(area, small.length, landscape, style.tile_shape);
   return [...big, ...small].map((seat, i) => ({ ...rects[i], seat, big: i < big.length }));
 }

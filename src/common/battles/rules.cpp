@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/media/codec.h"
+#include "common/media/h264/logo.h"
 
 namespace duelcast::stage {
 namespace {
@@ -15,6 +16,7 @@ constexpr size_t kMaxReferenceBytes = 256;
 // Each change of a battle takes the list to every node that watches it.
 constexpr size_t kMaxBans = 1000;
 constexpr size_t kMaxExtensions = 64;
+constexpr size_t kMaxBanners = 128;
 constexpr size_t kMaxFormerNames = 64;
 // Longer than any cut is kept.
 constexpr Duration kFormerNamesKept = 900s;
@@ -65,6 +67,22 @@ void check_teams(const BattleSpec& spec) {
   }
 }
 
+void check_style(const BattleSpec& spec) {
+  if (spec.style == Style()) return;
+  require(spec.media.codec == CodecKind::h264 && spec.media.codec_version >= 5, Code::malformed,
+          "a style needs the codec h264, with a codec_version of 5 or more");
+  require(spec.style.panel != Style::Panel::strip ||
+              (spec.teams.empty() ? spec.hosts.size() : spec.teams.size()) <= 2,
+          Code::malformed, "a strip shows two hosts or two teams");
+  if (!spec.style.logo.empty()) h264::Logo::read(spec.style.logo.view());
+}
+
+void check_banner(const command::ShowBanner& banner) {
+  check_length("text", banner.text, kMaxNameBytes);
+  require(banner.ms > 0 && banner.ms <= kMaxResultMs, Code::malformed,
+          "seconds must be above 0 and at most 3600");
+}
+
 void check_extension(const Extension& extension) {
   require(!extension.name.empty(), Code::malformed, "an extension's name is empty");
   check_length("an extension's name", extension.name, kMaxIdBytes);
@@ -84,6 +102,7 @@ void check_spec(const BattleSpec& spec) {
     }
   }
   check_teams(spec);
+  check_style(spec);
   require(spec.rooms.size() <= BattleSpec::kMaxRooms, Code::malformed, "rooms may name ",
           BattleSpec::kMaxRooms, " at most");
   for (const std::string& room : spec.rooms) {
@@ -212,6 +231,24 @@ struct Amendment {
     return true;
   }
 
+  bool operator()(const command::ShowBanner& command) const {
+    const Index next = battle.newest.value_or(0) + 1;
+    if (banner_at(next, battle.banners) == command.text) return false;
+    require_running();
+    const Duration period = battle.spec.media.segment();
+    std::vector<Banner> banners = battle.banners;
+    if (!banners.empty()) banners.back().until = std::min(banners.back().until, next);
+    std::erase_if(banners, [&](const Banner& old) {
+      return old.until == old.from || (next - old.until) * period > kFormerNamesKept;
+    });
+    if (!command.text.empty())
+      banners.push_back({next, next + (1ms * command.ms + period - 1us) / period, command.text});
+    require(banners.size() <= kMaxBanners, Code::conflict, "a battle can show ", kMaxBanners,
+            " banners in a quarter of an hour");
+    battle.banners = std::move(banners);
+    return true;
+  }
+
   bool operator()(const command::Close& close) const {
     if (!close.forfeit.empty()) {
       const auto number = static_cast<HostNumber>(&host(close.forfeit) - battle.hosts.data());
@@ -301,6 +338,8 @@ struct Amendment {
     }
     const Seat lowest = std::countr_one(taken);
     require(lowest < kSeats, Code::conflict, "all six seats are taken");
+    require(lowest < 2 || battle.spec.style.panel != Style::Panel::strip || !battle.spec.teams.empty(),
+            Code::conflict, "a strip shows two hosts or two teams");
     return lowest;
   }
 };
@@ -314,6 +353,7 @@ struct Subject {
   Found operator()(const command::UnseatHost& command) const { return of(Kind::seat, command.host); }
   Found operator()(const command::BlankHost& command) const { return of(Kind::picture, command.host); }
   Found operator()(const command::MuteHost& command) const { return of(Kind::sound, command.host); }
+  Found operator()(const command::ShowBanner& /*command*/) const { return Thing{Kind::banner}; }
   Found operator()(const command::NameNext& /*command*/) const { return Thing{Kind::next}; }
   Found operator()(const command::End& end) const { return end.next ? Found(Thing{Kind::next}) : Found(); }
   Found operator()(const auto& /*command*/) const { return {}; }
@@ -330,6 +370,7 @@ void check_command(const command::Command& command) {
   if (const auto* create = std::get_if<command::Create>(&command)) check_spec(create->spec);
   if (const auto* seat = std::get_if<command::SeatHost>(&command)) check_host(seat->host);
   if (const auto* extend = std::get_if<command::Extend>(&command)) check_extension(extend->extension);
+  if (const auto* banner = std::get_if<command::ShowBanner>(&command)) check_banner(*banner);
 }
 
 void check_next(const BattleId& battle, const std::optional<BattleId>& next) {
@@ -351,7 +392,8 @@ bool amend(Battle& battle, const command::Command& command, WallMs now) {
 std::optional<Thing> thing_of(const command::Command& command) { return std::visit(Subject{}, command); }
 
 std::string to_string(const Thing& thing) {
-  static constexpr auto kNames = std::to_array({"the seat", "the picture", "the sound", "`next`"});
+  static constexpr auto kNames =
+      std::to_array({"the seat", "the picture", "the sound", "`next`", "the banner"});
   const char* name = kNames.at(static_cast<size_t>(thing.kind));
   return thing.host.empty() ? name : absl::StrCat(name, " of host '", thing.host, "'");
 }

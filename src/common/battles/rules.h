@@ -21,7 +21,7 @@ bool amend(Battle& battle, const command::Command& command, WallMs now);
 // A part of a battle that commands can change both ways, so that a late one could undo a newer one.
 struct Thing {
   // The numbers are stored.
-  enum class Kind : uint8_t { seat = 0, picture = 1, sound = 2, next = 3 };
+  enum class Kind : uint8_t { seat = 0, picture = 1, sound = 2, next = 3, banner = 4 };
 
   Kind kind = Kind::seat;
   // Empty unless the thing is a host's.

@@ -117,32 +117,39 @@ bool crowned(const CutHeader& header, const Lead& lead) {
   return lead.leader && !header.has(CutHeader::kInexact);
 }
 
-std::string margin_text(const CutHeader& header, const Lead& lead) {
-  const bool over = header.phase >= Phase::result;
-  if (header.has(CutHeader::kLost)) return "Votes were lost";
-  if (lead.nobody) return "No winner";
-  if (header.has(CutHeader::kLobby)) return "";
-  if (!lead.leader && lead.first == 0 && !over) return "No votes yet";
-  if (!lead.leader) return (over ? "A tie at " : "Level at ") + points_text(lead.first);
-  const char* verb = !over ? "leads" : header.has(CutHeader::kInexact) ? "ahead" : "wins";
-  if (lead.first <= lead.second) return fmt::format(" {}", verb);
-  const uint64_t times = lead.second > 0 ? lead.first / lead.second : 0;
-  if (times >= 3) return fmt::format(" {} by {}×", verb, points_text(times));
-  return fmt::format(" {} by {}", verb, points_text(lead.first - lead.second));
+std::string said(const Words& words, std::string_view phrase, std::string_view number) {
+  const auto own = words.find(phrase);
+  std::string text(own != words.end() ? own->second : phrase);
+  const size_t gap = text.find("{}");
+  return gap != std::string::npos ? text.replace(gap, 2, number) : text;
 }
 
-std::string clock_text(const Media& media, const CutHeader& header) {
-  if (header.has(CutHeader::kLost)) return "No result";
-  if (header.phase >= Phase::result) return header.has(CutHeader::kInexact) ? "Votes missing" : "Final";
-  if (header.has(CutHeader::kLobby)) return "Starting soon";
+std::string margin_text(const CutHeader& header, const Lead& lead, const Words& words) {
+  const bool over = header.phase >= Phase::result;
+  if (header.has(CutHeader::kLost)) return said(words, "Votes were lost");
+  if (lead.nobody) return said(words, "No winner");
+  if (header.has(CutHeader::kLobby)) return "";
+  if (!lead.leader && lead.first == 0 && !over) return said(words, "No votes yet");
+  if (!lead.leader) return said(words, over ? "A tie at {}" : "Level at {}", points_text(lead.first));
+  const std::string verb = !over ? "leads" : header.has(CutHeader::kInexact) ? "ahead" : "wins";
+  if (lead.first <= lead.second) return " " + said(words, verb);
+  const uint64_t times = lead.second > 0 ? lead.first / lead.second : 0;
+  return " " + said(words, verb + " by {}",
+                    times >= 3 ? points_text(times) + "×" : points_text(lead.first - lead.second));
+}
+
+std::string clock_text(const Media& media, const CutHeader& header, const Words& words) {
+  if (header.has(CutHeader::kLost)) return said(words, "No result");
+  if (header.phase >= Phase::result)
+    return said(words, header.has(CutHeader::kInexact) ? "Votes missing" : "Final");
+  if (header.has(CutHeader::kLobby)) return said(words, "Starting soon");
   const uint64_t seconds = (header.countdown * media.segment_ms + 999) / 1000;
-  const std::string status =
-      header.phase == Phase::voting
-          ? fmt::format("{}{}:{:02}", header.has(CutHeader::kOvertime) ? "Overtime " : "", seconds / 60,
-                        seconds % 60)
-          : "Counting";
-  if (header.has(CutHeader::kClockStopped)) return status + " (clock stopped)";
-  return header.has(CutHeader::kStale) ? status + " (votes delayed)" : status;
+  std::string status = header.phase == Phase::voting ? fmt::format("{}:{:02}", seconds / 60, seconds % 60)
+                                                     : said(words, "Counting");
+  if (header.has(CutHeader::kOvertime)) status = said(words, "Overtime {}", status);
+  if (!held_up(header)) return status;
+  return fmt::format("{} ({})", status,
+                     said(words, header.has(CutHeader::kClockStopped) ? "clock stopped" : "votes delayed"));
 }
 
 std::string status_text(const Media& media, const CutHeader& header, const Lead& lead,

@@ -7,9 +7,12 @@
 
 namespace duelcast {
 
-// A host's bar depends on its own points alone, so it only grows. Each doubling adds the same length, up to
-// `full` at 2^30 points.
+// Without Cut::bars, a host's bar depends on its own points alone, so it only grows. Each doubling adds the
+// same length, up to `full` at 2^30 points.
 int bar_length(uint64_t points, int full);
+
+// One of kPhrases in the platform's words.
+std::string said(const Words& words, std::string_view phrase, std::string_view number = {});
 
 // 1234567 as "1,234,567".
 std::string points_text(uint64_t points);
@@ -44,9 +47,9 @@ bool held_up(const CutHeader& header);
 bool crowned(const CutHeader& header, const Lead& lead);
 
 // The countdown or the counting notice with the stale mark, or the kind of result.
-std::string clock_text(const Media& media, const CutHeader& header);
+std::string clock_text(const Media& media, const CutHeader& header, const Words& words = {});
 // What follows the leader's name, such as " leads by 2", or stands alone if there is no leader.
-std::string margin_text(const CutHeader& header, const Lead& lead);
+std::string margin_text(const CutHeader& header, const Lead& lead, const Words& words = {});
 
 // The countdown, the counting notice or the result, with the stale mark.
 std::string status_text(const Media& media, const CutHeader& header, const Lead& lead,

@@ -93,8 +93,14 @@ struct Extend {
   static constexpr Format kSince = 9;
   Extension extension;
 };
+struct ShowBanner {
+  static constexpr Format kSince = 9;
+  // Empty for none.
+  std::string text;
+  uint32_t ms = 0;
+};
 
 using Command = std::variant<Create, Read, SeatHost, UnseatHost, BlankHost, Close, End, TakeDown, NameNext,
-                             MuteHost, SignOff, Ban, Start, Extend>;
+                             MuteHost, SignOff, Ban, Start, Extend, ShowBanner>;
 
 }  // namespace duelcast::command

@@ -8,6 +8,7 @@
 #include "base/wire.h"
 #include "contracts/model/history.h"
 #include "contracts/model/media.h"
+#include "contracts/model/style.h"
 
 namespace duelcast {
 
@@ -64,6 +65,7 @@ struct BattleSpec {
   // If the timed close finds a tie, voting goes on once for this long.
   uint32_t overtime_ms = 0;
   std::vector<TeamSpec> teams{};
+  Style style{};
 
   bool operator==(const BattleSpec&) const = default;
 };
@@ -110,6 +112,19 @@ inline const std::string& name_at(Index index, HostNumber host, const std::strin
   const auto found = std::ranges::find_if(
       former, [&](const FormerName& old) { return old.host == host && index <= old.until; });
   return found != former.end() ? found->name : now;
+}
+
+// A line that the cuts from one index and before another show.
+struct Banner {
+  Index from = 0;
+  Index until = 0;
+  std::string text;
+};
+
+inline std::string banner_at(Index index, const std::vector<Banner>& banners) {
+  const auto found = std::ranges::find_if(
+      banners, [index](const Banner& each) { return each.from <= index && index < each.until; });
+  return found != banners.end() ? found->text : "";
 }
 
 // What the newest cut showed. All is zero once the battle has ended.
@@ -283,6 +298,8 @@ struct Battle {
   Usage usage{};
   // Only once it is settled, or for a Read that asks, since each change takes a battle to all its watchers.
   std::optional<History> history{};
+  // The recent ones, in the order of time.
+  std::vector<Banner> banners{};
 
   bool started() const { return !spec.manual_start || started_ms != 0; }
   bool in_lobby() const { return phase == Phase::voting && !started(); }

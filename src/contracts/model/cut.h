@@ -68,6 +68,10 @@ struct Cut {
   // Those of `in_front()` who have no seat, with their names.
   std::vector<std::pair<HostNumber, std::string>> absent{};
   std::vector<Team> teams{};
+  Style style{};
+  std::string banner{};
+  // By host number: the length of her side's bar, in 255ths. Empty unless it is H.264 from version 5 on.
+  std::vector<uint8_t> bars{};
   // A crowded layout has the high one instead. A chain keeps the effort of its group's first cut.
   Effort effort = Effort::standard;
   std::vector<Layout> crowded{};

@@ -31,6 +31,7 @@ struct History {
     overtime,
     clock_stopped,
     clock_resumed,
+    banner,
   };
   struct Moment {
     // Since the battle's creation.
@@ -41,7 +42,7 @@ struct History {
   struct Event {
     Moment when;
     Kind kind = Kind::started;
-    // A host's ID, an extension's name or a battle's ID, if the kind has one.
+    // A host's ID, an extension's name, a banner's text or a battle's ID, if the kind has one.
     std::string subject{};
   };
   struct Score {

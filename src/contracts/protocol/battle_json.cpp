@@ -8,6 +8,7 @@
 
 #include "contracts/model/deadlines.h"
 #include "contracts/protocol/json_reader.h"
+#include "contracts/protocol/style_json.h"
 
 namespace duelcast {
 namespace {
@@ -148,6 +149,7 @@ BattleSpec read_settings(const JsonReader& reader) {
   if (const auto awaits = reader.find("await_sign_off")) spec.await_sign_off = awaits->boolean();
   if (const auto limit = reader.find("free_votes_per_viewer"))
     spec.free_votes_per_viewer = limit->whole(0, BattleSpec::kMaxFreeVotes);
+  if (const auto style = reader.find("style")) spec.style = read_style(*style);
   if (const auto start = reader.find("start")) spec.manual_start = read_name<bool>(*start, kStarts);
   if (const auto overtime = reader.find("overtime_s")) spec.overtime_ms = overtime->thousandths();
   if (const auto teams = reader.find("teams")) {
@@ -266,6 +268,7 @@ json::object spec_to_json(const BattleSpec& spec) {
     hosts.emplace_back(std::move(entry));
   }
   write_settings(spec, out);
+  if (spec.style != Style()) out["style"] = style_to_json(spec.style, true);
   json::array teams;
   for (const TeamSpec& team : spec.teams) teams.emplace_back(team_to_json(team, spec.hosts));
   if (!teams.empty()) out["teams"] = std::move(teams);
@@ -275,7 +278,10 @@ json::object spec_to_json(const BattleSpec& spec) {
 BattleSpec spec_from_json(const json::value& json) {
   const JsonReader reader(json);
   reader.allow_only({"hosts", "voting_s", "result_s", "reference", "media", "focuses", "sizes", "rooms",
-                     "next", "await_sign_off", "free_votes_per_viewer", "start", "overtime_s", "teams"});
+                     "next", "await_sign_off", "free_votes_per_viewer", "start", "overtime_s", "teams",
+                     "style"});
+  if (const auto style = reader.find("style"))
+    style->allow_only({"panel", "top_percent", "tile_shape", "colours", "background", "words", "logo"});
   if (const auto media = reader.find("media")) {
     media->allow_only({"codec", "codec_version", "segment_ms", "fps", "rungs_kbit", "mix_cpu_ms"});
   }
@@ -309,6 +315,7 @@ json::object battle_to_json(const Battle& battle, bool for_platform) {
   out["hosts"] = roster_to_json(battle, with_points);
   add_teams(battle, with_points, out);
   add_course(battle, out);
+  if (battle.spec.style != Style()) out["style"] = style_to_json(battle.spec.style, false);
   out["winners"] = list_bits(battle.winners(), battle.hosts.size(),
                              [&](size_t host) { return std::string_view(battle.hosts[host].spec.id); });
   out["seats_used"] = list_bits(battle.seats_used, kSeats, [](size_t seat) { return seat; });

@@ -18,7 +18,7 @@ std::optional<JsonReader> JsonReader::find(std::string_view key) const {
   return JsonReader(*found, path_to(key));
 }
 
-void JsonReader::allow_only(std::initializer_list<std::string_view> keys) const {
+void JsonReader::allow_only(std::span<const std::string_view> keys) const {
   for (const auto& entry : object()) {
     const std::string_view key = entry.key();
     if (std::ranges::find(keys, key) != keys.end()) continue;

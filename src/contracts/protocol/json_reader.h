@@ -3,6 +3,7 @@
 #include <boost/json/value.hpp>
 #include <limits>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/error.h"
@@ -18,7 +19,10 @@ class JsonReader {
   JsonReader at(std::string_view key) const;
   // A null counts as absent.
   std::optional<JsonReader> find(std::string_view key) const;
-  void allow_only(std::initializer_list<std::string_view> keys) const;
+  void allow_only(std::span<const std::string_view> keys) const;
+  void allow_only(std::initializer_list<std::string_view> keys) const {
+    allow_only(std::span(keys.begin(), keys.size()));
+  }
   std::vector<JsonReader> items(size_t fewest, size_t most) const;
 
   std::string text() const;

@@ -8,25 +8,12 @@ namespace {
 namespace json = boost::json;
 
 // By History::Kind: its name, and that of its subject.
-constexpr auto kKinds = std::to_array<std::pair<const char*, const char*>>({{"started", ""},
-                                                                            {"seated", "host"},
-                                                                            {"unseated", "host"},
-                                                                            {"removed", "host"},
-                                                                            {"blanked", "host"},
-                                                                            {"unblanked", "host"},
-                                                                            {"muted", "host"},
-                                                                            {"unmuted", "host"},
-                                                                            {"banned", ""},
-                                                                            {"next", "next"},
-                                                                            {"extended", "name"},
-                                                                            {"signed_off", ""},
-                                                                            {"closed", "forfeit"},
-                                                                            {"end", "next"},
-                                                                            {"taken_down", ""},
-                                                                            {"timed_close", ""},
-                                                                            {"overtime", ""},
-                                                                            {"clock_stopped", ""},
-                                                                            {"clock_resumed", ""}});
+constexpr auto kKinds = std::to_array<std::pair<const char*, const char*>>(
+    {{"started", ""},       {"seated", "host"},    {"unseated", "host"},  {"removed", "host"},
+     {"blanked", "host"},   {"unblanked", "host"}, {"muted", "host"},     {"unmuted", "host"},
+     {"banned", ""},        {"next", "next"},      {"extended", "name"},  {"signed_off", ""},
+     {"closed", "forfeit"}, {"end", "next"},       {"taken_down", ""},    {"timed_close", ""},
+     {"overtime", ""},      {"clock_stopped", ""}, {"clock_resumed", ""}, {"banner", "text"}});
 
 json::object history_to_json(const Battle& battle, const History& history) {
   const auto dated = [&](const History::Moment& when) {

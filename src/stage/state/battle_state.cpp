@@ -2,6 +2,7 @@
 
 #include "common/battles/rules.h"
 #include "contracts/model/deadlines.h"
+#include "stage/state/bar_lengths.h"
 
 namespace duelcast::stage {
 namespace {
@@ -133,10 +134,18 @@ void BattleState::finish_cut(CutHeader header, bool stale) {
   for (const Points& points : sum()) header.counts.push_back(points.total());
   battle.on_air = {.countdown = header.countdown,
                    .clock_stopped = header.has(CutHeader::kClockStopped) && battle.started()};
+  move_bars(header);
   timeline.cut(battle, std::move(header), cannot_win());
+  timeline.cuts.rbegin()->second.bars = bars;
   for (Seat seat = 0; seat < kSeats; ++seat) {
     if (timeline.seats[seat].shown != 0 && battle.phase != Phase::ended) battle.on_air.feeding |= 1U << seat;
   }
+}
+
+void BattleState::move_bars(const CutHeader& header) {
+  if (battle.spec.media.codec != CodecKind::h264 || battle.spec.media.codec_version < 5) return;
+  const uint64_t left = battle.overtime ? 0 : 255 * header.countdown / voting_cuts();
+  grow_bars(bars, header.counts, battle.teams(), 255 - left);
 }
 
 std::vector<Points>* BattleState::open_maxima(const LogId& lane) {

@@ -62,6 +62,8 @@ struct BattleState {
   };
   ClockStart clock_start{};
   Chronicle chronicle{};
+  // See Cut.
+  std::vector<uint8_t> bars{};
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }
@@ -117,6 +119,7 @@ struct BattleState {
   int64_t run_before(Index index) const {
     return static_cast<int64_t>(index - clock_start.cut - stopped_cuts);
   }
+  void move_bars(const CutHeader& header);
   void run_clock(CutHeader& header, const step::MakeCut& step);
   CutHeader begin_cut(WallMs now);
   void finish_cut(CutHeader header, bool stale);

@@ -33,6 +33,7 @@ struct Description {
   Found operator()(const command::Ban& /*call*/) const { return as(Kind::banned); }
   Found operator()(const command::NameNext& call) const { return as(Kind::next, name(call.next)); }
   Found operator()(const command::Extend& call) const { return as(Kind::extended, call.extension.name); }
+  Found operator()(const command::ShowBanner& call) const { return as(Kind::banner, call.text); }
   Found operator()(const command::SignOff& /*call*/) const { return as(Kind::signed_off); }
   Found operator()(const command::Close& call) const { return as(Kind::closed, call.forfeit); }
   Found operator()(const command::End& call) const { return as(Kind::end, name(call.next)); }

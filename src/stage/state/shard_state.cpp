@@ -241,6 +241,7 @@ class ShardState::Applier {
   void operator()(const step::Settle& step) {
     Staged* staged = find(step.serial);
     if (staged == nullptr || staged->sequence != 0) return;
+    staged->battle.banners.clear();
     staged->timeline = {};
     if (awaits_ledger(staged->battle)) {
       if (format_ >= 5) return changed(*staged);

@@ -92,6 +92,9 @@ Cut Timeline::expand(const Battle& battle, const KeptCut& kept) {
     cut.tiles[seat] = {
         .state = kept.states[seat], .name = name_of(host), .muted = (kept.muted >> seat & 1U) != 0};
   }
+  cut.style = battle.spec.style;
+  cut.banner = banner_at(kept.header.index, battle.banners);
+  cut.bars = kept.bars;
   cut.set_teams(battle.teams());
   cut.name_absent(name_of);
   return cut;

@@ -49,6 +49,7 @@ struct KeptCut {
   bool drawable = true;
   wire::Since<9> since9{};
   Efforts efforts{};
+  std::vector<uint8_t> bars{};
 
   // Leaves what a release before 0.4.0 made of it.
   void date_back(const Media& media);

@@ -68,7 +68,9 @@ Rect plain_bar(Size size, Seat seat) {
   return {card.x, row * (1 + seat / 2), card.width, row};
 }
 
-void draw_plain_panel(const Picture& picture, const Cut& cut, Size size, BridgeText shown) {
+void draw_plain_panel(const Picture& whole, const Cut& cut, Size size, BridgeText shown) {
+  const int top = panel_bounds(size, cut.style).y / 16 * 16;
+  const Picture picture = whole.part({0, top, whole.width(), whole.height() - top});
   const int row = plain_bar(size, 0).height;
   if (shown.status) draw_status(picture.part({0, 0, picture.width(), row}), cut, 16);
   for (Seat seat = 0; seat < kSeats; ++seat) {

@@ -12,12 +12,18 @@ void add_row(std::vector<Rect>& tiles, Rect row, int count) {
   for (int i = 0; i < count; ++i) tiles.push_back(column_of(row, i, count));
 }
 
-std::vector<Rect> grid(Rect area, int count, bool landscape) {
+std::vector<Rect> grid(Rect area, int count, bool landscape, int shape) {
   const int most_in_row = landscape ? 4 : 2;
   const int rows = (count + most_in_row - 1) / most_in_row;
+  const int columns = (count + rows - 1) / rows;
+  if (shape != 0) {
+    const int width = std::min(area.width, even(area.height * columns * shape / (rows * 1000)));
+    area.height = std::min(area.height, even(area.width * rows * 1000 / (columns * shape)));
+    area.x += even((area.width - width) / 2);
+    area.width = width;
+  }
   std::vector<Rect> tiles;
   for (int row = 0; row < rows; ++row) {
-    const int columns = (count + rows - 1) / rows;
     add_row(tiles, row_of(area, row, rows), std::min(columns, count - row * columns));
   }
   return tiles;
@@ -43,20 +49,28 @@ Rect picture_bounds(Size size) {
   return size < kRungs ? Rect{0, 0, side, side * 16 / 9} : Rect{0, 0, side * 16 / 9, side};
 }
 
-Rect panel_bounds(Size size) { return row_of(picture_bounds(size), 0, size < kRungs ? 6 : 4); }
+Rect panel_bounds(Size size, const Style& style) {
+  const Rect picture = picture_bounds(size);
+  const bool portrait = size < kRungs;
+  Rect panel =
+      row_of(picture, 0, style.panel == Style::Panel::strip ? (portrait ? 11 : 6) : (portrait ? 6 : 4));
+  panel.y = even(picture.height * style.top_percent / 100);
+  return panel;
+}
 
 int text_height(Size size) { return kTextHeights[size % kRungs]; }
 
-std::vector<PlacedTile> place_tiles(Layout layout, const CutHeader& header) {
+std::vector<PlacedTile> place_tiles(Layout layout, const CutHeader& header, const Style& style) {
   const SeatList seats = tile_seats(layout.focus, header.seating, header.counts);
   if (seats.empty()) return {};
   Rect area = picture_bounds(layout.size);
-  area.y = panel_bounds(layout.size).height;
+  const Rect panel = panel_bounds(layout.size, style);
+  area.y = panel.y + panel.height;
   area.height -= area.y;
   const int count = static_cast<int>(seats.size());
   const int big = layout.focus == kLeaderFocus ? 1 : static_cast<int>(named_seats(layout.focus).size());
   const bool inset = big == 1 && count == 2 && !layout.landscape();
-  const std::vector<Rect> rects = big == 0 ? grid(area, count, layout.landscape())
+  const std::vector<Rect> rects = big == 0 ? grid(area, count, layout.landscape(), style.tile_shape)
                                   : inset  ? std::vector{area, column_of(row_of(area, 2, 3), 2, 3)}
                                            : focused(area, big, count - big, layout.landscape());
 

@@ -14,7 +14,7 @@ inline constexpr std::array<Colour, kSeats> kSeatInks = {kWhite, kWhite, kBlack,
 
 Rect picture_bounds(Size size);
 // The status line and the vote bar, above the tiles.
-Rect panel_bounds(Size size);
+Rect panel_bounds(Size size, const Style& style = {});
 int text_height(Size size);
 
 struct PlacedTile {
@@ -28,7 +28,7 @@ struct PlacedTile {
   bool inset = false;
 };
 
-std::vector<PlacedTile> place_tiles(Layout layout, const CutHeader& header);
+std::vector<PlacedTile> place_tiles(Layout layout, const CutHeader& header, const Style& style = {});
 
 // Where a host's picture goes in a tile. It is cropped to fill that, but never by more than half.
 Rect fitted_in(Rect tile, Rect source);

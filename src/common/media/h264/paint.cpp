@@ -19,10 +19,6 @@ Mask sampled(int width, int height, const auto& inside) {
   return mask;
 }
 
-uint8_t covered(int below, int above, int cover) {
-  return (below * (255 - cover) + above * cover + 127) / 255;
-}
-
 }  // namespace
 
 void paint(const Picture& box, int x, const Mask& mask, Colour colour) {

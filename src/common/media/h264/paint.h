@@ -19,6 +19,10 @@ struct Mask {
   std::vector<uint8_t> cover;
 };
 
+constexpr uint8_t covered(int below, int above, int cover) {
+  return (below * (255 - cover) + above * cover + 127) / 255;
+}
+
 // At `x`, and across the middle of `box`. What lies outside is cut off.
 void paint(const Picture& box, int x, const Mask& mask, Colour colour);
 

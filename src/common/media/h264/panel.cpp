@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/media/h264/logo.h"
+#include "common/media/h264/palette.h"
 #include "common/media/h264/typeface.h"
 #include "common/media/scoreboard.h"
 
@@ -13,6 +15,10 @@ constexpr Colour kSlate = rgb(48, 52, 66);
 constexpr Colour kSilver = rgb(200, 204, 216);
 constexpr Colour kUrgent = rgb(215, 25, 60);
 constexpr Duration kLastSeconds = 10s;
+
+Paint ground_of(const Cut& cut) {
+  return cut.style.background ? paint_of(*cut.style.background) : Paint{kNight, kWhite};
+}
 
 Rect inset(Rect rect, int x, int y) {
   return {rect.x + x, rect.y + y, rect.width - 2 * x, rect.height - 2 * y};
@@ -38,11 +44,12 @@ int draw_clock(const Picture& box, const Cut& cut, bool centred) {
   const bool urgent = header.phase == Phase::voting && !header.has(CutHeader::kLobby) &&
                       header.countdown * cut.media.segment() <= kLastSeconds;
   const int pad = box.height() / 2;
-  const Mask words = shrunk_line(clock_text(cut.media, header), box.height() * 2 / 3, box.width() - 2 * pad);
+  const Mask words = shrunk_line(clock_text(cut.media, header, cut.style.words), box.height() * 2 / 3,
+                                 box.width() - 2 * pad);
   const int width = even(words.width + 2 * pad);
   const Picture pill = box.part({centred ? even((box.width() - width) / 2) : 0, 0, width, box.height()});
   pill.fill(troubled ? kAmber : over ? kWhite : urgent ? kUrgent : kSlate);
-  round_corners(pill, pad, kNight);
+  round_corners(pill, pad, ground_of(cut).colour);
   paint(pill, pad, words, troubled || over ? kNight : kWhite);
   return width;
 }
@@ -53,22 +60,43 @@ void draw_headline(const Picture& box, const Cut& cut, const Lead& lead, bool ce
   const Mask mark = crowned(cut.header, lead) ? crown(size) : Mask();
   const int gap = mark.width > 0 ? size / 3 : 0;
   const int room = box.width() - mark.width - gap;
-  const Mask margin = shrunk_line(margin_text(cut.header, lead), size, lead.leader ? room * 3 / 4 : room);
+  const Mask margin =
+      shrunk_line(margin_text(cut.header, lead, cut.style.words), size, lead.leader ? room * 3 / 4 : room);
   const Mask name =
       lead.leader ? set_line(name_of(cut, *lead.leader), margin.height / 2, room - margin.width) : Mask();
   const int left = (room - name.width - margin.width) / (centred ? 2 : 1);
   paint(box, left, mark, kGold);
-  paint(box, left + mark.width + gap, name, kWhite);
-  paint(box, left + mark.width + gap + name.width, margin, mark.width > 0 ? kGold : kSilver);
+  const Colour ink = ground_of(cut).ink;
+  paint(box, left + mark.width + gap, name, ink);
+  paint(box, left + mark.width + gap + name.width, margin,
+        ink != kWhite    ? ink
+        : mark.width > 0 ? kGold
+                         : kSilver);
+}
+
+void draw_banner(const Picture& box, const Cut& cut) {
+  const int pad = box.height() / 2;
+  const Mask words = shrunk_line(cut.banner, box.height() * 2 / 3, box.width() - pad);
+  box.fill(kGold);
+  round_corners(box, pad, ground_of(cut).colour);
+  paint(box, (box.width() - words.width) / 2, words, kNight);
 }
 
 struct Card {
   // Empty if the place has no card.
   std::optional<HostSet> hosts;
   std::string_view name;
-  Colour colour = kSilver;
-  Colour ink = kNight;
+  Paint paint{kSilver, kNight};
 };
+
+int bar_of(const Cut& cut, HostSet hosts, int full) {
+  if (cut.bars.empty() || hosts == 0) return even(bar_length(total_of(cut.header.counts, hosts), full));
+  return even(full * cut.bars.at(std::countr_zero(hosts)) / 255);
+}
+
+std::string number_of(const CutHeader& header, HostSet hosts) {
+  return header.has(CutHeader::kLost) ? "" : points_text(total_of(header.counts, hosts));
+}
 
 // By team, or else by seat. A host in front who has left gets a grey one, in the place of an empty seat.
 std::array<Card, kSeats> cards_of(const Cut& cut, const Lead& lead) {
@@ -76,11 +104,11 @@ std::array<Card, kSeats> cards_of(const Cut& cut, const Lead& lead) {
   auto absent = shows_winners(cut.media) && anyone_in_front ? cut.absent.begin() : cut.absent.end();
   std::array<Card, kSeats> cards;
   for (size_t team = 0; team < cut.teams.size(); ++team)
-    cards.at(team) = {cut.teams[team].hosts, cut.teams[team].name, kSeatColours[team], kSeatInks[team]};
+    cards.at(team) = {cut.teams[team].hosts, cut.teams[team].name, side_paint(cut.style, team)};
   if (!cut.teams.empty()) return cards;
   for (Seat seat = 0; seat < kSeats; ++seat) {
     if (const HostNumber host = cut.header.seating[seat]; host != kNoHost) {
-      cards[seat] = {only_host(host), cut.tiles[seat].name, kSeatColours[seat], kSeatInks[seat]};
+      cards[seat] = {only_host(host), cut.tiles[seat].name, side_paint(cut.style, seat)};
     } else if (absent != cut.absent.end()) {
       cards[seat] = {only_host(absent->first), absent->second};
       ++absent;
@@ -90,18 +118,18 @@ std::array<Card, kSeats> cards_of(const Cut& cut, const Lead& lead) {
 }
 
 // The leader's card is lit, and the others are dark.
-void draw_card(const Picture& card, const CutHeader& header, const Card& of, bool leads, int bar_height) {
-  const Colour colour = of.colour;
-  const Colour ink = leads ? of.ink : kWhite;
+void draw_card(const Picture& card, const Cut& cut, const Card& of, bool leads, int bar_height) {
+  const Colour colour = of.paint.colour;
+  const Colour ink = leads ? of.paint.ink : kWhite;
   card.fill(leads ? colour : dimmed(colour));
-  const uint64_t points = total_of(header.counts, of.hosts.value_or(0));
+  const HostSet hosts = of.hosts.value_or(0);
   const int top = card.height() - bar_height;
-  card.part({0, top, even(bar_length(points, card.width())), bar_height}).fill(leads ? kGold : colour);
-  round_corners(card, 2 * bar_height, kNight);
+  card.part({0, top, bar_of(cut, hosts, card.width()), bar_height}).fill(leads ? kGold : colour);
+  round_corners(card, 2 * bar_height, ground_of(cut).colour);
 
   const int pad = 2 * bar_height;
   const int room = card.width() - 2 * pad;
-  const std::string number = header.has(CutHeader::kLost) ? "" : points_text(points);
+  const std::string number = number_of(cut.header, hosts);
   if (top * 4 > card.width()) {
     const int split = even(top * 3 / 8);
     paint(card.part({0, 2, card.width(), split}), pad, set_line(of.name, split * 5 / 8, room), ink);
@@ -116,15 +144,37 @@ void draw_card(const Picture& card, const CutHeader& header, const Card& of, boo
         ink);
 }
 
+// One half of the strip, whose bar grows from the outer end. The number changes its ink where the bar ends.
+void draw_half(const Picture& half, const Cut& cut, const Card& of, bool right) {
+  const HostSet hosts = of.hosts.value_or(0);
+  const int pad = half.height() / 4;
+  const Mask figure =
+      shrunk_line(number_of(cut.header, hosts), half.height() * 3 / 4, half.width() - 2 * pad);
+  const auto draw = [&](int length, const Paint& with) {
+    if (length == 0) return;
+    const Picture part = half.part({right ? half.width() - length : 0, 0, length, half.height()});
+    part.fill(with.colour);
+    paint(part, right ? length - pad - figure.width : pad, figure, with.ink);
+  };
+  draw(half.width(), {dimmed(of.paint.colour), kWhite});
+  draw(bar_of(cut, hosts, half.width()), of.paint);
+  round_corners(half, pad, ground_of(cut).colour);
+}
+
+// The clock and the headline stand between the cards.
+bool is_centred(Size size, const Style& style) {
+  return size >= kRungs && style.panel == Style::Panel::cards;
+}
+
 }  // namespace
 
-PanelParts panel_parts(Size size, const Seating& seating) {
+PanelParts panel_parts(Size size, const Seating& seating, const Style& style) {
   const int gap = scaled(2, size);
-  const Rect panel = inset(panel_bounds(size), gap, gap);
-  const bool landscape = size >= kRungs;
+  const Rect panel = inset(panel_bounds(size, style), gap, gap);
+  const bool centred = is_centred(size, style);
   PanelParts parts;
   Rect cards = panel;
-  if (landscape) {
+  if (centred) {
     const Rect middle = column_of(panel, 1, 3);
     const int line = scaled(26, size);
     const int top = middle.y + even(middle.height / 2);
@@ -143,31 +193,41 @@ PanelParts panel_parts(Size size, const Seating& seating) {
   for (int seat = 0; seat < 2 * rows; ++seat) {
     const Rect row = row_of(cards, seat / 2, rows);
     parts.cards[seat] =
-        inset(landscape ? column_of(row, seat % 2 * 2, 3) : column_of(row, seat % 2, 2), gap, 0);
+        inset(centred ? column_of(row, seat % 2 * 2, 3) : column_of(row, seat % 2, 2), gap, 0);
     parts.cards[seat].height -= 2;
   }
   return parts;
 }
 
 void draw_panel(const Picture& picture, const Cut& cut, Size size) {
-  picture.part(panel_bounds(size)).fill(kNight);
-  const bool landscape = size >= kRungs;
+  picture.part(panel_bounds(size, cut.style)).fill(ground_of(cut).colour);
+  const bool centred = is_centred(size, cut.style);
+  const bool strip = cut.style.panel == Style::Panel::strip;
   const Lead lead = lead_in(cut);
-  const std::array<Card, kSeats> cards = cards_of(cut, lead);
+  std::array<Card, kSeats> cards = cards_of(cut, lead);
+  if (strip) std::fill(cards.begin() + 2, cards.end(), Card());
   Seating places{};
   std::ranges::transform(cards, places.begin(), [](const Card& card) { return card.hosts ? 0 : kNoHost; });
-  PanelParts parts = panel_parts(size, places);
-  const int taken = draw_clock(picture.part(parts.clock), cut, landscape) + scaled(4, size);
-  if (!landscape) {
+  PanelParts parts = panel_parts(size, places, cut.style);
+  int logo = 0;
+  if (!cut.style.logo.empty()) {
+    const auto [x, y, width, height] = parts.clock;
+    logo = Logo::read(cut.style.logo.view()).draw(picture.part({x, y, 2 * height, height})) + scaled(4, size);
+    parts.clock = {x + logo, y, width - logo, height};
+  }
+  const int taken = logo + draw_clock(picture.part(parts.clock), cut, centred) + scaled(4, size);
+  if (!centred) {
     parts.headline.x += taken;
     parts.headline.width -= taken;
   }
-  draw_headline(picture.part(parts.headline), cut, lead, landscape);
+  const Picture line = picture.part(parts.headline);
+  cut.banner.empty() ? draw_headline(line, cut, lead, centred) : draw_banner(line, cut);
   for (Seat seat = 0; seat < kSeats; ++seat) {
     const Card& card = cards[seat];
-    if (card.hosts)
-      draw_card(picture.part(parts.cards[seat]), cut.header, card,
-                lead.leader && has_host(*card.hosts, *lead.leader), scaled(4, size));
+    if (!card.hosts) continue;
+    const Picture place = picture.part(parts.cards[seat]);
+    strip ? draw_half(place, cut, card, seat == 1)
+          : draw_card(place, cut, card, lead.leader && has_host(*card.hosts, *lead.leader), scaled(4, size));
   }
 }
 

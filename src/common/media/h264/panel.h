@@ -14,7 +14,7 @@ struct PanelParts {
   std::array<Rect, kSeats> cards;
 };
 
-PanelParts panel_parts(Size size, const Seating& seating);
+PanelParts panel_parts(Size size, const Seating& seating, const Style& style = {});
 
 // The clock, who leads and by how much, and for each host who is seated or in front a card with its points
 // and its bar.

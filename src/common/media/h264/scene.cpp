@@ -6,6 +6,7 @@
 #include "common/media/h264/bridge.h"
 #include "common/media/h264/cmaf.h"
 #include "common/media/h264/lean/encoder.h"
+#include "common/media/h264/palette.h"
 #include "common/media/h264/rate_control.h"
 #include "common/media/h264/scaler.h"
 #include "common/media/h264/tile_store.h"
@@ -130,20 +131,27 @@ class VideoScene final : public Scene {
 
   // Nothing if its keyframe alone is too large, which is soon found out.
   std::optional<std::string> make_still(Layout layout, const StillStep& step, size_t bytes) {
-    const std::vector<PlacedTile> tiles = place_tiles(layout, cut_->header);
+    const std::vector<PlacedTile> tiles = place_tiles(layout, cut_->header, cut_->style);
     Picture canvas = step.plain ? draw_plain_backdrop(*cut_, layout.size, tiles, *step.plain)
                                 : draw_backdrop(*cut_, layout.size, tiles);
     draw_pictures(canvas, tiles, under_inset(canvas, tiles), 0);
     for (const PlacedTile& tile : tiles) {
       if (step.mosaic > 0) make_mosaic(canvas, tile.picture, step.mosaic);
     }
-    Encoding encoding = encoding_of(cut_->media, layout.size);
+    Encoding encoding = styled_encoding(layout.size);
     const auto still = [&](size_t /*k*/) { return canvas; };
     encoding.finest = kCoarsestQuantiser;
     if (open_encoder(encoding)->encode(1, bytes, still)[0].size() + fragment_overhead(frames_) > bytes)
       return std::nullopt;
     encoding.finest = kStillQuantiser;
     return encode_fragment(*open_encoder(encoding), encoding, bytes, still);
+  }
+
+  Encoding styled_encoding(Size size) const {
+    Encoding encoding = encoding_of(cut_->media, size);
+    const Rect panel = panel_bounds(size, cut_->style);
+    encoding.sharp_rows = panel.y + panel.height;
+    return encoding;
   }
 
   size_t for_frames(size_t bytes) const { return bytes - std::min(bytes, fragment_overhead(frames_)); }
@@ -177,12 +185,12 @@ class VideoScene final : public Scene {
   std::optional<std::string> make_fragment(VideoChain& chain, Layout named, Step step, size_t room) {
     const Layout layout = named.plain();
     const Detail detail = step.detail;
-    const std::vector<PlacedTile> tiles = place_tiles(layout, cut_->header);
+    const std::vector<PlacedTile> tiles = place_tiles(layout, cut_->header, cut_->style);
     Picture canvas = bare_backdrop(layout.size).copy();
     draw_tiles(canvas, *cut_, tiles);
     if (detail == Detail::black) canvas.fill(kBlack);
     const Picture under = under_inset(canvas, tiles);
-    Encoding encoding = encoding_of(cut_->media, layout.size);
+    Encoding encoding = styled_encoding(layout.size);
     encoding.finest = step.finest_quantiser;
     encoding.effort = chain.effort;
     encoding.chained = named.chained();
@@ -250,7 +258,7 @@ class VideoScene final : public Scene {
     const auto shown = [&](size_t frame) { return frame * clip.size() / frames_; };
     if (k > 0 && shown(k) == shown(k - 1) && !tile.inset) return;
     if (place != tile.picture && (k == 0 || tile.inset))
-      canvas.part(tile.picture).fill(dimmed(kSeatColours[tile.seat]));
+      canvas.part(tile.picture).fill(dimmed(seat_paint(*cut_, tile.seat).colour));
     if (tile.shared) {
       canvas.part(place).copy_from(clip[shown(k)]);
     } else {
@@ -258,11 +266,11 @@ class VideoScene final : public Scene {
     }
   }
 
-  static void draw_border(const Picture& canvas, const PlacedTile& tile) {
+  void draw_border(const Picture& canvas, const PlacedTile& tile) const {
     const auto [x, y, width, height] = tile.picture;
     const int thickness = even(tile.strip.height / 8);
     for (const Rect side : {Rect{x, y, width, thickness}, Rect{x, y, thickness, height}})
-      canvas.part(side).fill(kSeatColours[tile.seat]);
+      canvas.part(side).fill(seat_paint(*cut_, tile.seat).colour);
   }
 
   CutPtr cut_;
