@@ -109,6 +109,15 @@ size_t serving_on(const FleetFile& file, const FleetMachine& machine, Role role)
   });
 }
 
+// By address.
+std::map<std::string, size_t> places_on_circle(std::span<const FleetMachine> machines) {
+  std::vector<std::pair<std::string, std::string>> names;
+  for (const FleetMachine& machine : machines) names.emplace_back(machine.zone, machine.name);
+  std::map<std::string, size_t> places;
+  for (const size_t machine : circle_of(names)) places.emplace(machines[machine].address, places.size());
+  return places;
+}
+
 bool placed(const NodeEntry& node) { return node.link_port != 0; }
 
 void add_nodes(FleetFile& file, Role role, size_t count, std::span<const FleetMachine> machines,
@@ -249,8 +258,10 @@ FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span
                       feeds_kbit / kNodeKbit,
                       mixing_threads(load, settings) * std::max(1.0, delivery::kSpareShare / left) /
                           settings.mixer_threads});
+  // Each home has a member to lead its battles, but for a few that would not fill a cell.
   shape.stage_cells =
-      enough_for({load.battles / kCellBattles, feeds_kbit / kNodeKbit, homes / kStageCellHomes});
+      enough_for({load.battles / kCellBattles, feeds_kbit / kNodeKbit, homes / kStageCellHomes,
+                  std::floor(homes / static_cast<double>(shape.cell_size))});
   shape.tally_cells = enough_for({load.votes_per_s / kCellVotesPerS, homes / kTallyCellHomes});
   shape.ingests = load.senders > 0 ? 1 + enough_for({load.senders / (left * settings.ingest_senders)}) : 0;
   return shape;
@@ -276,6 +287,7 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
   // The nodes that a zone has of a cell, or else of a role.
   std::map<std::tuple<std::string, Role, CellNumber>, double> in_zone;
   const std::map<std::string, double> zone_cores = cores_by_zone(machines);
+  const std::map<std::string, size_t> circle = places_on_circle(machines);
   const auto note = [&](const NodeEntry& node) {
     const Member& member = node.member;
     if (member.cell != 0 || !member.draining) ++in_zone[{member.zone, member.role, member.cell}];
@@ -296,9 +308,12 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
       const Role role = node.member.role;
       const double edges = use.serving[Role::edge];
       const bool completes_a_home = (role == Role::relay || role == Role::mixer) && use.serving[role] == 0;
+      // A stage cell's members are neighbours, so that few other machines have links to it.
+      const bool leads_a_home = role == Role::stage && edges > 0 && use.serving[role] == 0;
       const double alike = in_zone[{machine.zone, role, node.member.cell}];
       return std::tuple(use.cells.contains(node.member.cell), completes_a_home ? -edges : 0,
                         node.member.cell == 0 ? (alike + 0.5) / zone_cores.at(machine.zone) : alike,
+                        leads_a_home ? circle.at(machine.address) : SIZE_MAX,
                         node.member.cell == 0 ? (use.serving[role] + 0.5) / machine.cores : 0,
                         (use.nodes + 0.5) / machine.cores);
     });

@@ -63,8 +63,8 @@ FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span
 // None gets the name of one of these machines, or of the file's.
 void grow(FleetFile& file, const FleetShape& shape, std::span<const FleetMachine> machines = {});
 // Deals each role's unplaced nodes to the zones, and to their machines, by their cores. A machine with edges
-// gets a relay and a mixer before any gets a second. Throws Refusal if two members of a cell would have to
-// share a machine, or a majority of them a zone.
+// gets a relay, a mixer and a stage member before any gets a second. Throws Refusal if two members of a cell
+// would have to share a machine, or a majority of them a zone.
 void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machines);
 // Adds a relay to each of these machines that has several edges and none, so that they share their fetches.
 void add_missing_relays(FleetFile& file, const std::vector<FleetMachine>& machines);

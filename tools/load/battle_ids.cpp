@@ -10,11 +10,10 @@ BattleIds::BattleIds(const Fleet& fleet, const std::vector<PlannedBattle>& plan,
   const Homes& homes = fleet.homes();
   for (BattleNumber first = 0; first < plan.size() && plan[first].rank == first + 1; ++first) {
     const MachineNumber home = homes.home_of(mix64(key, first));
-    const Cell& cell = *fleet.find_cell(homes.cells_near(home, Role::stage).at(0));
     for (std::optional<BattleNumber> battle = first; battle; battle = plan[*battle].next) {
       const uint64_t nonce = battle == first ? mix64(key, first) : homes.nonce_at(home, mix64(key, *battle));
-      ids_[*battle] = {{epochs.at(cell.number), cell.number, static_cast<LogNumber>(nonce % cell.logs)},
-                       nonce};
+      ids_[*battle] = {homes.shard_for(nonce), nonce};
+      ids_[*battle].shard.epoch = epochs.at(ids_[*battle].shard.cell);
     }
   }
 }

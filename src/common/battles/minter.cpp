@@ -24,11 +24,16 @@ void Minter::mint(uint64_t nonce, Reply<BattleId> reply) {
 std::optional<Result<BattleId>> Minter::try_mint(uint64_t nonce) {
   const Homes& homes = node_.fleet().homes();
   bool met_full = false;
-  for (const CellNumber number : homes.cells_near(homes.home_of(nonce), Role::stage)) {
+  const LogId first = homes.shard_for(nonce);
+  std::vector<CellNumber> cells = homes.cells_near(homes.home_of(nonce), Role::stage);
+  std::ranges::stable_partition(cells, [&](CellNumber cell) { return cell == first.cell; });
+  for (const CellNumber number : cells) {
     const Cell& cell = *node_.fleet().find_cell(number);
-    for (LogNumber step = 0; step < cell.logs && !cell.draining; ++step) {
-      const LogId shard{leaders_.epoch(number), number,
-                        static_cast<LogNumber>((nonce % cell.logs + step) % cell.logs)};
+    // If the first choice fails, its battles spread over all the others.
+    for (size_t step = number == first.cell ? 0 : 1; step <= cell.logs && !cell.draining; ++step) {
+      const auto log =
+          step == 0 ? first.log : static_cast<LogNumber>((nonce % cell.logs + step - 1) % cell.logs);
+      const LogId shard{leaders_.epoch(number), number, log};
       if (leaders_.has_room(shard)) return BattleId{shard, nonce};
       if (leaders_.awaits_news(number)) return std::nullopt;
       met_full |= leaders_.leader(shard) != NodeId::none;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/hash.h"
 
@@ -14,6 +15,10 @@ constexpr double kEdgeShare = 1.0 / 64;
 // Of an edge's bitrate, if all its viewers took the highest rung. Each further edge fetches the renditions
 // again.
 constexpr double kBitrateShare = 0.5;
+
+// A shard takes so many even shares of the battles from its leader's machine. Their chunks then load that
+// machine's link no more than an even share from elsewhere would.
+constexpr double kMostShardShares = 1.5;
 
 // The lowest wins.
 uint64_t score(uint64_t key, NodeId node) { return mix64(key, static_cast<uint32_t>(node)); }
@@ -46,26 +51,35 @@ size_t edges_for_audience(double viewers, uint32_t top_bits_per_s, const Setting
   return 1 + static_cast<size_t>(std::max(by_number, by_bitrate));
 }
 
+// Each zone's machines stand at even distances all the way round.
+std::vector<size_t> circle_of(std::span<const std::pair<std::string, std::string>> machines) {
+  absl::btree_map<std::string, std::vector<std::pair<uint64_t, size_t>>> zones;
+  for (size_t number = 0; const auto& [zone, name] : machines)
+    zones[zone].emplace_back(hash64(name), number++);
+  std::vector<double> places(machines.size());
+  std::vector<size_t> circle;
+  for (auto& [zone, its] : zones) {
+    std::ranges::sort(its);
+    for (double place = 0.5; const auto& [hash, number] : its)
+      places[circle.emplace_back(number)] = place++ / static_cast<double>(its.size());
+  }
+  std::ranges::stable_sort(circle, {}, [&](size_t number) { return places[number]; });
+  return circle;
+}
+
 Homes::Homes(const Fleet& fleet) {
-  using Members = std::vector<const Member*>;
-  absl::btree_map<std::string, absl::btree_map<std::pair<uint64_t, std::string>, Members>> zones;
-  for (const auto& [id, member] : fleet.members()) {
-    const std::string& name = member.machine.empty() ? member.name : member.machine;
-    zones[member.zone][{hash64(name), name}].push_back(&member);
-  }
-  // Each zone's machines stand at even distances all the way round.
-  absl::btree_map<std::pair<double, size_t>, std::pair<std::string, Members>> circle;
-  for (const auto& [zone, machines] : zones) {
-    double place = 0.5;
-    for (const auto& [key, members] : machines)
-      circle[{place++ / static_cast<double>(machines.size()), zones_}] = {key.second, members};
-    ++zones_;
-  }
-  for (const auto& [place, named] : circle) {
-    const auto& [name, members] = named;
+  absl::btree_map<std::pair<std::string, std::string>, std::vector<const Member*>> members;
+  for (const auto& [id, member] : fleet.members())
+    members[{member.zone, member.machine.empty() ? member.name : member.machine}].push_back(&member);
+  std::vector<std::pair<std::string, std::string>> names;
+  absl::btree_map<std::string, size_t> zones;
+  for (const auto& [name, its] : members) zones.emplace(names.emplace_back(name).first, zones.size());
+  zones_ = zones.size();
+  for (const size_t number : circle_of(names)) {
+    const auto& [zone, name] = names[number];
     const MachineNumber machine = machines_.size();
-    Site& site = machines_.emplace_back(Site{.name = name, .zone = place.second});
-    for (const Member* member : members) {
+    Site& site = machines_.emplace_back(Site{.name = name, .zone = zones[zone]});
+    for (const Member* member : members[names[number]]) {
       const NodeId id = member->id();
       OfRole& role = roles_[static_cast<size_t>(member->role)];
       machine_of_[id] = machine;
@@ -82,6 +96,56 @@ Homes::Homes(const Fleet& fleet) {
     OfRole& role = roles_[static_cast<size_t>(cell.role)];
     (cell.draining ? role.draining_cells : role.cells).push_back(number);
   }
+  plan_staging(fleet);
+}
+
+void Homes::plan_staging(const Fleet& fleet) {
+  staging_.resize(machines_.size());
+  const std::vector<CellNumber>& cells = of(Role::stage).cells;
+  if (cells.empty()) return;
+  // Battles are counted in edges' shares of them.
+  const double even = static_cast<double>(edges_.size()) / static_cast<double>(cells.size());
+  absl::btree_map<CellNumber, double> room;
+  std::vector<double> most(machines_.size());
+  for (const CellNumber number : cells) {
+    const Cell& cell = *fleet.find_cell(number);
+    room[number] = even;
+    for (LogNumber log = 0; log < cell.logs; ++log) {
+      const NodeId leader = cell.members[usual_leader(cell, log)];
+      if (fleet.find(leader)->draining) continue;
+      staging_[machine_of(leader)].led.push_back({0, number, log});
+      most[machine_of(leader)] += kMostShardShares * even / cell.logs;
+    }
+  }
+  std::vector<double> rest(machines_.size());
+  for (const NodeId edge : edges_) ++rest[machine_of(edge)];
+  double all_rest = 0;
+  for (MachineNumber home = 0; home < machines_.size(); ++home) {
+    Staging& staging = staging_[home];
+    const double kept = std::min(rest[home], most[home]);
+    if (kept > 0) staging.kept = kept / rest[home];
+    for (const LogId& shard : staging.led) room[shard.cell] -= kept / static_cast<double>(staging.led.size());
+    all_rest += rest[home] -= kept;
+  }
+  double all_room = 0;
+  for (auto& [number, left] : room) all_room += left = std::max(left, 0.0);
+  // The middle of each home's rest falls into one cell's room.
+  auto cell = room.begin();
+  double passed = 0;
+  for (MachineNumber home = 0; home < machines_.size(); ++home) {
+    const double half = rest[home] > 0 ? rest[home] / 2 * all_room / all_rest : 0;
+    for (passed += half; passed > cell->second && std::next(cell) != room.end(); ++cell)
+      passed -= cell->second;
+    passed += half;
+    staging_[home].cell = cell->first;
+    staging_[home].logs = fleet.find_cell(cell->first)->logs;
+  }
+}
+
+LogId Homes::shard_for(uint64_t nonce) const {
+  const Staging& staging = staging_[home_of(nonce)];
+  if (std::ldexp(mix64(nonce, 0) >> 32U, -32) < staging.kept) return staging.led[nonce % staging.led.size()];
+  return {0, staging.cell, static_cast<LogNumber>(nonce % staging.logs)};
 }
 
 MachineNumber Homes::home_of(uint64_t nonce) const {
@@ -180,10 +244,12 @@ std::vector<NodeId> Homes::apart(MachineNumber machine, Role role, uint64_t key,
 
 std::vector<CellNumber> Homes::cells_near(MachineNumber machine, Role role) const {
   const std::vector<CellNumber>& cells = of(role).cells;
-  // Stretches are counted in machines with edges, since only those are homes.
-  const std::vector<MachineNumber>& homes = of(Role::edge).machines;
-  const size_t place = std::ranges::lower_bound(homes, machine) - homes.begin();
-  const size_t own = place * cells.size() / std::max<size_t>(homes.size(), 1);
+  // The shards use the tally's cells in equal stretches: see LaneChoice.
+  const std::vector<CellNumber>& stages = of(Role::stage).cells;
+  const Staging& staging = staging_[machine];
+  const size_t stage =
+      std::ranges::find(stages, staging.kept > 0 ? staging.led[0].cell : staging.cell) - stages.begin();
+  const size_t own = stage * cells.size() / std::max<size_t>(stages.size(), 1);
   std::vector<CellNumber> order(cells.size());
   for (size_t step = 0; step < cells.size(); ++step) order[step] = cells[(own + step) % cells.size()];
   std::ranges::copy(of(role).draining_cells, std::back_inserter(order));

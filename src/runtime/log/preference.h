@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "contracts/placement/fleet.h"
+#include "contracts/placement/homes.h"
 
 namespace duelcast::raft {
 
@@ -11,7 +11,7 @@ namespace duelcast::raft {
 inline std::vector<NodeId> preference_for(const Cell& cell, LogNumber log) {
   std::vector<NodeId> order = cell.members;
   const size_t size = order.size();
-  std::ranges::rotate(order, order.begin() + (log + cell.number) % size);
+  std::ranges::rotate(order, order.begin() + usual_leader(cell, log));
   if (size > 1) std::rotate(order.begin() + 1, order.begin() + 1 + log / size % (size - 1), order.end());
   return order;
 }
