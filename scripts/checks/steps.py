@@ -12,7 +12,7 @@ from job import Job, Kind
 STEPS = ("plain", "clients", "sanitized", "long", "bugs", "upgrade", "simulated", "spec", "lint")
 SANITIZED_STEPS = {"sanitized", "long", "simulated"}
 # Builds share the compilers by this, so that they end together.
-BUILD_WORK = {"sanitized": 12, "plain": 6, "program": 3, "ahead": 1.5}
+BUILD_WORK = {"sanitized": 12, "plain": 6, "program": 3, "ahead": 2.5}
 # A test with any other property is left to CTest, which takes longer to start than most tests run.
 SIMPLE_PROPERTIES = {"COST", "ENVIRONMENT", "LABELS", "PROCESSORS", "SKIP_REGULAR_EXPRESSION", "WORKING_DIRECTORY"}
 
