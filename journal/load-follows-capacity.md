@@ -133,4 +133,5 @@ So the roster's commit costs joins nothing, but votes' answers have become worse
 - In the second, up to six edges pooled during the finale because a viewer resumed there. One resume at a loop that is 80% busy is enough, which comes close to the rule that the earlier study rejected.
 - Our first guess was the roster's round of pings. None took 15 ms.
 
-The generator also has 21 parts now, where it had 12, and waits twice as long for a core. That may be what makes timers late. Left to try: `--parts 12`, and pooling only once resumes really add to the runs.
+The generator also has 21 parts now, where it had 12, and waits twice as long for a core. But with `--parts 12` the answers still took 0.95, 0.096 and 0.90 s.
+Resumes now start the pooling only if the runs would more than fill the loop. [whole-peak.md](whole-peak.md#on-one-machine-first) has what that gained under faults.

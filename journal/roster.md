@@ -97,4 +97,4 @@ an audience that drains away completely is more often taken for one that is cut 
 
 - A cut-off minority's votes still miss an `exact` result, which now counts their voters. A majority that vanishes still forces the close.
 - Beyond 65,536 entries the wait goes by a sample of the names. A lost edge with few of such a battle's voters may then have under four in it, where 0.8.0 traced 16 for each edge.
-- A lost edge still moves the deadline by 4.5 s. Clearing a run as soon as its own screen has shown zero might end that sooner. It was not tried.
+- A lost edge still moves the deadline by 4.5 s. [Ending that sooner](late-finals.md) loses timely votes.

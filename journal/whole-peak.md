@@ -10,3 +10,43 @@ Media is thin here, there is no TLS unless a row says so, and nearly all segment
 3. Does the [roster](roster.md) hold when 1.1 million viewers on 240 edges join one shard's battle at once?
 
 All three need the top battle's audience, so 64 machines of 8 cores are the smallest fleet that answers them.
+
+## On one machine first
+
+All with 500 ms segments. The second commit pools votes for resumes only if they would overfill the loop, where the first did so at 80% busy. The two alternated on 32 idle cores.
+
+| Run | cd9f107b | b7eeaf13 |
+|---|---|---|
+| `top-battle-machines.toml` at 0.05 | Only [the final](late-finals.md) fails, 3 of 3. Votes are answered in 1.2 to 1.4 s | The same, and 0.38 to 0.40 s |
+| `peak-machines.toml` at 0.01 | 3 of 3 fail on refused taps, answers of 1.8 to 1.9 s and a close 1.2 s too late. Two also on joins, and two on `switch` | One passes. One fails only on the final, and one also on a close 0.23 s too late |
+
+On a machine that was also compiling, cd9f107b passed `peak-slow.toml` at 0.01 three times of three, and `peak-faults.toml` at 0.002 three times of four. It passed `peak-machines.toml` once of three, and failed once only on the final.
+In the other two failures, and in one of three runs of the top battle, the generator was over a second behind.
+
+## The first runs on 64 machines: the rig choked the slow ones
+
+b7eeaf13, on 62 machines and 2 players, for 77 core-hours. Other tenants took 0.7 of a machine's 8 cores on average, and 3.6 on the worst.
+
+| Run | Outcome |
+|---|---|
+| `top-battle-machines.toml`, unscaled | Failed, and far worse than 0.8.0 had. The close came 62 s late without 30,846 timely votes. `bitrate` broke 50,043 times, `gapless` 4,927 and `switch` 2,483 |
+| `peak-machines.toml` at 0.24 | Never seated its viewers, in three attempts |
+
+The edges did as designed: a machine that had lost half its cores handed on 6,000 viewers in the finale's first seconds. But the generator went on playing those viewers from that machine, so each of their packets now crossed its link,
+which is one thread on the same scarce cores. The link went from 1,700 packets a second to 77,000 and filled. Its viewers heard nothing and dialled all over the fleet, and the machine's own edges lost their relay.
+From 36 s on, that machine's 18,000 viewers got about 100 pictures a second, and it never recovered. Handing on had made the machine's load larger, which no phone's leaving does.
+
+| Cure | |
+|---|---|
+| Keep viewers on their machine, as 0.8.0's generator did | Then nothing can be handed on, and that run failed too |
+| Move the viewer's whole state to another machine's part | Faithful, but the client, its witness and its schedule would all need a wire format |
+| **A ferry:** the viewer stays, and the other machine holds its socket. All that go there share one connection | Adds up to 25 ms to a round trip, which counts against the system |
+
+Five namespaces with links of 14,000 packets a second showed the same. They had 10,000 viewers in a finale, and one machine slowed to 1.1. One run each, and the second build also had cheaper lone votes.
+
+| | The busiest link, packets a second | Join | Vote's answer | Stalls | Verdict |
+|---|---|---|---|---|---|
+| Each viewer's own connection | 18,272 | 4.4 s | 2.7 s | 1.9% | Failed |
+| The ferry | 9,159 | 0.30 s | 0.85 s | 0.09% | Passed |
+
+So the three questions were still open, and went to 64 machines again.

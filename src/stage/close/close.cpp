@@ -1,5 +1,7 @@
 #include "stage/close/close.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "contracts/model/deadlines.h"
@@ -16,6 +18,8 @@ constexpr Duration kEagerAhead = 3 * kEagerCallEvery;
 constexpr Duration kWatchersReturn = 3s;
 // So long after the deadline, the close no longer waits for single voters to be cleared.
 constexpr Duration kLastClearing = 400ms;
+// The log says what held up a close that is this late.
+constexpr Duration kLateClose = 1s;
 // A large roster is looked at less often, so that this takes a small share of the time.
 constexpr Duration kRestForEntry = 2us;
 
@@ -134,7 +138,19 @@ Time Close::step(const Schedule& schedule) {
   // It waits beyond the longest stop only for a deadline that can still be met.
   const Time latest = schedule.on_time + deadline::kLatestClose;
   const Time forced = deadline_ > latest ? schedule.on_time + deadline::kLongestStop : latest;
-  if (!ripe && now < forced) return std::min(next_call(), forced);
+  if (!ripe && now < forced) {
+    awaited_ = (now < deadline_ && deadline_ > schedule.due) || !witnessed   ? "quiet after a loss"
+               : attended_ == kNever                                         ? "missing voters"
+               : !signed_off                                                 ? "the platform's sign-off"
+               : now > std::max(deadline_, attended_) + deadline::kCallEvery ? "the edges' last votes"
+                                                                             : awaited_;
+    return std::min(next_call(), forced);
+  }
+  if (now > schedule.on_time + kLateClose) {
+    spdlog::info("{} closes {} ms late. Its clock stood still for {} ms, and it last waited for {}",
+                 to_string(staged_.battle.id), (now - schedule.on_time) / 1ms,
+                 (schedule.due - schedule.on_time) / 1ms, awaited_);
+  }
   proposed_ = true;
   const roster::Stamp zero = age_at(std::min(now, schedule.due) - deadline::kGrace);
   term_.propose(step::CloseVoting{

@@ -88,6 +88,7 @@ class Close {
   // Of the call since which the voters count as heard.
   Time attended_ = kNever;
   absl::btree_map<NodeId, Streak> streaks_;
+  std::string_view awaited_ = "its stage";
   bool proposed_ = false;
 };
 
