@@ -14,7 +14,6 @@ constexpr uint32_t kBlockAddresses = 1U << 16U;
 constexpr size_t kSlots = kBlockAddresses - 2;
 constexpr Duration kCarryEvery = 500us;
 constexpr Duration kLatePacket = 50ms;
-constexpr int kPacketsAtOnce = 256;
 
 template <class Header>
 Header header_at(std::string_view bytes, size_t offset) {
@@ -31,7 +30,8 @@ PhoneNetwork::PhoneNetwork(const Scenario::Viewers& path, uint32_t part)
       device_(PrivateNetwork::divert(boost::asio::ip::address_v4(first_address_ - 1).to_string() + "/16",
                                      part, kPacketBytes)),
       slots_(kSlots),
-      thread_([this](const std::stop_token& stop) { carry(stop); }) {}
+      taker_([this](const std::stop_token& stop) { take_packets(stop); }),
+      hander_([this](const std::stop_token& stop) { hand_on_packets(stop); }) {}
 
 size_t PhoneNetwork::take_slot(uint64_t seed) {
   const std::scoped_lock lock(mutex_);
@@ -78,22 +78,28 @@ void PhoneNetwork::reroute(std::string& bytes, bool up) {
   bytes.replace(ip.ihl * 4UL, sizeof tcp, reinterpret_cast<const char*>(&tcp), sizeof tcp);
 }
 
-void PhoneNetwork::carry(const std::stop_token& stop) {
+void PhoneNetwork::take_packets(const std::stop_token& stop) {
   std::array<char, kPacketBytes> buffer{};
   while (!stop.stop_requested()) {
-    int moved = 0;
-    for (; moved < kPacketsAtOnce; ++moved) {
-      const ssize_t size = read(device_.get(), buffer.data(), buffer.size());
-      if (size <= 0) break;
-      take_packet({buffer.data(), static_cast<size_t>(size)});
-    }
+    const ssize_t size = read(device_.get(), buffer.data(), buffer.size());
+    size > 0 ? take_packet({buffer.data(), static_cast<size_t>(size)})
+             : std::this_thread::sleep_for(kCarryEvery);
+  }
+}
+
+void PhoneNetwork::hand_on_packets(const std::stop_token& stop) {
+  std::vector<std::string> due;
+  for (; !stop.stop_requested(); due.clear()) {
     const Time now = client::steady_now();
+    std::unique_lock lock(mutex_);
     while (!on_the_way_.empty() && on_the_way_.begin()->first <= now) {
-      const auto packet = on_the_way_.extract(on_the_way_.begin());
+      auto packet = on_the_way_.extract(on_the_way_.begin());
       if (now - packet.key() > kLatePacket) ++late_packets_;
-      std::ignore = write(device_.get(), packet.mapped().data(), packet.mapped().size());
+      due.push_back(std::move(packet.mapped()));
     }
-    if (moved < kPacketsAtOnce) std::this_thread::sleep_for(kCarryEvery);
+    lock.unlock();
+    for (const std::string& packet : due) std::ignore = write(device_.get(), packet.data(), packet.size());
+    std::this_thread::sleep_for(now + kCarryEvery - client::steady_now());
   }
 }
 

@@ -11,7 +11,8 @@
 namespace duelcast::load {
 
 // The links of one part's viewers. Each viewer connects from an address of its own, whose packets pass
-// through a tun device both ways. A thread carries them, so that a busy part does not disturb the links.
+// through a tun device both ways. Threads of their own carry them, so that a busy part does not disturb the
+// links.
 class PhoneNetwork {
  public:
   static constexpr int kPacketBytes = 1400;
@@ -36,19 +37,23 @@ class PhoneNetwork {
   void take_packet(std::string_view bytes);
   // Swaps the edge's port in a packet for the proxy's, or back, so that the viewer knows of no proxy.
   void reroute(std::string& bytes, bool up);
-  void carry(const std::stop_token& stop);
+  // Handing a packet on runs its receiver's TCP. Packets that waited for that would enter their links in a
+  // burst.
+  void take_packets(const std::stop_token& stop);
+  void hand_on_packets(const std::stop_token& stop);
 
   const Scenario::Viewers& path_;
   uint32_t first_address_;
   Descriptor device_;
-  // Guards the slots and their links.
+  // Guards the slots, their links and the packets on the way.
   std::mutex mutex_;
   std::vector<Slot> slots_;
   size_t next_slot_ = 0;
   std::multimap<Time, std::string> on_the_way_;
   std::atomic<uint64_t> late_packets_ = 0;
   Proxy proxy_;
-  std::jthread thread_;
+  std::jthread taker_;
+  std::jthread hander_;
 };
 
 // One viewer's place in that network, which it keeps across its connections.
