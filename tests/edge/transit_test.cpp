@@ -7,19 +7,25 @@
 #include <random>
 
 #include "check/meter.h"
+#include "check/player.h"
 #include "client/reporter.h"
 #include "edge/sending/outlet.h"
+#include "support/known_bug.h"
 
 namespace duelcast {
 namespace {
 
 constexpr Duration kPeriod = 500ms;
+constexpr Media kLong{.segment_ms = 500};
+constexpr Media kChained{.segment_ms = 250};
+// This version has no chains.
+constexpr Media kShort{.codec_version = 4, .segment_ms = 250};
 enum class Kind : uint8_t { direct, without_reports, behind_a_proxy };
 
 // A sender with every segment in hand at its slot, a path that delays each as `delay_of` says, and a viewer.
 class Path : private Socket {
  public:
-  explicit Path(Duration round_trip, Kind kind = Kind::direct, Media media = {})
+  explicit Path(Duration round_trip, Kind kind = Kind::direct, Media media = kLong)
       : kind_(kind),
         one_way_(std::max<Duration>(round_trip / 2, kind == Kind::behind_a_proxy ? 15ms : 0ms)),
         media_(media),
@@ -35,12 +41,27 @@ class Path : private Socket {
   void fall_behind(Duration span) { slot_ -= span; }
   Duration behind() const { return now_ - slot_; }
   protocol::Terms terms(bool late = false, bool pooled = false) {
-    return terms_for(now_, outlet.transit(), outlet.steering(), kPeriod, bytes(), late, pooled);
+    return terms_for(now_, outlet.transit(), outlet.steering(), media_.segment(), bytes(), late, pooled);
   }
-  size_t bytes() const { return segment_.bytes.size(); }
+  size_t bytes() const { return media_.segment_budget(3); }
+  // A chain's viewer joins, and then taps, just after a keyframe.
+  size_t bytes_of(size_t sent) const {
+    const Index index = sent + 1;
+    if (!media_.has_chains()) return bytes();
+    if (media_.starts_group(index)) return bytes() * Media::kKeyPercent / 100;
+    if (index / media_.group() % groups_between_taps == 0) return bytes();
+    const bool beside_key = media_.starts_group(index - 1) || media_.starts_group(index + 1);
+    return bytes() * std::min<size_t>(busy_percent, beside_key ? 60 : 92) / 100;
+  }
 
   // Beyond half a round trip. Messages stay in order.
   std::function<Duration(size_t)> delay_of = [](size_t) { return 0ms; };
+  // Of a plain one, for the segments that go on from a keyframe.
+  size_t busy_percent = 100;
+  Index groups_between_taps = 4;
+  check::Meter::Windows windows = check::Meter::Windows::all;
+  // A link of so many times the bitrate, or 0 for none, follows that delay.
+  double link_ratio = 0;
   Duration way_up{};
   Duration viewer_clock = 1000h;
   bool may_probe = true;
@@ -53,6 +74,7 @@ class Path : private Socket {
   size_t most_in_flight = 0;
   size_t reports = 0;
   size_t writes = 0;
+  size_t stalls = 0;
   std::optional<std::string> excess;
 
  private:
@@ -63,7 +85,8 @@ class Path : private Socket {
     bool segment = false;
   };
 
-  void send_unfinished(std::string_view frames, const SharedFrame& /*shared*/) override {
+  void send_unfinished(std::string_view frames, const SharedFrame& shared) override {
+    segment_ = shared;
     unfinished_ = {now_, std::string(frames)};
   }
   void send(std::string_view frames, const SharedFrame* shared) override {
@@ -71,15 +94,22 @@ class Path : private Socket {
     if (!frames.empty() || shared != nullptr) write(now_, frames, shared);
   }
   void write(Time began, std::string_view frames, const SharedFrame* shared) {
+    const Duration way = shared != nullptr && link_ratio > 0
+                             ? from_seconds(8.0 * static_cast<double>(shared->bytes.size()) / link_ratio /
+                                            media_.rung_bits_per_s[3])
+                             : 0us;
     arrived_ =
-        std::max(arrived_, std::max(now_, began + (shared != nullptr ? delay_of(sent_++) : 0us)) + one_way_);
-    const size_t size = frames.size() + (shared != nullptr ? bytes() : 0);
+        way + std::max(arrived_, std::max(now_ - way, began + (shared != nullptr ? delay_of(sent_++) : 0us)) +
+                                     one_way_);
+    const size_t size = frames.size() + (shared != nullptr ? shared->bytes.size() : 0);
     down_.push_back({arrived_, size, std::string(frames), shared != nullptr});
     ++writes;
-    if (auto over = meter_.add(arrived_, size, 3, media_); over && !excess) excess = over;
+    if (auto over = meter_.add(arrived_, size, check::Rate::of(media_, 3), windows); over && !excess)
+      excess = over;
     acknowledgements_.emplace_back(kind_ == Kind::behind_a_proxy ? now_ : arrived_ + one_way_, size);
     flight_.unsent += size;
     if (shared == nullptr) return;
+    stalls += player_.play(arrived_, media_.segment()).stall > 0us ? 1 : 0;
     most_in_flight = std::max<size_t>(most_in_flight, sent_ - received_);
     flight_.resends += resends_of_each;
     flight_.packets += 100;
@@ -88,7 +118,7 @@ class Path : private Socket {
   Flight flight() override {
     Flight flight = flight_;
     flight.window = window.value_or(0);
-    if (unfinished_ && kind_ != Kind::behind_a_proxy) flight.unsent += bytes();
+    if (unfinished_ && kind_ != Kind::behind_a_proxy) flight.unsent += segment_.bytes.size();
     return flight;
   }
   void limit_speed(uint64_t most) override { speed_limit = most; }
@@ -105,24 +135,30 @@ class Path : private Socket {
       report(reporter_.on_wake(now, heard_));
     for (; !up_.empty() && up_.front().first <= now_; up_.pop_front())
       outlet.take(now_, up_.front().second, [this] { return may_probe; });
-    if (sent_ > 0 && now_ >= outlet.last_beat() + kPeriod + deadline::kHoldAfter) outlet.hold(now_);
+    if (sent_ > 0 && now_ >= outlet.last_beat() + media_.segment() + deadline::kHoldAfter) outlet.hold(now_);
     outlet.flush(now_);
     outlet.follow_up(now_);
     if (now_ >= next_look_) try_send();
   }
   void try_send() {
-    const auto due = [this] { return now_ >= std::max(slot_, outlet.pacer().picture_time(bytes())); };
+    const size_t size = bytes_of(sent_ + (unfinished_ ? 1 : 0));
+    const Transit& transit = outlet.transit();
+    const auto due = [&] {
+      return now_ >= std::max(transit.due_at(slot_, size, bytes_of(media_.group() - 1)),
+                              transit.allowed_at(size, outlet.pacer()));
+    };
     if (!due() && !outlet.transit().overlapping()) return;
     outlet.look(now_);
-    if (due() && outlet.transit().has_room(bytes(), outlet.pacer())) {
+    if (due() && outlet.transit().has_room(size, outlet.pacer())) {
       const protocol::Terms wanted = terms();
       std::string prefix = outlet.restate(wanted);
       if (!prefix.empty()) outlet.stated(wanted);
       if (sent_ == 0) prefix += protocol::framed(protocol::Joined{});
-      outlet.send_segment(now_, prefix, segment_, true, [this] { return now_; });
-      slot_ += kPeriod;
+      outlet.send_segment(now_, prefix, {zeros_.slice(0, size)}, true, [this] { return now_; });
+      slot_ += media_.segment();
     }
-    next_look_ = now_ >= slot_ ? now_ + 20ms : std::min(now_ + kPeriod / 8, slot_);
+    const Time slot = transit.due_at(slot_, bytes_of(sent_), bytes_of(media_.group() - 1));
+    next_look_ = now_ >= slot ? now_ + 20ms : std::min(now_ + media_.segment() / 8, slot);
   }
   void receive(const Write& write) {
     const Time now = now_ + viewer_clock;
@@ -130,7 +166,7 @@ class Path : private Socket {
       wire::Reader message(frames.take(frames.get<uint16_t>() >> 8U));
       const auto type = message.get<uint8_t>();
       if (type == protocol::Terms::kType) heard_ = message.get<protocol::Terms>();
-      if (type == protocol::Joined::kType) report(reporter_.on_joined(now, kPeriod, heard_));
+      if (type == protocol::Joined::kType) report(reporter_.on_joined(now, media_.segment(), heard_));
       if (type == protocol::Hold::kType) report(reporter_.on_hold(now, heard_));
     }
     if (write.segment) report(reporter_.on_segment(now, heard_));
@@ -145,7 +181,9 @@ class Path : private Socket {
   Kind kind_;
   Duration one_way_;
   Media media_;
-  SharedFrame segment_{Bytes(std::string(media_.segment_budget(3), 0))};
+  Bytes zeros_{std::string(2 * bytes(), 0)};
+  // The unfinished one.
+  SharedFrame segment_;
   Time now_{1h};
   Time slot_ = now_;
   Time next_look_;
@@ -160,6 +198,7 @@ class Path : private Socket {
   client::Reporter reporter_;
   protocol::Terms heard_;
   check::Meter meter_;
+  check::Player player_;
 };
 
 class AnyPath : public testing::TestWithParam<Kind> {};
@@ -179,15 +218,91 @@ TEST_P(AnyPath, NoRoundTripAndNoLinkWithRoomPutsAViewerBehind) {
 }
 
 TEST_P(AnyPath, SegmentsThatAreHeldUpAtRandomNeverBreakTheCap) {
-  for (uint32_t seed = 0; seed < 200; ++seed) {
+  for (uint32_t seed = 0; seed < 400; ++seed) {
     std::mt19937 random(seed);
-    Path path(seed % 5 * 80ms, GetParam());
+    Path path(seed % 5 * 80ms, GetParam(), seed < 200 ? kLong : kShort);
     path.delay_of = [&](size_t index) {
       return index % 3 == 0 ? static_cast<int>(random() % 2000) * 1ms : 0ms;
     };
     path.play(60s);
     EXPECT_EQ(path.excess, std::nullopt) << "seed " << seed;
   }
+}
+
+// Both clients that take chains send reports.
+class ReportingPath : public AnyPath {};
+INSTANTIATE_TEST_SUITE_P(Transit, ReportingPath, testing::Values(Kind::direct, Kind::behind_a_proxy));
+
+TEST_P(ReportingPath, NoRoundTripPutsAChainBehind) {
+  for (Duration round_trip = 0ms; round_trip <= 600ms; round_trip += 40ms) {
+    for (const auto& [ratio, busy_percent] : {std::pair{0, 100}, {2, 100}, {2, 50}}) {
+      Path path(round_trip, GetParam(), kChained);
+      path.link_ratio = ratio;
+      path.busy_percent = busy_percent;
+      path.play(60s);
+      EXPECT_LE(path.behind(), 150ms) << round_trip / 1ms << " ms, " << ratio << " and " << busy_percent;
+      EXPECT_EQ(path.stalls, 0) << round_trip / 1ms << " ms, " << ratio << " and " << busy_percent;
+      EXPECT_EQ(path.excess, std::nullopt);
+    }
+  }
+}
+
+// Every third segment of a chain is held up, by `most_ms` at most.
+std::optional<std::string> excess_of_chain(Kind kind, Duration round_trip, uint32_t most_ms, bool lossy,
+                                           uint32_t seed) {
+  std::mt19937 random(seed);
+  Path path(round_trip, kind, kChained);
+  path.busy_percent = random() % 2 == 0 ? 100 : 20 + random() % 80;
+  path.link_ratio = 2 << random() % 6;
+  path.resends_of_each = lossy ? 1 : 0;
+  // There the short windows count packets.
+  if (lossy) path.windows = check::Meter::Windows::long_ones;
+  path.delay_of = [&](size_t index) {
+    return index % 3 == 0 ? static_cast<int>(random() % most_ms) * 1ms : 0ms;
+  };
+  path.play(60s);
+  return path.excess;
+}
+
+TEST_P(ReportingPath, ChainsKeepTheCapThroughJitterAndLossesAndOnNearPathsThroughAnyDelay) {
+  for (uint32_t seed = 0; seed < 100; ++seed) {
+    EXPECT_EQ(excess_of_chain(GetParam(), seed % 5 * 80ms, 190, false, seed), std::nullopt)
+        << "seed " << seed;
+    EXPECT_EQ(excess_of_chain(GetParam(), seed % 5 * 80ms, 250 << seed % 4, true, seed), std::nullopt)
+        << "seed " << seed;
+    EXPECT_EQ(excess_of_chain(GetParam(), seed % 3 * 80ms, 250 << seed % 4, false, seed), std::nullopt)
+        << "seed " << seed;
+  }
+}
+
+// The next segment has left before the edge can know of the delay.
+TEST(Transit, AChainKeepsTheCapThroughASuddenDelayOnAFarPath) {
+  Path path(480ms, Kind::direct, kChained);
+  path.delay_of = [](size_t index) { return index == 31 ? 400ms : 0ms; };
+  path.play(20s);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(path.excess, std::nullopt), "bytes came in");
+}
+
+TEST(Transit, AChainKeepsRoomForOneRepairInEveryPicture) {
+  for (const size_t busy_percent : {30, 60}) {
+    Path path(200ms, Kind::direct, kChained);
+    path.busy_percent = busy_percent;
+    path.groups_between_taps = 100;
+    path.resends_of_each = 1;
+    path.link_ratio = 2;
+    path.delay_of = [](size_t index) { return index > 20 && index % 3 == 0 ? 230ms : 0ms; };
+    path.play(60s);
+    EXPECT_EQ(path.stalls, 0) << busy_percent;
+  }
+}
+
+TEST(Transit, AProxyThatTurnsALittleSlowerHoldsNoShortSegmentBack) {
+  Path path(60ms, Kind::behind_a_proxy, kChained);
+  path.busy_percent = 60;
+  path.link_ratio = 5;
+  path.delay_of = [](size_t index) { return index % 40 > 32 ? 180ms : 0ms; };
+  path.play(60s);
+  EXPECT_EQ(path.stalls, 0);
 }
 
 // As on a machine that is nearly full.
@@ -211,7 +326,7 @@ TEST(Transit, AStallDoesNotSlowTheSegmentsAfterIt) {
     path.play(100ms);
     least_speed = std::min(least_speed, path.speed_limit);
   }
-  EXPECT_GE(least_speed, Media().segment_budget(3) * 1s / 200ms);
+  EXPECT_GE(least_speed, kLong.segment_budget(3) * 1s / 200ms);
 }
 
 TEST(Transit, OnlyHeavyLossesLimitTheSpeedAndThatWearsOff) {
@@ -221,7 +336,7 @@ TEST(Transit, OnlyHeavyLossesLimitTheSpeedAndThatWearsOff) {
   EXPECT_EQ(path.speed_limit, UINT64_MAX);
   path.resends_of_each = 60;
   path.play(10s);
-  EXPECT_EQ(path.speed_limit, Media().segment_budget(3) * 1s / 350ms);
+  EXPECT_EQ(path.speed_limit, kLong.segment_budget(3) * 1s / 350ms);
   path.resends_of_each = 0;
   path.play(40s);
   EXPECT_EQ(path.speed_limit, UINT64_MAX);
@@ -248,9 +363,23 @@ TEST(Steering, ASmallPictureOfAHigherRungDoesNotGoAtTheLowerRungsLimit) {
   steering.look(Time(1h), {.resends = 60, .packets = 100});
   steering.prepare(tcp, small);
   steering.prepare(tcp, small);
-  EXPECT_EQ(tcp.restarts, 0);
-  steering.prepare(tcp, higher);
+  // The first loss has brought BBR in.
   EXPECT_EQ(tcp.restarts, 1);
+  steering.prepare(tcp, higher);
+  EXPECT_EQ(tcp.restarts, 2);
+}
+
+TEST(Steering, AConnectionIsPacedOnlyOnceItLosesPacketsOrFallsBehind) {
+  for (const bool loses : {true, false}) {
+    Steering steering;
+    Told tcp;
+    steering.prepare(tcp, {.bytes = 100'000, .period = kPeriod, .usual = 50ms, .rising = true});
+    EXPECT_EQ(tcp.restarts, 0);
+    EXPECT_EQ(tcp.speed_limit, UINT64_MAX);
+    if (loses) steering.look(Time(1h), {.resends = 1, .packets = 100});
+    steering.prepare(tcp, {.bytes = 100'000, .period = kPeriod, .follows = !loses});
+    EXPECT_EQ(tcp.restarts, 1);
+  }
 }
 
 TEST(Steering, TheLimitOfAFreshStartDoesNotOutlastIt) {
@@ -264,7 +393,7 @@ TEST(Steering, TheLimitOfAFreshStartDoesNotOutlastIt) {
 }
 
 TEST(Transit, ItsOwnSpeedLimitIsNotTakenForThePaths) {
-  const size_t bytes = Media().segment_budget(3);
+  const size_t bytes = kLong.segment_budget(3);
   Path path(80ms);
   path.resends_of_each = 60;
   path.delay_of = [](size_t) { return 350ms; };
@@ -278,7 +407,7 @@ TEST(Transit, ItsOwnSpeedLimitIsNotTakenForThePaths) {
 TEST(Transit, WithoutBbrALossyPathTakesOnlyWhatHalfItsWindowCarries) {
   Path path(80ms);
   const PathPace& pace = path.outlet.transit().pace();
-  const Media media;
+  const Media media = kLong;
   path.window = 12 * 1448;
   path.play(5s);
   EXPECT_TRUE(pace.fits(media.segment_budget(3), kPeriod));
@@ -294,11 +423,11 @@ TEST(Transit, WithoutBbrALossyPathTakesOnlyWhatHalfItsWindowCarries) {
 TEST(Transit, BridgesThatFollowAStalledPictureDoNotHoldTheNextOneBack) {
   const Time start(1h);
   Pacer pacer(start - 1s, 30);
-  pacer.set_rendition({}, 0);
+  pacer.set_rendition(kLong, 0);
   Transit transit;
   pacer.sent_segment(start, 17'000, true);
-  transit.sent_segment(start, 17'000, true, 0us, 0);
-  for (int i = 0; i < 3; ++i) transit.sent_segment(start + 2s, 1000, false, 0us, 0);
+  transit.sent_segment(start, 17'000, true, 0us, 0, {17'000, kPeriod});
+  for (int i = 0; i < 3; ++i) transit.sent_segment(start + 2s, 1000, false, 0us, 0, {1000, kPeriod});
   const Flight flight{.unsent = 3000, .resends = 1};
   Steering steering;
   steering.look(start + 2s, flight);
@@ -309,11 +438,11 @@ TEST(Transit, BridgesThatFollowAStalledPictureDoNotHoldTheNextOneBack) {
 TEST(Transit, BridgesThatStallAheadOfAPictureDoNotHoldTheNextOneBack) {
   const Time start(1h);
   Pacer pacer(start - 1s, 30);
-  pacer.set_rendition({}, 0);
+  pacer.set_rendition(kLong, 0);
   Transit transit;
-  for (int i = 0; i < 3; ++i) transit.sent_segment(start, 1000, false, 0us, 0);
+  for (int i = 0; i < 3; ++i) transit.sent_segment(start, 1000, false, 0us, 0, {1000, kPeriod});
   pacer.sent_segment(start, 17'000, true);
-  transit.sent_segment(start, 17'000, true, 0us, 0);
+  transit.sent_segment(start, 17'000, true, 0us, 0, {17'000, kPeriod});
   const Flight flight{.resends = 1, .waited = 600ms};
   Steering steering;
   steering.look(start + 600ms, flight);

@@ -89,13 +89,19 @@ Time Outlet::take(Time now, std::string& out) {
 void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture,
                           absl::FunctionRef<Time()> clock) {
   const size_t size = segment.bytes.size();
-  const Duration paced = picture ? steering_.prepare(socket_, {size, pacer_.period(), transit_.usual(),
-                                                               pacer_.rising(), transit_.unacknowledged()})
-                                 : 0us;
+  const Duration usual = pacer_.rising() ? transit_.usual() : transit_.pace().usual(size);
+  const Steering::Picture shape{size,
+                                pacer_.period(),
+                                usual,
+                                pacer_.rising(),
+                                transit_.unacknowledged(),
+                                picture ? pacer_.plain_bytes() : size};
+  const bool rich = shape.rich();
+  const Duration paced = picture ? steering_.prepare(socket_, shape) : 0us;
   const Duration unfinished = picture && terms_.report_every == 1 ? transit_.least_way(size) : 0us;
-  const std::string trailer = steering_.needs_trailers(size) ? protocol::framed(terms_) : "";
+  const std::string trailer = rich && steering_.has_lost() ? protocol::framed(terms_) : "";
   const size_t bytes = prefix.size() + size + (1 + kTrailers) * trailer.size();
-  pacer_.sent_segment(now, bytes, picture);
+  pacer_.sent_segment(now, bytes, picture, transit_.longer_way(size, pacer_));
   finish_segment();
   std::string frames;
   take(now, frames);
@@ -110,9 +116,9 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
   const Time written = clock();
   pacer_.postpone(written - now);
   steering_.sent_segment(written);
-  transit_.sent_segment(written, bytes, picture, std::max(paced, unfinished), terms_.report_every);
+  transit_.sent_segment(written, bytes, picture, std::max(paced, unfinished), terms_.report_every, shape);
   if (unfinished > 0us) finish_at_ = written + unfinished;
-  chasers_ = size > Steering::kFirstFlightBytes ? 0 : kChasers;
+  chasers_ = rich ? 0 : kChasers;
 }
 
 void Outlet::finish_segment() {

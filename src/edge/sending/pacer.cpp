@@ -13,8 +13,8 @@ constexpr double kSegmentShare = 0.95;
 constexpr double kCatchUp = 1.05;
 // In seconds of the bitrate. With the jitter, it must fit the 0.275 s that a short window is allowed.
 constexpr double kMessageBurstS = 0.07;
-// Of what segments leave over, a slowed bucket keeps this.
-constexpr double kSlowedShare = 0.3;
+// Of what segments leave over, a bucket keeps this in each gear.
+constexpr std::array kGearShares = {1.0, 0.8, 0.3};
 constexpr uint32_t kLowestBitsPerS = 10'000;
 // The opening share of a bitrate holds an answer in a frame of its own, with room to spare.
 constexpr uint32_t kBitsPerVote = 320;
@@ -49,13 +49,14 @@ void Pacer::resume(Time now, Time last_segment) {
   const double since_s = message_rate() * to_seconds(now - last_segment) + kMessageBurstS;
   opening_bytes_ = std::min(opening_bytes_, static_cast<uint32_t>(since_s * least_bits_per_s_ / 8));
   last_picture_ = std::max(last_picture_, last_segment);
-  slow_down(last_segment);
+  slow_down(last_segment, kLowGears);
   if (started_) paid_until_ = std::max(paid_until_, last_segment + depth());
 }
 
-void Pacer::slow_down(Time from) {
-  slowed_until_ = std::max(slowed_until_, from + from_seconds(kWindowS));
-  slowed_ = slowed_until_ > opened_;
+void Pacer::slow_down(Time from, uint8_t gear) {
+  Time& until = slowed_until_[gear - 1];
+  until = std::max(until, from + from_seconds(kWindowS));
+  if (until > opened_) gear_ = std::max(gear_, gear);
 }
 
 // Short windows count packets, and have room only for jitter. Long ones count messages, and have as much more
@@ -67,10 +68,12 @@ void Pacer::arrived_late(Time as_if_sent, size_t packets, size_t messages) {
            cost(bytes - newest, rate() * std::ranges::max(sent_bits_per_s_));
   };
   paid_until_ = std::max(paid_until_, paid_at(packets) - deadline::kJitter * 9 / 10);
-  if (paid_at(messages) - deadline::kJitter <= paid_until_) return;
   const Duration deep = depth();
-  slow_down(as_if_sent);
-  const Duration room = from_seconds((kCap * kWindowS - burst_s()) / rate() - kWindowS) - (depth() - deep);
+  Duration room = deadline::kJitter;
+  for (uint8_t gear = 1; gear <= kLowGears && paid_at(messages) - room > paid_until_; ++gear) {
+    slow_down(as_if_sent, gear);
+    room = from_seconds((kCap * kWindowS - burst_s()) / rate_in(gear) - kWindowS) - (depth() - deep);
+  }
   paid_until_ = std::max(paid_until_, paid_at(messages) - room);
 }
 
@@ -91,8 +94,8 @@ double Pacer::full_rate() const {
   return (kCap * kWindowS - burst_s()) / (kWindowS + to_seconds(deadline::kJitter));
 }
 
-double Pacer::rate() const {
-  return slowed_ ? kSegmentShare + kSlowedShare * (full_rate() - kSegmentShare) : full_rate();
+double Pacer::rate_in(uint8_t gear) const {
+  return kSegmentShare + kGearShares[gear] * (full_rate() - kSegmentShare);
 }
 
 double Pacer::spare_rate() const { return 0.9 * (full_rate() - kSegmentShare); }
@@ -114,8 +117,9 @@ Time Pacer::owed_until() const {
   return std::max(paid_until_, inherited + cost(opening_bytes_, rate() * bits_per_s_));
 }
 
-Time Pacer::picture_time(size_t bytes) const {
-  return std::max(owed_until() + cost(bytes, rate() * bits_per_s_) - depth(), last_picture_ + spacing());
+Time Pacer::picture_time(size_t bytes, Time needed, Duration longer_way) const {
+  return std::max(owed_until() + cost(bytes, rate() * bits_per_s_) - depth() - longer_way,
+                  std::min(last_picture_ + period(), needed) - (period() - spacing()));
 }
 
 Time Pacer::message_time(size_t bytes) const {
@@ -132,14 +136,14 @@ Time Pacer::urgent_time(size_t bytes) const {
 
 size_t Pacer::message_burst() const { return static_cast<size_t>(kMessageBurstS * least_bits_per_s_ / 8); }
 
-void Pacer::sent_segment(Time now, size_t bytes, bool picture) {
-  paid_until_ = std::max(owed_until(), now) + cost(bytes, rate() * bits_per_s_);
+void Pacer::sent_segment(Time now, size_t bytes, bool picture, Duration longer_way) {
+  paid_until_ = std::max(owed_until(), now + longer_way) + cost(bytes, rate() * bits_per_s_);
   sent_bits_per_s_ = {bits_per_s_, sent_bits_per_s_[0]};
   last_bytes_ = bytes;
   if (picture) last_picture_ = now;
   least_bits_per_s_ = bits_per_s_;
   started_ = true;
-  slowed_ = now < slowed_until_;
+  while (gear_ > 0 && now >= slowed_until_[gear_ - 1]) --gear_;
 }
 
 void Pacer::sent_beside(Time now, size_t bytes) {

@@ -39,10 +39,15 @@ class Pacer {
   bool rising() const { return started_ && bits_per_s_ > sent_bits_per_s_[0]; }
   // The bytes of the rendition's bitrate in this time.
   size_t bytes_in(Duration span) const;
+  // Of a plain segment that fills its budget.
+  size_t plain_bytes() const { return bytes_in(period()) * 95 / 100; }
+  // So many may arrive at the same moment, with a few small messages.
+  size_t most_at_once() const { return plain_bytes() + bytes_in(265ms); }
 
   // The earliest times at which these bytes may go. Segments need a rendition. Pictures are also kept apart,
-  // so that a late run catches up no faster than a player plays.
-  Time picture_time(size_t bytes) const;
+  // so that a late run catches up no faster than a player plays, but not beyond when one is `needed` to
+  // refill its buffer. One whose way is longer than a plain one's may go that much sooner.
+  Time picture_time(size_t bytes, Time needed = kNever, Duration longer_way = 0us) const;
   // The room for one whole segment is kept for the picture that follows.
   Time bridge_time() const { return owed_until(); }
   Time message_time(size_t bytes) const;
@@ -50,7 +55,7 @@ class Pacer {
   Time urgent_time(size_t bytes) const;
   // The most bytes of small messages that may ever go at once.
   size_t message_burst() const;
-  void sent_segment(Time now, size_t bytes, bool picture);
+  void sent_segment(Time now, size_t bytes, bool picture, Duration longer_way = 0us);
   void sent_message(Time now, size_t bytes);
   // Takes so many bytes from the small messages' share, which leaves them to a viewer who is behind.
   void forgo_messages(Time now, size_t bytes);
@@ -60,9 +65,12 @@ class Pacer {
   void postpone(Duration late);
 
  private:
+  static constexpr uint8_t kLowGears = 2;
+
   // As multiples of the bitrate: the first bucket's rate, what segments leave of it, and the second's rate.
   double full_rate() const;
-  double rate() const;
+  double rate_in(uint8_t gear) const;
+  double rate() const { return rate_in(gear_); }
   double spare_rate() const;
   double message_rate() const;
   // In seconds of the bitrate.
@@ -72,7 +80,7 @@ class Pacer {
   Duration message_depth() const;
   // The first bucket as a segment finds it, with all that an earlier connection may have left in it.
   Time owed_until() const;
-  void slow_down(Time from);
+  void slow_down(Time from, uint8_t gear);
 
   uint32_t bits_per_s_ = 0;
   // The lowest that may have been in force since the last segment.
@@ -84,12 +92,12 @@ class Pacer {
   uint32_t last_bytes_ = 0;
   uint16_t segment_ms_ = 1000;
   bool started_ = false;
-  // Whether a long window may begin with late bytes. The first bucket then drains more slowly, to pay for
-  // them.
-  bool slowed_ = false;
+  // Above 0 while a long window may begin with late bytes. The later they were, the more slowly the first
+  // bucket then drains, to pay for them.
+  uint8_t gear_ = 0;
   // Sent before the first segment.
   uint32_t opening_bytes_ = 0;
-  Time slowed_until_;
+  std::array<Time, kLowGears> slowed_until_{};
   Time paid_until_;
   Time messages_paid_until_;
   Time beside_paid_until_;

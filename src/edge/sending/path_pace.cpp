@@ -8,26 +8,32 @@
 namespace duelcast {
 namespace {
 
+// One hiccup then delays several pictures.
+bool is_short(Duration period) { return period < deadline::kLongestSegment / 2; }
+
 Duration with_time_to_spare(Duration period) { return period * 4 / 5; }
 
 }  // namespace
 
 void PathPace::learn(const Arrival& picture, Duration period) {
-  const auto& [sent, delay, paced, bytes, disturbed] = picture;
+  const auto& [sent, delay, paced, bytes, disturbed, plain_bytes] = picture;
   learn_service(picture, period);
+  last_plain_bytes_ = plain_bytes;
   // A picture that took about as long as the edge gave it shows no limit of the path's.
   last_delay_ = std::clamp<Duration>(delay < paced * 5 / 4 ? delay - paced : delay, 0us, Span::max());
   const bool first = std::exchange(last_bytes_, bytes) == 0;
   if (disturbed && delay > usual(bytes)) return;
+  // It has only shared the hiccup of the one before.
+  if (own_[0] < delay / 4) return;
 
   const auto pace = [&](Duration span) {
     return static_cast<float>(span.count()) / static_cast<float>(picture.bytes);
   };
   const Duration fitting = std::max(period, deadline::kLongestSegment / 2);
   // Half of the first is enough to begin with.
-  if (first) us_per_byte_.fill(pace(std::min(delay, fitting) / 2));
-  std::shift_left(us_per_byte_.begin(), us_per_byte_.end(), 1);
-  us_per_byte_.back() = pace(delay);
+  if (first) us_per_byte_.fill(pace(std::min(delay, period) / 2));
+  std::fill(std::shift_left(us_per_byte_.begin(), us_per_byte_.end(), is_short(period) ? 1 : 2),
+            us_per_byte_.end(), pace(delay));
   // No link that fits adds more, and one that is too slow would make its own queue usual.
   most_usual_ = fitting - deadline::kJitter / 2;
 }
@@ -37,13 +43,16 @@ void PathPace::learn_service(const Arrival& picture, Duration period) {
   const Time began = std::max(picture.sent, std::exchange(last_arrival_, arrival));
   std::shift_right(own_.begin(), own_.end(), 1);
   own_[0] = std::clamp<Duration>(arrival - began, 0us, Span::max());
-  service_ = smaller(picture.bytes, last_bytes_) ? 0us : std::min<Duration>({own_[0], own_[1], period});
+  service_ = smaller(picture.plain_bytes, last_plain_bytes_)
+                 ? 0us
+                 : std::min<Duration>({own_[0], own_[1], own_[is_short(period) ? 2 : 1], period});
   too_slow_ = service_ > period * 95 / 100;
 }
 
 // A smaller size after a picture that was too slow is meant for that pace.
-void PathPace::expect(size_t bytes) {
-  if (own_[0] >= most_usual_ && smaller(bytes, last_bytes_)) us_per_byte_.fill(us_per_byte_.back());
+void PathPace::expect(size_t plain_bytes) {
+  if (own_[0] >= most_usual_ && smaller(plain_bytes, last_plain_bytes_))
+    us_per_byte_.fill(us_per_byte_.back());
 }
 
 void PathPace::limit_window(std::optional<size_t> bytes, Duration round_trip, Duration period) {

@@ -18,11 +18,13 @@ class PathPace {
     uint32_t bytes = 0;
     // It may have been delayed by a loss, or by a late acknowledgement.
     bool disturbed = false;
+    // Of a plain picture of its rung.
+    uint32_t plain_bytes = bytes;
   };
 
   void learn(const Arrival& picture, Duration period);
   // Call it with each picture that is sent.
-  void expect(size_t bytes);
+  void expect(size_t plain_bytes);
   // TCP may soon send no more than this in a round trip.
   void limit_window(std::optional<size_t> bytes, Duration round_trip, Duration period);
 
@@ -37,11 +39,12 @@ class PathPace {
   std::optional<Duration> delay_of(size_t bytes) const;
   // Whether such a picture would arrive with time to spare. None does until that is known.
   bool fits(size_t bytes, Duration period) const;
-  // The last two pictures were no larger and each took nearly as long as it plays, or TCP's window is too
-  // small.
+  // For a rung of such plain pictures. The last few were of no higher one and each took nearly as long as it
+  // plays, or TCP's window is too small.
   bool too_slow(size_t bytes) const {
-    return (too_slow_ && !smaller(bytes, last_bytes_)) || smaller(most_bytes_, bytes);
+    return (too_slow_ && !smaller(bytes, last_plain_bytes_)) || smaller(most_bytes_, bytes);
   }
+  bool too_slow() const { return too_slow(last_plain_bytes_); }
   // The last three pictures took about equally long, as on a narrow link and not at a busy client.
   bool even() const;
   // When a link that is too slow will have carried so many bytes beyond the last picture.
@@ -54,16 +57,17 @@ class PathPace {
   static bool smaller(size_t bytes, size_t than) { return bytes * 5 / 4 < than; }
   void learn_service(const Arrival& picture, Duration period);
 
-  // Of the last pictures. One hiccup after another must not pass for the path's pace.
-  std::array<float, 4> us_per_byte_{};
+  // Of the last 2 s of pictures, or four. One hiccup after another must not pass for the path's pace.
+  std::array<float, 8> us_per_byte_{};
   Time last_arrival_;
   uint32_t last_bytes_ = 0;
+  uint32_t last_plain_bytes_ = 0;
   uint32_t most_bytes_ = UINT32_MAX;
   Span last_delay_{};
   Span most_usual_{};
   // What the last pictures took by themselves, and not behind the one before. The newest is first.
   std::array<Span, 3> own_{};
-  // The lesser of two, and at most a period.
+  // The least of two, or of three short ones, and at most a period.
   Span service_{};
   bool too_slow_ = false;
 };

@@ -13,8 +13,14 @@ constexpr uint32_t kFewestHeavyLosses = 3;
 constexpr double kHeavyLossShare = 0.05;
 constexpr int kPicturesToWearOff = 100;
 constexpr uint32_t kWindowsRemembered = 4;
+// The cap has room for about so much picture beside another.
+constexpr Duration kCapsRoom = 300ms;
 
 }  // namespace
+
+bool Steering::Picture::rich() const {
+  return plain_bytes * std::max(period, deadline::kLongestSegment / 2) / period > kFirstFlightBytes;
+}
 
 void Steering::look(Time now, const Flight& flight) {
   if (flight.resends > now_.resends) lost_at_ = now;
@@ -41,6 +47,7 @@ Duration Steering::prepare(Socket& socket, const Picture& picture) {
   const bool restart = mean_window_ == 0 && needs_restart(picture);
   limit_speed(socket, picture, restart);
   if (restart && !socket.probe_speed()) mean_window_ = window_;
+  paced_ |= restart;
   if (mean_window_ > 0) mean_window_ += window_ / kWindowsRemembered - mean_window_ / kWindowsRemembered;
   return least_sending_;
 }
@@ -58,7 +65,8 @@ bool Steering::needs_restart(const Picture& picture) const {
   if (recovering_) return false;
   // A raised limit takes effect only with the next acknowledgement, or with a restart.
   if (picture.rising && least_sending_ > 0us) return true;
-  return picture.bytes > kFirstFlightBytes && (picture.rising || lost_at_ != Time() || picture.follows);
+  if (!paced_) return has_lost() || (picture.rich() && picture.follows);
+  return picture.rich() && (picture.rising || lost_at_ != Time() || picture.follows);
 }
 
 // A policer or a short queue drops much of a burst, which BBR does not heed. So heavy losses spread the next
@@ -71,11 +79,16 @@ void Steering::limit_speed(Socket& socket, const Picture& picture, bool restart)
   spread_ = std::clamp(spread_ + change, 0us, period * 7 / 10);
   // A limit also applies to the bytes that wait for a repair.
   if (recovering_ && spread_ == 0us) return;
+  const auto scaled = [&](Duration span) {
+    return span * static_cast<int64_t>(picture.bytes) / static_cast<int64_t>(picture.plain_bytes);
+  };
   // A large picture that follows another in flight takes long enough that they cannot arrive together.
-  const Duration apart = picture.follows && picture.bytes > kFirstFlightBytes ? deadline::kJitter : 0us;
+  const Duration apart = picture.follows && picture.bytes > kFirstFlightBytes
+                             ? std::min(scaled(period) - kCapsRoom, deadline::kJitter)
+                             : 0us;
   // A fresh start may try half as much again as the path has carried.
   const Duration shown = restart ? std::min(picture.usual, period) * 2 / 3 : 0us;
-  const Duration before = std::exchange(least_sending_, std::max({spread_, apart, shown}));
+  const Duration before = std::exchange(least_sending_, std::max({scaled(spread_), apart, shown}));
   if (least_sending_ > 0us) return socket.limit_speed(1s * picture.bytes / least_sending_);
   if (before > 0us) socket.limit_speed(UINT64_MAX);
 }

@@ -22,6 +22,11 @@ class Steering {
     bool rising = false;
     // An earlier segment has not been acknowledged.
     bool follows = false;
+    // What its rung's bitrate gives a period. A chain's pictures are larger or smaller than that.
+    size_t plain_bytes = bytes;
+
+    // The small packets and system calls that speed up its repair cost little beside its bitrate.
+    bool rich() const;
   };
 
   void look(Time now, const Flight& flight);
@@ -29,8 +34,7 @@ class Steering {
   Duration prepare(Socket& socket, const Picture& picture);
   void sent_segment(Time now);
 
-  // Whether a segment of this size is worth a few more packets that speed up the repair of its last.
-  bool needs_trailers(size_t bytes) const { return bytes > kFirstFlightBytes && lost_at_ != Time(); }
+  bool has_lost() const { return lost_at_ != Time(); }
   // Without BBR, the bytes that a round trip can be trusted with on a path that loses packets, or else
   // nothing.
   std::optional<size_t> safe_window(Time now) const;
@@ -61,6 +65,8 @@ class Steering {
   // Over the last few pictures, once TCP has proved to go by losses.
   uint32_t mean_window_ = 0;
   bool recovering_ = false;
+  // TCP sends in bursts until its first restart, which costs a fraction of the CPU.
+  bool paced_ = false;
   bool was_clean_ = true;
 };
 

@@ -21,11 +21,23 @@ constexpr Duration kAtTheEnds = 25ms;
 
 }  // namespace
 
-void Transit::sent_segment(Time now, size_t bytes, bool picture, Duration paced, uint8_t report_every) {
+void Transit::sent_segment(Time now, size_t bytes, bool picture, Duration paced, uint8_t report_every,
+                           const Steering::Picture& shape) {
   const uint8_t count = sent_.empty() ? 1 : sent_.back().count + 1;
-  Sent sent{now, written_ += bytes, static_cast<uint32_t>(bytes), paced, {}, count, picture};
+  Sent sent{now,
+            written_ += bytes,
+            static_cast<uint32_t>(bytes),
+            static_cast<uint32_t>(shape.plain_bytes),
+            paced,
+            {},
+            {},
+            count,
+            picture,
+            shape.rich()};
   sent.asked = report_every != 0 && count % report_every == 0;
+  reports_each_ = report_every == 1;
   if (sent_.size() == sent_.capacity() && open_ > 0) {
+    played_ = played(played_, sent_.front());
     sent_.erase(sent_.begin());
     --open_;
   } else if (sent_.size() == sent_.capacity()) {
@@ -34,7 +46,7 @@ void Transit::sent_segment(Time now, size_t bytes, bool picture, Duration paced,
     sent_.pop_back();
   }
   sent_.push_back(sent);
-  if (picture && reporting_) pace_.expect(bytes);
+  if (picture && reporting_) pace_.expect(shape.plain_bytes);
   age_ = std::min<uint8_t>(age_ + 1, kRarely);
   missing_ += bytes;
   looked_ = now;
@@ -44,7 +56,8 @@ void Transit::look(Time now, const Flight& flight, const Steering& losses, Pacer
   // Bytes have waited without a break from the last look until now, or until the last was acknowledged.
   const Time acknowledged = std::min(now, looked_ + flight.waited - std::exchange(waited_, flight.waited));
   looked_ = now;
-  lossy_ = losses.lost_at() != Time();
+  period_ = pacer.period();
+  lossy_ = losses.has_lost();
   hop_round_trip_ = flight.least_round_trip;
   pace_.limit_window(losses.safe_window(now), hop_round_trip_, pacer.period());
   for (Sent& sent : std::span(sent_).subspan(open_)) {
@@ -52,7 +65,7 @@ void Transit::look(Time now, const Flight& flight, const Steering& losses, Pacer
     sent.acknowledged = flight.unsent <= written_ - sent.end;
     sent.hop_delay = std::clamp<Duration>(acknowledged - sent.at - hop_round_trip_, 0us, Span::max());
     // Its report may be read against a round trip that a busy client has lengthened.
-    if (sent.acknowledged && sent.asked && sent.bytes <= Steering::kFirstFlightBytes)
+    if (sent.acknowledged && sent.asked && !sent.rich)
       charge(sent, sent.hop_delay - pace_.usual(sent.bytes), pacer);
   }
   for (; following() && sent_[open_].acknowledged && !sent_[open_].asked; ++open_)
@@ -62,17 +75,50 @@ void Transit::look(Time now, const Flight& flight, const Steering& losses, Pacer
   repairing_ = false;
   if (!following()) return;
   const Sent& oldest = sent_[open_];
-  repairing_ = !oldest.acknowledged && oldest.bytes > Steering::kFirstFlightBytes &&
-               (flight.reordered > 0 || losses.lost_at() > oldest.at);
+  repairing_ = !oldest.acknowledged && oldest.rich && (flight.reordered > 0 || losses.lost_at() > oldest.at);
   if (!oldest.acknowledged || hidden()) charge(oldest, now - overdue_at(oldest) + kSlack, pacer);
   // Its report may be lost too, and come only after the next segment has gone.
   if (oldest.acknowledged && losses.lost_at() > oldest.at) charge_hop(oldest, losses, pacer);
 }
 
+// A stall that is in doubt counts as none. The player then runs fast until it is back where it is thought to
+// be.
+Time Transit::played(Time ends, const Sent& sent) const {
+  if (!sent.picture) return kNever;
+  const Time arrived = sent.at + (sent.reported ? Duration(sent.delay) : pace_.usual(sent.bytes));
+  const bool starts = ends == kNever || arrived > ends + kAtTheEnds;
+  const Time shown = starts ? arrived + kPlayerBuffer : ends;
+  return shown + period_ - std::clamp<Duration>(shown - arrived - kPlayerBuffer, 0us, period_ / 21);
+}
+
+// A player never slows down. What a late picture has taken from its buffer stays lost until the edge gives it
+// back, and the next lost packet would find none.
+Time Transit::refill_at(size_t bytes) const {
+  Time ends = played_;
+  for (const Sent& sent : sent_) ends = played(ends, sent);
+  return ends == kNever ? kNever : ends - kPlayerBuffer - pace_.usual(bytes);
+}
+
+// A player runs fast until the quickest pictures wait only for its buffer. If small ones arrived sooner than
+// a keyframe, that would find it short.
+Time Transit::due_at(Time slot, size_t bytes, size_t largest) const {
+  if (!follows_player()) return slot;
+  return std::min(slot + (pace_.usual(std::max(largest, bytes)) - pace_.usual(bytes)), refill_at(bytes));
+}
+
+Time Transit::allowed_at(size_t bytes, const Pacer& pacer) const {
+  return pacer.picture_time(bytes, follows_player() ? refill_at(bytes) : kNever, longer_way(bytes, pacer));
+}
+
+Duration Transit::longer_way(size_t bytes, const Pacer& pacer) const {
+  const size_t plain = pacer.plain_bytes();
+  return bytes > plain ? pace_.usual(bytes) - pace_.usual(plain) : 0us;
+}
+
 // By its acknowledgement, which may itself have been late or lost.
 void Transit::charge_hop(const Sent& sent, const Steering& losses, Pacer& pacer) const {
   // Late acknowledgements are in the usual delay too, and a small segment's may be nothing else.
-  const bool resent = sent.bytes <= Steering::kFirstFlightBytes && losses.lost_at() > sent.at;
+  const bool resent = !sent.rich && losses.lost_at() > sent.at;
   const Duration allowed =
       resent ? 0us : pace_.usual(sent.bytes) - (disturbed(sent, losses) ? kJitter / 3 : 0us);
   charge(sent, sent.hop_delay - allowed, pacer);
@@ -80,7 +126,7 @@ void Transit::charge_hop(const Sent& sent, const Steering& losses, Pacer& pacer)
 
 // TCP holds packets back for a while after a loss. Large segments may never be free of losses for that long.
 bool Transit::disturbed(const Sent& sent, const Steering& losses) {
-  return losses.lost_at() > sent.at - (sent.bytes <= Steering::kFirstFlightBytes ? kTroubleRemembered : 0us);
+  return losses.lost_at() > sent.at - (sent.rich ? 0us : kTroubleRemembered);
 }
 
 void Transit::settle(const Sent& sent, const Steering& losses, Pacer& pacer) {
@@ -117,7 +163,7 @@ bool Transit::take(Time now, const protocol::Report& report, Pacer& pacer,
 bool Transit::heeds(Time now, size_t next, Time arrived, Duration period,
                     absl::FunctionRef<bool()> may_probe) {
   const Sent& sent = sent_[std::max<size_t>(next, 1) - 1];
-  if (pace_.last_bytes() > Steering::kFirstFlightBytes || now < slow_at_ + kTroubleRemembered) return true;
+  if (rich_ || now < slow_at_ + kTroubleRemembered) return true;
   if (!sent.acknowledged || arrived - sent.at - round_trip_ <= sent.hop_delay + period / 4) return true;
   if (age_ == kRarely && !may_probe()) return false;
   slow_at_ = now;
@@ -125,13 +171,15 @@ bool Transit::heeds(Time now, size_t next, Time arrived, Duration period,
 }
 
 void Transit::take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pacer& pacer) {
-  if (std::exchange(sent.reported, true)) return;
+  if (sent.reported) return;
+  sent.reported = true;
   answered_in(std::max<Duration>(heard - sent.at, 0us));
   if (arrived < sent.at + round_trip_ - kSlack) {
     clock_.forget();
     arrived = heard;
   }
   const Duration delay = std::max<Duration>(arrived - sent.at - round_trip_, 0us);
+  sent.delay = std::min<Duration>(delay, Span::max());
   const bool unseen = sent.acknowledged && delay > std::max(sent.hop_delay, sent.paced) + kSlack;
   if (unseen) unseen_at_ = heard;
   // Its acknowledgement has told as much.
@@ -145,8 +193,7 @@ void Transit::take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pace
   if (measured_ && sent.asked && excess > kPlayerBuffer) keep_back(sent, excess - kPlayerBuffer / 2, pacer);
   learn(sent, delay, false, pacer);
   measured_ = true;
-  if (delay > pacer.period() / 4 && (sent.bytes > Steering::kFirstFlightBytes || pace_.even()))
-    slow_at_ = heard;
+  if (delay > pacer.period() / 4 && (sent.rich || pace_.even())) slow_at_ = heard;
 }
 
 // A viewer lacks the segments from `first` on. If they are overdue or follow a `slow` one, they are awaited
@@ -167,7 +214,8 @@ void Transit::charge(const Sent& sent, Duration excess, Pacer& pacer) const {
   if (excess <= 0us) return;
   size_t bytes = sent.bytes + (written_ - sent.end);
   if (sent.acknowledged) bytes = std::min(bytes, pacer.bytes_in(kLongestSegment));
-  pacer.arrived_late(sent.at + excess, repairing_ ? std::min<size_t>(missing_, bytes) : bytes, bytes);
+  pacer.arrived_late(sent.at + excess + longer_way(sent.bytes, pacer),
+                     repairing_ ? std::min<size_t>(missing_, bytes) : bytes, bytes);
 }
 
 // After a stall the player runs that much later. Pictures that waited in its buffer would delay a switch, so
@@ -182,7 +230,8 @@ void Transit::keep_back(const Sent& sent, Duration stall, Pacer& pacer) const {
 
 void Transit::learn(const Sent& sent, Duration delay, bool disturbed, Pacer& pacer) {
   const Duration before = steady_way(sent.bytes);
-  pace_.learn({sent.at, delay, sent.paced, sent.bytes, disturbed}, pacer.period());
+  rich_ = sent.rich;
+  pace_.learn({sent.at, delay, sent.paced, sent.bytes, disturbed, sent.plain_bytes}, pacer.period());
   // A link that barely fits cannot make up for lost time. Pictures that tried would wait on the way, where
   // they delay a switch.
   pacer.wait_until(pace_.free_at(written_ - sent.end) - kSlack / 2);
@@ -214,8 +263,8 @@ uint8_t Transit::report_every(Time now, Duration period, Time lost_at, bool scar
   // A few more tell a proxy from a client that was busy as it joined.
   const uint8_t seldom = proxied() && age_ < kRarely ? kRarely / 4 : kRarely;
   const size_t bytes = pace_.last_bytes();
-  if (bytes <= Steering::kFirstFlightBytes)
-    return now < slow_at_ + kTroubleRemembered && hidden() && (!scarce || pace_.too_slow(bytes)) ? 1 : seldom;
+  if (!rich_)
+    return now < slow_at_ + kTroubleRemembered && hidden() && (!scarce || pace_.too_slow()) ? 1 : seldom;
   // The report of a wait has to come before the next segment goes.
   const bool far = proxied() && round_trip_ + usual() + deadline::kReportAfter > period * 9 / 10;
   // Chasers need reports, for as long as the path may lose another packet.
@@ -245,15 +294,29 @@ Time Transit::report_due() const {
 bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
   if (!following()) return true;
   // Where TCP sees the whole path, what is held up after an acknowledgement is more likely the report.
-  const Time doubted_until = hidden() ? Time() : overdue_at(sent_[open_]) + pacer.period();
+  // A lost one comes again a round trip after the next.
+  const Duration repair =
+      lossy_ ? std::max<Duration>(pacer.period(), kLongestSegment / 2) + hop_round_trip_ : pacer.period();
+  const Time doubted_until = hidden() ? Time() : overdue_at(sent_[open_]) + repair;
   const auto oldest = std::ranges::find_if(sent_.begin() + open_, sent_.end(), [&](const Sent& sent) {
     return !sent.acknowledged || looked_ > doubted_until;
   });
   if (oldest == sent_.end()) return true;
+  const size_t together = oldest->bytes + (written_ - oldest->end) + bytes;
+  if (together <= pacer.most_at_once()) return true;
   const Duration most = std::max(kLongestSegment, round_trip() + pacer.period() + usual());
-  if (oldest + 1 != sent_.end() && oldest->bytes + (written_ - oldest->end) + bytes > pacer.bytes_in(most))
-    return false;
-  return looked_ <= overdue_at(*oldest) || (repairing_ && missing_ <= pacer.bytes_in(kJitter));
+  if (oldest + 1 != sent_.end() && together > pacer.bytes_in(most)) return false;
+  // Packets that cannot have been acknowledged yet are not missing.
+  const size_t young =
+      oldest + 1 != sent_.end() && looked_ <= overdue_at(sent_.back()) ? sent_.back().bytes : 0;
+  // Unless packets are lost, all that follows a late segment would arrive with it. So it waits for news that
+  // is due. Where a keyframe meets a plain picture, which is seldom, it also waits for news that is nearly
+  // due.
+  const bool at_key = oldest + 1 == sent_.end() &&
+                      (oldest->bytes > oldest->plain_bytes * 9 / 8 || bytes > pacer.plain_bytes() * 9 / 8);
+  const Duration caution = lossy_ ? 0us : at_key && oldest->rich ? 2 * kSlack : kSlack;
+  return looked_ <= overdue_at(*oldest) - caution ||
+         (repairing_ && missing_ <= pacer.bytes_in(kJitter) + young);
 }
 
 }  // namespace duelcast

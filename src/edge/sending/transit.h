@@ -28,7 +28,8 @@ class Transit {
   void answered_in(Duration span) { round_trip_ = std::min(round_trip_, span); }
   void expect_reports() { reporting_ = true; }
   // `paced` is the least time that the edge gave its sending, and `report_every` is from the terms in force.
-  void sent_segment(Time now, size_t bytes, bool picture, Duration paced, uint8_t report_every);
+  void sent_segment(Time now, size_t bytes, bool picture, Duration paced, uint8_t report_every,
+                    const Steering::Picture& shape);
   void sent_messages(size_t bytes) { written_ += bytes; }
   void look(Time now, const Flight& flight, const Steering& losses, Pacer& pacer);
   // True if segments are now awaited that the viewer would not report unless it is asked.
@@ -40,7 +41,9 @@ class Transit {
   // Whether the path goes on beyond what acknowledges TCP's packets.
   bool proxied() const;
 
-  bool awaits_report() const { return std::ranges::any_of(std::span(sent_).subspan(open_), &Sent::asked); }
+  bool awaits_report() const {
+    return std::ranges::any_of(std::span(sent_).subspan(open_), [](const Sent& sent) { return sent.asked; });
+  }
   bool unacknowledged() const { return following() && !sent_.back().acknowledged; }
   bool overlapping() const;
   // When the oldest segment that has not arrived was sent, or kNever.
@@ -49,6 +52,14 @@ class Transit {
   Time report_due() const;
   // As of the last look: whether a segment may follow those in flight, without risk that all arrive at once.
   bool has_room(size_t bytes, const Pacer& pacer) const;
+
+  // Whether reports of each picture tell where the player is.
+  bool follows_player() const { return rich_ && reports_each_ && !pace_.too_slow(); }
+  // When a picture should go, in a run whose `largest` ones go at their slots, and when the pacer lets it.
+  Time due_at(Time slot, size_t bytes, size_t largest) const;
+  Time allowed_at(size_t bytes, const Pacer& pacer) const;
+  // How much longer than a plain picture it takes, or 0.
+  Duration longer_way(size_t bytes, const Pacer& pacer) const;
 
   const PathPace& pace() const { return pace_; }
   // Of a picture like the last.
@@ -70,20 +81,28 @@ class Transit {
     // The count of bytes written up to its end, and its own.
     uint32_t end = 0;
     uint32_t bytes = 0;
+    uint32_t plain_bytes = 0;
     Span paced{};
     // How long its acknowledgement took, aside from the round trip.
     Span hop_delay{};
+    // How long it took by its report, once it is `reported`.
+    Span delay{};
     // The count of segments up to it, as reports give that.
     uint8_t count = 0;
-    bool picture = false;
-    bool asked = false;
-    bool acknowledged = false;
-    bool reported = false;
+    bool picture : 1 = false;
+    bool rich : 1 = false;
+    bool asked : 1 = false;
+    bool acknowledged : 1 = false;
+    bool reported : 1 = false;
   };
 
   bool following() const { return open_ < sent_.size(); }
   // That, or TCP has lately missed a delay, as it does when a viewer reads slowly.
   bool hidden() const;
+  // When the player is through with this segment, if it is with the one before at `ends`.
+  Time played(Time ends, const Sent& sent) const;
+  // When a picture must go, to find the player's buffer as long as it should be, or kNever.
+  Time refill_at(size_t bytes) const;
   Duration steady_way(size_t bytes) const;
   Time overdue_at(const Sent& sent) const;
   static bool disturbed(const Sent& sent, const Steering& losses);
@@ -103,8 +122,11 @@ class Transit {
   // Of segments, until the connection is no longer new.
   uint8_t age_ = 0;
   bool reporting_ = false;
+  bool reports_each_ = false;
   bool measured_ = false;
   bool lossy_ = false;
+  // Of the last picture that has arrived.
+  bool rich_ = false;
   // The oldest in flight has many packets, and waits for a few that were lost.
   bool repairing_ = false;
   uint32_t written_ = 0;
@@ -112,7 +134,10 @@ class Transit {
   uint32_t missing_ = 0;
   PathPace pace_;
   ViewerClock clock_;
+  Span period_{};
   Time looked_;
+  // When the player is through with the segments before `sent_`, less the way there.
+  Time played_ = kNever;
   Duration waited_{};
   Duration hop_round_trip_{};
   Duration round_trip_ = 1s;

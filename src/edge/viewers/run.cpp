@@ -416,17 +416,25 @@ void Run::renew_slot(Time now, Index index) {
   slot_ = outlet_.beat().slot_near(cut + std::min(kSlotSpread, media().segment() / 2) * turn_ / UINT8_MAX);
 }
 
+Time Run::due_at(size_t bytes) const {
+  if (!started_ || !outlet_.transit().follows_player()) return slot_;
+  const Layout form = join_.chains ? current_.layout().chain() : current_.layout();
+  return outlet_.transit().due_at(slot_, bytes, media().segment_budget(form, 0));
+}
+
 Time Run::try_picture(Time now, Index index) {
   renew_slot(now, index);
   if (const delivery::Stored* wanted = target_.stream() != nullptr ? target_.stream()->get(index) : nullptr)
-    return try_send(now, index, *wanted, target_, slot_);
+    return try_send(now, index, *wanted, target_, due_at(wanted->frame.bytes.size()));
   const delivery::Stored* segment =
       now < rests_until() ? current_.stream()->find(index) : current_.stream()->get(index);
   // Before its slot a run needs no news of the segment, which saves it a wake-up in every period.
-  if (segment == nullptr) return started_ && slot_ > now ? next_send_ = slot_ : kNever;
+  const Time due = due_at(segment != nullptr ? segment->frame.bytes.size()
+                                             : media().segment_budget(current_.layout(), index));
+  if (segment == nullptr) return started_ && due > now ? next_send_ = due : kNever;
   return try_send(
       now, index, *segment, current_,
-      tap_ || target_.stream() != nullptr ? std::max(slot_, wait_for_target(index, *segment)) : slot_);
+      tap_ || target_.stream() != nullptr ? std::max(due, wait_for_target(index, *segment)) : due);
 }
 
 Time Run::try_bridge(Time now, Index index) {
@@ -503,7 +511,8 @@ std::string Run::answers_before(const Feed& from) const {
 Time Run::allowed_at(const Feed& from, size_t bytes) const {
   Pacer pacer = outlet_.pacer();
   pacer.set_rendition(media(), from.layout().rung());
-  return &from != &bridge_ ? pacer.picture_time(bytes) : pacer.bridge_time();
+  if (&from == &bridge_) return pacer.bridge_time();
+  return started_ ? outlet_.transit().allowed_at(bytes, pacer) : pacer.picture_time(bytes);
 }
 
 // Viewers pool their votes for a while, and then stop one after another, lest the overload return.
@@ -540,7 +549,7 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, Feed& fro
   const bool last = segment.last;
   if (const auto lost = outlet_.steering().fresh_loss_share())
     audience_.pressure().jams().note_loss(now, *lost);
-  if (picture && started_) note_wait(slot_ - segment.arrived);
+  if (picture && started_) note_wait(due_at(segment.frame.bytes.size()) - segment.arrived);
   next_ = index + 1;
   linked_ = from.chained() && is_chained(segment);
   // Following afresh also makes a joining viewer a running one.
@@ -559,6 +568,8 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, Feed& fro
 // Each of a battle's runs holds the battle.
 void Run::note_wait(Duration waited) {
   const Duration period = media().segment();
+  // A troubled path may turn slower, and its pictures must then go sooner.
+  if (outlet_.transit().follows_player()) waited -= deadline::kJitter / 2;
   if (!drift_.note(waited, period)) return;
   const Duration spread = SlotDrift::spread(period, battle_.use_count(), audience_.runs());
   drift_.aim(slot_, outlet_.beat(), spread, spread * turn_ / UINT8_MAX);

@@ -106,6 +106,7 @@ class Run {
   Time advance(Time now);
   void renew_slot(Time now, Index index);
   Time wait_for_target(Index index, const delivery::Stored& old) const;
+  Time due_at(size_t bytes) const;
   Time try_picture(Time now, Index index);
   Time try_bridge(Time now, Index index);
   Time ask_for_bridges(Time now);

@@ -11,6 +11,7 @@ namespace {
 
 namespace beast = boost::beast;
 
+constexpr size_t kLargestBurstBytes = 14'000;
 constexpr size_t kMaxHeaderBytes = 16 * 1024;
 // More pipelined requests than this wait for other clients' turns.
 constexpr size_t kRequestsPerTurn = 16;
@@ -228,6 +229,8 @@ void HttpConnection::send_response() {
     upgrade_ = std::bind_front(std::move(response.upgrade), std::move(head));
     return;
   }
+  // Nothing watches an HLS player's path for losses.
+  if (response.body.size() > kLargestBurstBytes && !std::exchange(paced_, true)) probe_speed();
   delivers_ |= response.status == 200;
   write(head, exchange->head_only ? Bytes() : response.body);
   if (!keep_alive) finish();

@@ -56,6 +56,7 @@ class HttpConnection final : public Connection, private Lobby::Guest {
   bool used_ = false;
   // It has sent more than refusals, so it waits for a slow reader.
   bool delivers_ = false;
+  bool paced_ = false;
   bool handling_ = false;
   bool goes_first_ = false;
 };
