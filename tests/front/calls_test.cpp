@@ -59,7 +59,7 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
 
   EXPECT_THAT(refusal("POST", battle + "/sign-off", viewer), HasSubstr("needs the ?visit="));
   EXPECT_THAT(refusal("POST", battle + "/sign-off?visit=1", viewer), HasSubstr("visit must be a random"));
-  ok("POST", battle + "/sign-off?visit=0123456789abcdef", viewer);
+  ok("POST", battle + "/sign-off?visit=0123456789abcdef", viewer, R"({"added_s": 0.5})");
 
   EXPECT_EQ(ok("PUT", battle + "/next").at("phase"), "voting");
   EXPECT_NE(ok("POST", battle + "/close").at("phase"), "voting");
@@ -276,6 +276,18 @@ TEST_F(Door, KeysRotateWithoutBreakingOpenSockets) {
   EXPECT_THAT(refusal("GET", battle, kKey), StartsWith("401"));
   viewer.send(client_frame(protocol::encode(protocol::Join{1, id_of(battle)})));
   EXPECT_EQ(next<protocol::Joined>(viewer).request, 1);
+}
+
+// A late picture or a retry can bring it in the overtime, when its viewer is about to vote again.
+TEST_F(Door, AViewersSignOffMustKnowTheAddedTime) {
+  const std::string battle = create(R"("voting_s": 1, "overtime_s": 20)");
+  const std::string viewer = token({.room = "bo"});
+  const std::string sign_off = battle + "/sign-off?visit=0123456789abcdef";
+  ok("POST", sign_off, viewer);
+  for (int second = 0; second < 80 && ok("GET", battle).at("overtime") != true; ++second) sim.run_for(1s);
+  sim.run_for(1s);
+  EXPECT_THAT(refusal("POST", sign_off, viewer), HasSubstr("409 conflict: the battle has gained 20 s"));
+  ok("POST", sign_off, viewer, R"({"added_s": 20})");
 }
 
 TEST_F(Door, BadCallsNameTheirCause) {

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/mischief.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -84,6 +85,20 @@ TEST_P(Bans, NoBattleShowsANextThatLacksItsBans) {
     EXPECT_THAT((*cluster.command(next, command::Read{}))->banned, testing::IsSupersetOf(shown->banned));
   }
   EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_P(Bans, NeedNoOtherCellThanTheirBattles) {
+  BattleId next = first;
+  while (next.shard.cell == first.shard.cell) next = cluster.create();
+  ASSERT_TRUE(cluster.command(first, command::NameNext{next}));
+  for (const NodeId member : cluster.sim().fleet().find_cell(next.shard.cell)->members) cluster.crash(member);
+  ban(1);
+  cluster.run_for(15s);
+  const BattlePtr battle = *cluster.command(first, command::Read{});
+  ASSERT_TRUE(cluster.command(first, command::NameNext{}));
+  cluster.await(
+      "the ban without a next battle", [this] { return confirmed.contains(1); }, 3s);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(battle->bans(1)) << "the ban waits", "the ban waits");
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "sim/contest.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -89,6 +90,15 @@ TEST(CutOffVoters, CountAsTheirEdgesIfItIsLostJustAfterThem) {
   battle.add(10, true, 1);
   battle.at(-5s, [&] { battle.contest.cluster.crash(node_id("edge0")); });
   battle.expect_every_vote();
+}
+
+// No four of them go within 6.5 s.
+TEST(VotersWhoVanishOneByOne, DoNotHoldTheCloseIfTheRestLeaveAtZero) {
+  QuietBattle battle;
+  for (Duration when = -24s; when <= 0s; when += 3s)
+    battle.at(when, [viewer = battle.add(1, true)[0]] { viewer->line().offline = true; });
+  battle.leave(battle.add(20, true, 1), 1s);
+  EXPECT_KNOWN_BUG(battle.expect_every_vote(), "Outcome::exact");
 }
 
 }  // namespace

@@ -98,6 +98,35 @@ TEST_F(Match, ARepeatedSignOffDoesNotCoverTheOvertime) {
   EXPECT_EQ(timed_final().winners(), 0b10);
 }
 
+// The late gift would have won without overtime.
+TEST_F(Match, AResultIsForcedIfTheTieBeforeItsOvertimeWas) {
+  play(kDuel, R"(, "overtime_s": 4, "await_sign_off": true)");
+  wait_for([this] { return newest(id).header.has(CutHeader::kOvertime); }, 80s);
+  vote(id, 0, 1, 100);
+  vote(id, 1, 1, 101);
+  must(id, command::SignOff{4000});
+  EXPECT_EQ(timed_final().outcome, Outcome::forced);
+}
+
+TEST_F(Match, AHostWhoLeavesTheLobbyWinsOnlyIfSheIsBackBeforeTheClose) {
+  for (const bool back : {false, true}) {
+    play(kTeams, R"(, "start": "manual")");
+    must(id, command::UnseatHost{"b"});
+    must(id, command::Start{});
+    if (back) must(id, command::SeatHost{{"b"}});
+    must(id, command::UnseatHost{"b"});
+    vote(id, 0, 1);
+    must(id, command::Close{});
+    must(id, command::SeatHost{{"b"}});
+    EXPECT_EQ(wait_for_final(id).winners(), back ? 0b11 : 0b01);
+  }
+  play(kDuel, R"(, "start": "manual")");
+  must(id, command::UnseatHost{"b"});
+  must(id, command::SeatHost{{"c"}});
+  must(id, command::Close{.forfeit = "c"});
+  EXPECT_EQ(wait_for_final(id).winners(), 0b001);
+}
+
 TEST_F(Match, ATeamWinsByItsTotalWithItsGuestsAndWithoutItsRemovedHosts) {
   play(kTeams);
   vote(id, 0, 1, 100);

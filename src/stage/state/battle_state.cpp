@@ -81,7 +81,7 @@ void BattleState::run_clock(CutHeader& header, const step::MakeCut& step) {
 
 bool BattleState::begin_overtime() {
   if (battle.spec.overtime_ms == 0 || battle.overtime || capped || lost || !unheard.empty()) return false;
-  const HostSet front = battle.in_front(sum(), ~battle.removed_hosts());
+  const HostSet front = battle.in_front(sum(), ~cannot_win());
   if (front == 0 || (front & ~side_of(std::countr_zero(front), battle.teams())) == 0) return false;
   clock_start = {*battle.newest + 1, age_ms, battle.spec.voting_ms + battle.added_ms()};
   stopped_cuts = 0;
@@ -212,7 +212,12 @@ void BattleState::take_outcome(LaneReport::State state) {
 }
 
 void BattleState::note_contenders() {
-  if (battle.phase == Phase::voting || !contenders) contenders = all_but(battle.removed_hosts());
+  HostSet absent = 0;
+  for (size_t host = 0; host < battle.hosts.size(); ++host)
+    absent |= battle.hosts[host].seat ? 0 : only_host(host);
+  if (battle.in_lobby() && absent != 0) sat_out = absent;
+  if (sat_out) *sat_out &= absent;
+  if (battle.phase == Phase::voting || !contenders) contenders = all_but(cannot_win());
   fix_winners();
 }
 
@@ -224,13 +229,13 @@ void BattleState::recall(const step::RecallClose& close) {
   lost |= (*close.winners & ~all_but(0)) != 0;
 }
 
-// The lanes know a guest only by her points.
+// The lanes know a guest only by her points, and nothing of a lobby.
 bool BattleState::lanes_imply_winners(HostSet barred) const {
   const std::optional<HostSet> winners = winners_of_close();
   const std::vector<Points> points = sum();
   HostSet known = only_host(battle.spec.hosts.size()) - 1;
   for (size_t host = 0; host < points.size(); ++host) known |= points[host].total() > 0 ? only_host(host) : 0;
-  return !winners || recalled_winners || winners == battle.in_front(points, known & ~barred);
+  return !winners || recalled_winners || (!sat_out && winners == battle.in_front(points, known & ~barred));
 }
 
 std::optional<HostSet> BattleState::winners_of_close() const {
@@ -244,7 +249,7 @@ void BattleState::fix_winners() {
 }
 
 HostSet BattleState::cannot_win() const {
-  if (battle.phase == Phase::voting || !contenders) return battle.removed_hosts();
+  if (battle.phase == Phase::voting || !contenders) return battle.removed_hosts() | sat_out.value_or(0);
   if (battle.forfeit) return all_but(*contenders) | side_of(*battle.forfeit, battle.teams());
   return all_but(battle.started() ? *contenders : 0);
 }

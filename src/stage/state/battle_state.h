@@ -53,6 +53,8 @@ struct BattleState {
   HostSet removed_in_time = 0;
   // Those of a close that the log has lost, by a lane's seal.
   std::optional<HostSet> recalled_winners{};
+  // Who has left the lobby and not been seated since, once anybody has.
+  std::optional<HostSet> sat_out{};
   // Where the clock last began: at the creation, after the lobby, or for overtime.
   struct ClockStart {
     Index cut = 0;
@@ -95,7 +97,7 @@ struct BattleState {
   void trace(const LogId& id, const LaneReport& report);
   // A lane that counts on is sealed only by a close that this log has lost, whose outcome then stands.
   void take_outcome(LaneReport::State state);
-  // Call it before each command, so that none after the close changes who wins. A battle that closed before
+  // Call it around each command, so that none after the close changes who wins. A battle that closed before
   // format 9 gets its winners from its roster as it is at the first call.
   void note_contenders();
   // See step::RecallClose. Removals since the log went back came after that close, unless the lanes knew

@@ -169,8 +169,9 @@ class ShardState::Applier {
     if (format_ >= 9)
       staged->chronicle.note(staged->battle, wall_ms_,
                              goes_on ? History::Kind::overtime : History::Kind::timed_close);
-    if (goes_on) return changed(*staged);
+    // The missing votes might have broken the tie.
     staged->forced |= step.forced;
+    if (goes_on) return changed(*staged);
     staged->battle.voter_count = staged->roster.count(roster::Stamp(step.zero_ms));
     run(*staged, command::Close{});
   }
@@ -482,6 +483,7 @@ class ShardState::Applier {
     if (settled && std::holds_alternative<command::TakeDown>(command)) return;
     if (format_ >= 9) staged.note_contenders();
     if (amend(staged.battle, command, wall_ms_)) changed(staged);
+    if (format_ >= 9) staged.note_contenders();
     staged.ending |= std::holds_alternative<command::End>(command) && (!staged.battle.next || format_ <= 3);
   }
 
