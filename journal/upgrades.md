@@ -38,7 +38,7 @@ A wrong guess: the audit first made a few battles with short settings, to get st
 ## The build that is ahead
 
 A switch in the source would have put test fields into the product's headers, and a patch goes stale with each edit nearby. So a script edits a copy by the structs' names.
-`kFormat` is in every file, so nothing can be shared with the plain build. It leaves out the clients' commands and uses `-Og`, and takes 520 s of CPU.
+`kFormat` is in every file, so nothing can be shared with the plain build. It leaves out the clients' commands and uses `-Og`, and takes 9 to 10 minutes of CPU.
 
 ## Handing over
 
@@ -55,3 +55,6 @@ The longest time between two segments of one viewer, in audits of a whole upgrad
 | 6 viewers of H.264 | 500 ms | 546 ms | 603 ms |
 
 A machine with viewers took up to 4.1 s to stop.
+
+**By itself, the mixers' and relays' hand-over gained nothing that this load can show.** With each node restarted in turn under 24 viewers, the longest time was 651, 637 and 654 ms with it, and 643, 665 and 650 ms without, in pairs that ran side by side.
+An exit closes its links, so subscribers moved at once before too, and a synthetic segment costs almost nothing to make again. It should matter where the segments that are being mixed at the exit are costly. That was not measured.
