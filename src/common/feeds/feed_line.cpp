@@ -12,8 +12,10 @@ namespace {
 
 constexpr Duration kStartDeadline = 3s;
 constexpr Duration kSequelRetry = 1s;
-// A further chunk supersedes the oldest.
+// Beyond both, a further chunk supersedes the oldest. That answer is a sign of life, so it must not come
+// before a host has had the time to leave an edge that has lost the stage.
 constexpr size_t kMaxUnsaved = 4;
+constexpr Duration kUnsavedFor = 2s;
 
 std::string explain(Code code) {
   switch (code) {
@@ -144,7 +146,8 @@ void FeedLine::start(const BattleId& battle, uint64_t since, uint64_t waited_ms)
 
 void FeedLine::send(uint32_t number, Bytes chunk) {
   if (sequel_) sequel_->send(*this, chunk);
-  if (unsaved_.size() == kMaxUnsaved) supersede(unsaved_.begin());
+  if (unsaved_.size() >= std::max<size_t>(kMaxUnsaved, kUnsavedFor / media().segment()))
+    supersede(unsaved_.begin());
   unsaved_.push_back({number, ++last_sequence_, std::move(chunk)});
   // Chunks would pile up on a link that is stuck, and the newest would then wait behind those.
   if (!unanswered()) send_chunks();
