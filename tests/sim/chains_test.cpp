@@ -100,9 +100,19 @@ TEST_P(Chains, AViewerComesBackThroughPlainSegments) {
   cluster.run_for(4s);
   viewer.stall(false);
   EXPECT_THAT(watch(viewer, 8s), MatchesRegex("c*b[bp]*c{8,}"));
+}
+
+// Otherwise an edge's death would double the mixing of all that it served.
+TEST_P(Chains, AViewerWhoResumesStaysOnItsChain) {
+  const BattleId battle = cluster.create(spec());
+  SimViewer& viewer = cluster.join(battle, kLayout);
+  cluster.join(battle, kLayout, 1);
   await_place(viewer);
-  cluster.crash(cluster.with_role(Role::edge)[viewer.client().edge()], Crash::kill);
-  EXPECT_THAT(watch(viewer, 8s), MatchesRegex("c?b*p+c{8,}"));
+  const double before = mixed();
+  cluster.crash(cluster.with_role(Role::edge)[viewer.client().edge()],
+                GetParam() % 2 == 0 ? Crash::kill : Crash::power);
+  EXPECT_THAT(watch(viewer, 5s), MatchesRegex("c{16,}"));
+  EXPECT_LE(mixed() - before, 21);
 }
 
 class CostlyChains : public Chains {};

@@ -53,10 +53,11 @@ const age = (ms) => u16(Math.min(Math.floor(ms), NO_LAST_SEGMENT));
  * @param {number | undefined} nextIndex
  * @param {number} lastSegmentAgeMs Infinity if there was none.
  * @param {boolean} chains
+ * @param {Layout} [chain] That of the last segment, if it was chained.
  */
-export function encodeJoin(request, battle, { focus, size }, nextIndex, lastSegmentAgeMs, chains = false) {
+export function encodeJoin(request, battle, { focus, size }, nextIndex, lastSegmentAgeMs, chains = false, chain) {
   const resume = nextIndex === undefined ? [0] : [1, ...varint(nextIndex)];
-  const able = chains ? [REPORTS, CHAINS] : [REPORTS];
+  const able = chains ? [REPORTS, CHAINS, ...(chain ? [1, chain.focus, chain.size] : [0])] : [REPORTS];
   return Uint8Array.of(16, ...u16(request), ...id(battle), focus, size, ...resume, ...age(lastSegmentAgeMs), ...able);
 }
 

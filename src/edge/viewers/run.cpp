@@ -79,7 +79,9 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
 
   place_.take(grant.token);
   size_.ask(join_.layout);
-  follow(layout, can_shrink(layout, is_auto(join_.layout)) ? Need::enlarging : need_to_go_on());
+  linked_ = next_ && join_.chains && join_.chain == layout && media().has_chains();
+  follow(linked_ ? layout.chain() : layout,
+         can_shrink(layout, is_auto(join_.layout)) ? Need::enlarging : need_to_go_on());
   if (join_.last_segment_age_ms != protocol::kNoLastSegment)
     outlet_.pacer().resume(joined_at_, joined_at_ - join_.last_segment_age_ms * 1ms);
 }
@@ -553,7 +555,7 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, Feed& fro
   next_ = index + 1;
   linked_ = from.chained() && is_chained(segment);
   // Following afresh also makes a joining viewer a running one.
-  if (switching || !started_) follow(picture ? from.layout() : current_.layout(), Need::running);
+  if (switching || !started_) follow((picture ? from : current_).stream()->rendition().layout, Need::running);
   outlet_.receipts().sent();
   outlet_.send_segment(now, prefix, segment.frame, picture, [this] { return audience_.node().now(); });
   ++(picture ? audience_.counters.segments : audience_.counters.bridges);
