@@ -52,6 +52,18 @@ foreach(seeds 1-31 32-62 63-93 94-124)
   set_tests_properties(${seeds_test}/${seeds} PROPERTIES LABELS "sim;long" ENVIRONMENT DUELCAST_SEEDS=${seeds} COST 1000)
 endforeach()
 
+# Most stories count in segments of 500 ms. Those that hold for any length are also played at the default, with chains.
+set(chained_suites Partitions Disks Hosts Starved Story Recovery Return Flapping Hiccups Authority BlastRadius)
+list(TRANSFORM chained_suites REPLACE ".+" "*\\0.*")
+list(JOIN chained_suites : chained_filter)
+if(NOT DUELCAST_SANITIZE)
+  foreach(part RANGE 3)
+    add_test(NAME StoriesWithChains/${part} COMMAND sim_test --gtest_filter=${chained_filter}:${seeds_test})
+    set_tests_properties(StoriesWithChains/${part} PROPERTIES LABELS sim
+      ENVIRONMENT "DUELCAST_SEGMENT_MS=250;DUELCAST_SEEDS=1-62;GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${part}")
+  endforeach()
+endif()
+
 # Running the planted bugs takes minutes, but their patches must not go stale unnoticed.
 file(GLOB planted_bugs CONFIGURE_DEPENDS sim/planted/*.patch)
 add_test(NAME planted_bugs_still_apply COMMAND git apply --check ${planted_bugs}

@@ -7,7 +7,7 @@
 namespace duelcast::check {
 namespace {
 
-constexpr Media kVideo{.codec = CodecKind::h264, .fps = 4};
+constexpr Media kVideo{.codec = CodecKind::h264, .segment_ms = 500, .fps = 4};
 constexpr Layout kGrid{kGridFocus, 0};
 
 Cut cut_with(std::initializer_list<HostNumber> hosts, Index index) {

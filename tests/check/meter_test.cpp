@@ -29,7 +29,7 @@ bool breaks_the_rule(const std::vector<Sent>& all, const Media& media) {
 }
 
 TEST(Meter, AgreesWithTryingEveryWindow) {
-  const Media media;
+  const Media media{.segment_ms = 500};
   std::mt19937_64 random(1);
   std::array<int, 2> verdicts{};
   for (int run = 0; run < 300; ++run) {

@@ -15,7 +15,8 @@
 
 namespace duelcast::test {
 
-inline constexpr Media kThin{.fps = 8, .rung_bits_per_s = {10'000, 15'000, 20'000, 40'000}, .mix_cpu_us = 0};
+inline constexpr Media kThin{
+    .segment_ms = 500, .fps = 8, .rung_bits_per_s = {10'000, 15'000, 20'000, 40'000}, .mix_cpu_us = 0};
 inline constexpr Layout kGrid{kGridFocus, 1};
 inline constexpr Layout kBig{seat_focus(1), 1};
 

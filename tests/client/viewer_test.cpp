@@ -32,7 +32,7 @@ class ViewerTest : public testing::Test, protected FakeTransport, protected clie
     viewer_.join(now, kBattle, kGrid, {now});
     accept(viewer_);
     edge_says(Terms{800});
-    edge_says(Joined{take<Join>().request, kGrid, {}});
+    edge_says(Joined{take<Join>().request, kGrid, {.segment_ms = 500}});
     edge_sends(10);
   }
 
@@ -150,7 +150,7 @@ TEST_F(ViewerTest, CountsDownFromItsJoinIfItStalledBeforeItsFirstSegment) {
   viewer_.set_stalled(now, true);
   wait(20s);
   viewer_.set_stalled(now, false);
-  edge_says(Joined{take<Join>().request, kGrid, {}});
+  edge_says(Joined{take<Join>().request, kGrid, {.segment_ms = 500}});
   edge_says(Segment{kGrid, {.countdown = 50}});
   EXPECT_EQ(viewer_.countdown(now), 5s);
 }
@@ -209,7 +209,7 @@ TEST_F(ViewerTest, JoinsTheNextBattleOnTheSameConnection) {
   EXPECT_EQ(join.battle, next);
   EXPECT_FALSE(join.next_index);
   edge_sends(11);
-  edge_says(Joined{join.request, kGrid, {}});
+  edge_says(Joined{join.request, kGrid, {.segment_ms = 500}});
   edge_sends(0);
   EXPECT_THAT(indexes_, ElementsAre(10, 0));
   EXPECT_THAT(switches_, ElementsAre(Code::ended));

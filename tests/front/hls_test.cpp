@@ -58,7 +58,7 @@ class Hls : public Door {
     return newest();
   }
 
-  const std::string battle = create(R"("media": {"codec": "h264"}, "result_s": 1)");
+  const std::string battle = create(R"("media": {"codec": "h264", "segment_ms": 500}, "result_s": 1)");
   const std::string viewer = token({id_of(battle)});
 };
 
@@ -299,7 +299,7 @@ TEST_F(Hls, ABattleKeepsTheCutWindowOfItsCreation) {
   };
   sim.run_for(10s);
   set_window(3s);
-  const std::string later = create(R"("media": {"codec": "h264"})");
+  const std::string later = create(R"("media": {"codec": "h264", "segment_ms": 500})");
   const Peer host = feed_one_chunk();
   const Index shown = run_until_shown();
   sim.run_for(10s);
@@ -368,7 +368,7 @@ TEST_F(Hls, SoundHasAPlaylistOfItsOwn) {
 
 TEST_F(Hls, ASignatureOpensNoOtherBattleAndNothingTakenDown) {
   const std::string folder = signed_folder(viewer);
-  const std::string other = create(R"("media": {"codec": "h264"})");
+  const std::string other = create(R"("media": {"codec": "h264", "segment_ms": 500})");
   EXPECT_THAT(refusal("GET", other + folder.substr(battle.size()) + "live.m3u8", ""), StartsWith("403"));
   ok("POST", battle + "/take-down");
   sim.run_for(100ms);

@@ -9,7 +9,8 @@
 namespace duelcast::test {
 namespace {
 
-const Media kThin{.fps = 6, .rung_bits_per_s = {10'000, 10'000, 10'000, 10'000}, .mix_cpu_us = 0};
+const Media kThin{
+    .segment_ms = 500, .fps = 6, .rung_bits_per_s = {10'000, 10'000, 10'000, 10'000}, .mix_cpu_us = 0};
 
 TEST(Fuzz, ASyntheticChunkThatAnEdgeAcceptsCanBeMixed) {
   const Bytes other = synthetic::make_chunk(kThin, 1, 0, 3, 1).chunk;
@@ -22,7 +23,7 @@ TEST(Fuzz, ASyntheticChunkThatAnEdgeAcceptsCanBeMixed) {
 }
 
 TEST(Fuzz, AnH264ChunkThatAnEdgeAcceptsAlwaysMixesToTheSameBytes) {
-  const Media media{.codec = CodecKind::h264, .fps = 4};
+  const Media media{.codec = CodecKind::h264, .segment_ms = 500, .fps = 4};
   const Bytes chunk =
       h264::make_chunk(media, {h264::test_picture(64, 64, 0, 0), h264::test_picture(64, 64, 0, 1)});
   fuzz({std::string(chunk.view())}, 500, [&](const std::string& input) {

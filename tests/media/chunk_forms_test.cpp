@@ -33,7 +33,7 @@ Clip shown(const Frames& frames, const Media& media = kVideo) {
   return clip;
 }
 
-constexpr Media kVersion2{.codec = CodecKind::h264, .codec_version = 2};
+constexpr Media kVersion2{.codec = CodecKind::h264, .codec_version = 2, .segment_ms = 500};
 
 int error_of(const Picture& picture, Colour colour) {
   int most = 0;

@@ -43,7 +43,7 @@ Bytes with_flipped_bit(const Bytes& bytes, size_t at) {
 }
 
 TEST(Synthetic, TheBigTileComesFirstAndQuotesItsHostsFrames) {
-  const Media media;
+  const Media media{.segment_ms = 500};
   const auto frames = frames_of(battle(media, 3), {seat_focus(2), 1});
   const HostChunk sent = make_chunk(media, 2, 2000, 15, 1);
   ASSERT_EQ(frames.size(), 15);
@@ -114,7 +114,7 @@ TEST(Synthetic, TheBytesDependOnTheHostsPayloadsAndNotOnTheCpuSpent) {
 }
 
 TEST(Synthetic, AChunkTakesAboutTheTopRung) {
-  const Media media;
+  const Media media{.segment_ms = 500};
   EXPECT_NEAR(make_chunk(media, 0, 0, 15, 1).chunk.size(), media.segment_budget(3), 20);
 }
 

@@ -5,7 +5,7 @@
 
 namespace duelcast::h264 {
 
-inline constexpr Media kVideo{.codec = CodecKind::h264};
+inline constexpr Media kVideo{.codec = CodecKind::h264, .segment_ms = 500};
 // Few frames, for tests that make many segments.
 inline constexpr Media kSlowVideo{.codec = CodecKind::h264, .segment_ms = 250, .fps = 12};
 

@@ -12,7 +12,8 @@ namespace duelcast::test {
 inline constexpr Shape kSmallCluster{
     .edges = 3, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1};
 
-// Hosts "host0", "host1" and so on, in rooms of the same names, on thin media.
+// Hosts "host0", "host1" and so on, in rooms of the same names, on thin media. Segments last 500 ms,
+// or DUELCAST_SEGMENT_MS.
 BattleSpec thin_battle(size_t hosts = 2, Duration voting = 300s, Duration result = 1s);
 
 // What was awaited did not come in time.

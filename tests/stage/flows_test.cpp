@@ -53,7 +53,7 @@ class Flows : public StageTest {
 
 TEST_F(Flows, WhenAllMembersAreSlowExtraCopiesStayASmallShare) {
   BattleSpec spec = small_spec(6);
-  spec.media = {};
+  spec.media = {.segment_ms = 500};
   spec.voting_ms = 600'000;
   battle = create(spec);
   for (int i = 0; i < 6; ++i) stream(connect(battle, "host" + std::to_string(i)), 400ms);
@@ -112,7 +112,7 @@ TEST_F(Flows, AMixerThatReturnsGetsOnlyTheCutsThatCanBeShown) {
 
 TEST_F(Flows, CutsWaitAtTheStageWhileAMixerTakesNone) {
   BattleSpec spec = small_spec(6);
-  spec.media = {};
+  spec.media = {.segment_ms = 500};
   for (int battles = 0; battles < 8; ++battles) {
     battle = create(spec);
     for (int i = 0; i < 6; ++i) stream(connect(battle, "host" + std::to_string(i)));

@@ -60,7 +60,10 @@ void TestHost::send_chunk(const std::function<void(std::string&)>& change) {
 }
 
 BattleSpec small_spec(size_t hosts) {
-  BattleSpec spec{.media = {.fps = 4, .rung_bits_per_s = {40'000, 40'000, 40'000, 40'000}, .mix_cpu_us = 0},
+  BattleSpec spec{.media = {.segment_ms = 500,
+                            .fps = 4,
+                            .rung_bits_per_s = {40'000, 40'000, 40'000, 40'000},
+                            .mix_cpu_us = 0},
                   .result_ms = 2000};
   for (size_t i = 0; i < hosts; ++i) {
     const std::string number = std::to_string(i);

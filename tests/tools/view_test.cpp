@@ -26,6 +26,7 @@ View three_hosts(Layout layout) {
                        .seating = {0, 1, 2, kNoHost, kNoHost, kNoHost},
                        .counts = {0, 1023, 7}},
             .names = {"Ana", "Bo"}};
+  view.media.segment_ms = 500;
   const auto tiles = synthetic::empty_frame(layout, view.header).tiles;
   view.tiles.assign(tiles.begin(), tiles.end());
   view.tiles[0].state = TileState::live;
