@@ -66,6 +66,7 @@ class RemoteStream : public Stream {
   void give_up_walk();
   void give_up(Code code, Duration remember = deadline::kAskAgain);
 
+  const Streams& others_;
   Upstreams& upstreams_;
   std::vector<NodeId> choices_;
   // Once all the mixers among those have been silent.

@@ -59,6 +59,8 @@ struct Rendition {
   BattleId battle;
   Layout layout;
 
+  // The same layout in its other form.
+  Rendition twin() const { return {battle, layout.chained() ? layout.plain() : layout.chain()}; }
   auto operator<=>(const Rendition&) const = default;
   template <class H>
   friend H AbslHashValue(H hash, const Rendition& rendition) {
