@@ -219,7 +219,9 @@ TEST_P(Partitions, ViewersWhoJoinAsANodeReturnsWithOldSegmentsGetNewOnes) {
       cluster->run_for(10s);
       for (const SimViewer* viewer : joiners) {
         ASSERT_FALSE(viewer->segments.empty());
-        EXPECT_GE(viewer->segments.back().header.index + 3, on_screen().index) << cluster->story();
+        EXPECT_GE(viewer->segments.back().header.index + 1500ms / thin_battle().media.segment(),
+                  on_screen().index)
+            << cluster->story();
       }
     }
   }
