@@ -28,6 +28,8 @@ class ChainedShow : public Show {
       witness_.on_segment(now_, {kGrid, made.header.index, phase_, flags_, bytes, form != 'p'});
     }
   }
+
+  Media media_ = kThin;
 };
 
 TEST_F(ChainedShow, AChainMayBeLeftAnywhereAndEnteredWithAGroup) {

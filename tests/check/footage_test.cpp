@@ -34,7 +34,7 @@ TEST(Footage, OnlyTheRightHostsAtTheRightIndexPass) {
               is_refused(Code::malformed, "seat 4 does not show host 4"));
   EXPECT_THAT(verifying(kVideo, cut_with({0, 1}, 17).header, tracks),
               is_refused(Code::malformed, "its index"));
-  EXPECT_THAT(verifying({.codec = CodecKind::h264}, cut.header, tracks),
+  EXPECT_THAT(verifying({.codec = CodecKind::h264, .segment_ms = 500}, cut.header, tracks),
               is_refused(Code::malformed, "frames"));
   EXPECT_THROW(verifying(kVideo, cut.header, tracks.substr(0, tracks.size() / 2))(), Refusal);
 }

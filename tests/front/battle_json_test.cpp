@@ -30,6 +30,17 @@ TEST(BattleJson, OnlyHostsAreRequiredAndAByteOrderMarkIsSkipped) {
   EXPECT_EQ(spec, (BattleSpec{.hosts = {{"a", "a", ""}, {"b", "b", ""}}}));
 }
 
+TEST(BattleJson, MediaThatIsTooSparseForShortSegmentsGetsLongOnes) {
+  const auto segment_ms = [](const std::string& media) {
+    return spec_from_json(parse_json(R"({"hosts":[{"id":"a"},{"id":"b"}],"media":)" + media + "}"))
+        .media.segment_ms;
+  };
+  EXPECT_EQ(segment_ms(R"({"fps":4,"rungs_kbit":[10,20,30,40]})"), 250);
+  EXPECT_EQ(segment_ms(R"({"fps":3})"), 500);
+  EXPECT_EQ(segment_ms(R"({"fps":4,"rungs_kbit":[9,20,30,40]})"), 500);
+  EXPECT_EQ(segment_ms(R"({"fps":3,"segment_ms":400})"), 400);
+}
+
 TEST(BattleJson, ASpecSurvivesTheRoundTrip) {
   EXPECT_EQ(spec_from_json(through_text(spec_to_json(unusual_spec()))), unusual_spec());
 }

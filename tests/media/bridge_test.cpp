@@ -63,7 +63,7 @@ TEST(Bridge, ASyntheticOneIsAsLargeAsARealOneExceptInCodecVersion1) {
     const auto bytes = [size](const Media& media) {
       return static_cast<double>(mix_afresh(crowded_cut(media), {kBridgeFocus, size}).size());
     };
-    EXPECT_NEAR(bytes({}) / bytes({.codec = CodecKind::h264}), 1, 0.1) << +size;
+    EXPECT_NEAR(bytes({.segment_ms = 500}) / bytes(kVideo), 1, 0.1) << +size;
     EXPECT_LE(bytes({.codec_version = 1}), 75);
   }
 }

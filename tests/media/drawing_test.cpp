@@ -271,7 +271,7 @@ TEST(Scoreboard, ABarOnlyGrowsAndStaysInItsBox) {
 }
 
 TEST(Scoreboard, TheStatusFollowsTheBattle) {
-  const auto status = [](const CutHeader& header, const Media& media = {}) {
+  const auto status = [](const CutHeader& header, const Media& media = {.segment_ms = 500}) {
     return status_text(media, header, lead_in(header, 0),
                        [](HostNumber host) { return "host " + std::to_string(host); });
   };

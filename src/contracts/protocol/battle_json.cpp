@@ -81,6 +81,9 @@ Media read_media(const JsonReader& reader) {
                            &JsonReader::thousandths);
   }
   if (const auto cost = reader.find("mix_cpu_ms")) media.mix_cpu_us = cost->thousandths();
+  // A short segment would have no frame, or no room for a bridge.
+  const bool sparse = media.first_frame(1) == 0 || media.rung_bits_per_s[0] < 10'000;
+  if (sparse && !reader.find("segment_ms")) media.segment_ms = 500;
   return media;
 }
 

@@ -28,7 +28,7 @@ import("./lab.mjs").then(({ main, client, range, sleep }) =>
     const mixed = () => cluster.metric(cluster.all("mixer"), "segments_mixed_total"),
       before = await mixed();
     await sleep(20000);
-    const ratio = ((await mixed()) - before) / (6 * 40);
+    const ratio = ((await mixed()) - before) / (6 * 80);
     return [ratio <= 1.15, `from 15 to 35 s after the last outage, mixed/watched was ${ratio.toFixed(2)}`];
   }),
 );
