@@ -102,10 +102,8 @@ struct Sums {
   double decibels = 0;
 };
 
-std::vector<Studio::Feed> feeds_of(Studio& studio, const Drawn& battle, bool by_need) {
-  Cut cut{kToday, header_with(battle.hosts)};
-  for (Tile& tile : cut.tiles) tile.chunk = studio.chunk(kToday, {}, 0);
-  const auto rungs = feed_rungs_for(layouts_of(battle.audiences), cut);
+std::vector<Studio::Feed> feeds_of(const Studio& studio, const Drawn& battle, bool by_need) {
+  const auto rungs = feed_rungs_for(layouts_of(battle.audiences), header_with(battle.hosts));
   std::vector<Studio::Feed> feeds(battle.hosts);
   for (size_t seat = 0; seat < battle.hosts; ++seat)
     feeds[seat] = {(battle.first_camera + seat) % studio.cameras(), by_need ? rungs[seat] : kRungs - 1};
@@ -201,8 +199,7 @@ Report measure_peak_video(std::span<const std::string> footage) {
   const auto cores = [](const Sums& sums) { return sums.cores + sums.shared_cores; };
   const double loss_db = before.psnr_db() - today.psnr_db();
   const double sent = today.bits_per_s / before.bits_per_s;
-  return {{"earlier_peak_cores", cores(before)},
-          {"peak_cores", cores(today)},
+  return {{"peak_cores", cores(today)},
           {"peak_decoding_cores", today.shared_cores},
           {"peak_cores_ratio", cores(before) / cores(today)},
           {"limited_cores_ratio", cores(before) / cores(limited)},

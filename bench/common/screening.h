@@ -35,7 +35,6 @@ class Studio {
   explicit Studio(std::vector<h264::Clip> cameras) : cameras_(std::move(cameras)) {}
 
   size_t cameras() const { return cameras_.size(); }
-  Bytes chunk(const Media& media, Feed feed, Index index);
   // `first` gives the media and the efforts, and `feeds` is by seat. Leaves LAYOUT.mp4 in the current folder.
   // The segments get that percentage of their bitrates.
   Screening screen(const Cut& first, const std::vector<Feed>& feeds, const std::vector<Layout>& layouts,
@@ -43,6 +42,7 @@ class Studio {
 
  private:
   h264::Clip filmed(const Media& media, size_t camera, Index index) const;
+  Bytes chunk(const Media& media, Feed feed, Index index);
   double psnr_of(const Cut& cut, const std::vector<Feed>& feeds, Layout layout) const;
 
   std::vector<h264::Clip> cameras_;

@@ -7,35 +7,18 @@
 #include "common/media/h264/scaler.h"
 
 namespace duelcast {
-namespace {
 
-// At least. Only coarse shapes are told apart, so that a chunk's rounded size cannot change the next one's.
-h264::Rect size_at(size_t rung, h264::Rect sent) {
-  const h264::Rect upright = h264::picture_bounds(rung);
-  if (sent.height * 10 > sent.width * 17) return upright;
-  return {0, 0, sent.width * 10 > sent.height * 17 ? upright.height : upright.width, upright.width};
-}
-
-bool covers(h264::Rect picture, h264::Rect tile) {
-  const h264::Rect place = fitted_in(tile, picture);
-  return picture.width >= place.width && picture.height >= place.height;
-}
-
-}  // namespace
-
-std::array<uint8_t, kSeats> feed_rungs_for(std::span<const Layout> layouts, const Cut& cut) {
+std::array<uint8_t, kSeats> feed_rungs_for(std::span<const Layout> layouts, const CutHeader& header) {
   // A tap can enlarge any host at once, and her feed follows only some cuts later.
   constexpr uint8_t kLowest = 1;
   std::array<uint8_t, kSeats> rungs{};
   rungs.fill(kLowest);
-  std::array<h264::Rect, kSeats> sent;
-  for (Seat seat = 0; seat < kSeats; ++seat) {
-    if (!cut.tiles[seat].chunk.empty()) sent[seat] = h264::bounds_of(cut.tiles[seat].chunk.view());
-  }
   for (const Layout layout : layouts) {
-    for (const h264::PlacedTile& tile : h264::place_tiles(layout.plain(), cut.header)) {
+    for (const h264::PlacedTile& tile : h264::place_tiles(layout.plain(), header)) {
+      // Her picture may be either way up.
+      const int side = std::max(tile.picture.width, tile.picture.height);
       uint8_t& rung = rungs[tile.seat];
-      while (rung < layout.rung() && !covers(size_at(rung, sent[tile.seat]), tile.picture)) ++rung;
+      while (rung < layout.rung() && h264::picture_bounds(rung).width < side) ++rung;
     }
   }
   return rungs;

@@ -7,9 +7,8 @@
 
 namespace duelcast {
 
-// By seat, the lowest rung at which that host's picture need not be enlarged for any of these layouts, or
-// else the layout's own.
-std::array<uint8_t, kSeats> feed_rungs_for(std::span<const Layout> layouts, const Cut& cut);
+// By seat, the lowest rung whose pictures are as large as that seat's tile in any of these layouts.
+std::array<uint8_t, kSeats> feed_rungs_for(std::span<const Layout> layouts, const CutHeader& header);
 
 // For a host who is shown no larger than a picture of this rung.
 protocol::FeedSize feed_size_for(const Media& media, size_t rung = kRungs - 1);

@@ -12,8 +12,6 @@ Encoding chunk_encoding(int fps, Rect bounds);
 // or empty.
 Bytes make_chunk(const Media& media, const Clip& pictures, const sound::Samples& sound = {});
 
-// Of its first frame, by its headers. Empty if those are damaged.
-Rect bounds_of(std::string_view chunk);
 // In all its frames before cropping, by its headers. 0 if those are damaged.
 size_t pixels_in(std::string_view chunk);
 
