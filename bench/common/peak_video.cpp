@@ -20,6 +20,7 @@ constexpr std::array<size_t, 16> kRanks = {0,    2,    10,     40,     150,    4
                                            4000, 6500, 10'000, 14'000, 19'000, 25'000, 32'000, 40'000};
 // About so many of a battle's layouts are mixed.
 constexpr double kSampled = 6;
+constexpr Settings kLimits{.viewers_for_540p = 20, .viewers_for_720p = 200};
 
 using Audiences = std::map<Layout, double>;
 
@@ -35,8 +36,7 @@ struct Drawn {
   double entries = 0;
 };
 
-std::vector<Drawn> draw_battles() {
-  const load::Scenario peak = load::read_scenario(DUELCAST_SOURCE "/scenarios/peak.toml", 1);
+std::vector<Drawn> draw_battles(const load::Scenario& peak) {
   load::Random random(std::random_device{}());
   const load::Odds ranks = load::Odds::skewed(kRanks.back(), peak.viewers.battle_skew);
   const load::Tastes tastes(peak.viewers);
@@ -144,16 +144,24 @@ void screen_as_today(Studio& studio, const Drawn& battle, Sums& sums) {
   }
 }
 
-// Gives the viewers who get less than they ask for.
-double limit_sizes(Drawn& battle) {
-  const size_t top = top_rung_for(battle.viewers, {.viewers_for_540p = 20, .viewers_for_720p = 100});
-  double lowered = 0;
+void limit_sizes(Drawn& battle) {
+  const size_t top = top_rung_for(battle.viewers, kLimits);
   for (auto [asked, viewers] : std::exchange(battle.audiences, {})) {
     const size_t down = asked.rung() - std::min(asked.rung(), top);
     battle.audiences[{asked.focus, static_cast<Size>(asked.size - down)}] += viewers;
-    lowered += down > 0 ? viewers : 0;
   }
-  return lowered * battle.battles;
+}
+
+// Of the viewers of all battles, those who get less than they ask for. The largest battle shows their tastes.
+double limited_share(const load::Scenario& peak, const Drawn& largest) {
+  const load::Odds ranks = load::Odds::skewed(kRanks.back(), peak.viewers.battle_skew);
+  double share = 0;
+  for (size_t rank = 0; rank < ranks.size(); ++rank) {
+    const size_t top = top_rung_for(static_cast<uint64_t>(ranks.share(rank) * peak.viewers.count), kLimits);
+    for (const auto& [asked, viewers] : largest.audiences)
+      share += asked.rung() > top ? ranks.share(rank) * viewers / largest.viewers : 0;
+  }
+  return share;
 }
 
 }  // namespace
@@ -164,11 +172,11 @@ Report measure_peak_video(std::span<const std::string> footage) {
   Sums today;
   Sums limited;
   Sums lean;
-  double lowered = 0;
-  double viewers = 0;
+  const load::Scenario peak = load::read_scenario(DUELCAST_SOURCE "/scenarios/peak.toml", 1);
+  const std::vector<Drawn> battles = draw_battles(peak);
   // Of the same renditions: before, with fewer bits, and from the lean encoder.
   std::vector<std::array<Screened, 3>> trials;
-  for (Drawn battle : draw_battles()) {
+  for (Drawn battle : battles) {
     Screening full = screen_plainly(studio, battle, {kBefore}, before);
     screen_as_today(studio, battle, today);
     Screening leaner = screen_plainly(
@@ -179,8 +187,7 @@ Report measure_peak_video(std::span<const std::string> footage) {
         studio.screen({kBefore}, feeds_of(studio, battle, false), layouts_of(full.renditions), 70);
     for (const auto& [layout, screened] : full.renditions)
       trials.push_back({screened, thinner.renditions[layout], leaner.renditions[layout]});
-    viewers += battle.battles * battle.viewers;
-    lowered += limit_sizes(battle);
+    limit_sizes(battle);
     screen_as_today(studio, battle, limited);
   }
 
@@ -199,12 +206,13 @@ Report measure_peak_video(std::span<const std::string> footage) {
   const auto cores = [](const Sums& sums) { return sums.cores + sums.shared_cores; };
   const double loss_db = before.psnr_db() - today.psnr_db();
   const double sent = today.bits_per_s / before.bits_per_s;
-  return {{"peak_cores", cores(today)},
+  return {{"earlier_peak_cores", cores(before)},
+          {"peak_cores", cores(today)},
           {"peak_decoding_cores", today.shared_cores},
           {"peak_cores_ratio", cores(before) / cores(today)},
           {"limited_cores_ratio", cores(before) / cores(limited)},
-          {"limited_viewers_share", lowered / viewers},
-          {"peak_tbit_per_s", today.bits_per_s / today.viewers * viewers / 1e12},
+          {"limited_viewers_share", limited_share(peak, battles[0])},
+          {"peak_tbit_per_s", today.bits_per_s / today.viewers * peak.viewers.count / 1e12},
           {"sent_bits_ratio", sent},
           {"peak_psnr_db", today.psnr_db()},
           {"peak_loss_db", loss_db},

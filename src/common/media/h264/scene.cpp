@@ -29,9 +29,9 @@ constexpr Step kLadderOfVersion4[] = {{Detail::moving, 26}, {Detail::moving, 40}
 constexpr Step kLadder[] = {
     {Detail::moving, 25}, {Detail::moving, 25, 80}, {Detail::moving, 38, 80}, {Detail::moving, 51}};
 constexpr Step kLastStepsOfVersion3[] = {{Detail::still, 40}, {Detail::no_pictures, 26}, {Detail::black, 51}};
-// Step::percent by effort, for a chain after its keyframe. Its segments then look about as good as plain ones
-// of 500 ms.
-constexpr std::array<size_t, 3> kChainedPercent = {85, 85, 60};
+// By effort, what a chain aims at after its keyframe, of a plain segment's room. It then looks about as good
+// as plain segments of 500 ms.
+constexpr std::array<size_t, 3> kChainedPercent = {77, 77, 56};
 
 // Below those comes a still picture. It gives up its text and the hosts' detail in turn, but never the bars.
 struct StillStep {
@@ -195,7 +195,7 @@ class VideoScene final : public Scene {
     encoding.effort = chain.effort;
     encoding.chained = named.chained();
     const size_t bytes =
-        room * (chain.has_begun() ? kChainedPercent[static_cast<size_t>(chain.effort)] : step.percent) / 100;
+        chain.has_begun() ? chained_aim(named, chain.effort, room) : room * step.percent / 100;
     const FrameSource source = [&](size_t k) {
       if (detail == Detail::moving || (detail == Detail::still && k == 0))
         draw_pictures(canvas, tiles, under, k);
@@ -215,6 +215,16 @@ class VideoScene final : public Scene {
     if (fragment.size() <= room) return fragment;
     chain = VideoChain(chain.effort);
     return std::nullopt;
+  }
+
+  size_t chained_aim(Layout layout, Effort effort, size_t room) const {
+    const Media& media = cut_->media;
+    const size_t plain_room =
+        room + media.segment_budget(layout.rung()) - media.segment_budget(layout, cut_->header.index);
+    // Only the lean encoder can make a frame again, so x264 needs a margin.
+    return std::min(plain_room * kChainedPercent[static_cast<size_t>(effort)],
+                    room * (effort == Effort::lean ? 100 : 90)) /
+           100;
   }
 
   const Picture& bare_backdrop(Size size) {
