@@ -13,7 +13,7 @@
 namespace duelcast::bench {
 namespace {
 
-constexpr Media kToday{.codec = CodecKind::h264, .segment_ms = 250};
+constexpr Media kToday{.codec = CodecKind::h264};
 constexpr Media kBefore{.codec = CodecKind::h264, .codec_version = 4, .segment_ms = 500};
 // One battle stands for all from one of these ranks up to the next.
 constexpr std::array<size_t, 16> kRanks = {0,    2,    10,     40,     150,    400,    1000,   2000,

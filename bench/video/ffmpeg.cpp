@@ -27,7 +27,7 @@ double ffmpeg(const std::string& arguments) {
   return children_cpu_s() - before;
 }
 
-// The settings of common/media/h264/encoder.cpp, with a keyframe for each segment. x264's own rate control
+// The settings of common/media/h264/x264.cpp, with a keyframe for each segment. x264's own rate control
 // stands in for ours, at the bitrate that the sound leaves.
 std::string encoder_options(const Media& media, Layout layout) {
   const size_t bits =
