@@ -1,0 +1,72 @@
+# A segment's way out: TLS records and the heap
+
+## The problem
+
+A TLS segment of 62.5 KB took about 60 µs of an edge on loopback, where encrypting it once into memory takes 5.5. OpenSSL 3.0 has no code for the wide AES instructions, each record was copied twice, and a connection kept 17 KB.
+Each edge also drew its own keys for session tickets, and drew them again at each edit of the fleet file, so a dead machine's viewers all needed full handshakes.
+
+`bench/run roofline` was built first. All figures here are of four cores of a busy VM, with 500 ms segments. Equal runs differ by up to 30%, so only ratios of neighbouring windows say much.
+
+## The options
+
+A throwaway study had compared these.
+
+| Option | Result |
+|---|---|
+| OpenSSL 3.6 in place of Debian's | 1.3 times as fast, for 26 KB a viewer |
+| The kernel's TLS | Not tried: this kernel lacks it |
+| io_uring, zero-copy sends | Nothing, and 5 to 10 µs |
+| **Own records on Intel's AES-GCM, after OpenSSL's handshake** | 1.7 times as fast, for 2.4 KB |
+
+The prototype took any alert for an orderly close, answered each request for a key update at once, and knew no handshake message that spans records. It also ignored a client's wish for short fragments, which now stays with OpenSSL, like TLS 1.2 and ChaCha.
+The load generator stays with OpenSSL too, so that every run with TLS checks the records against another implementation. The fuzzer gives the same records to both. It found nothing in 30,000 scripts under ASan and UBSan.
+
+Tickets of TLS 1.3 are sealed with a key from the node secret. A resumed session still exchanges fresh keys, so that secret opens no recorded traffic. That is not so in TLS 1.2, whose tickets keep a key of the process.
+`duelcast fleet` still plans for full handshakes, since browsers resume only under the same name.
+
+## What each change gained by itself
+
+Each figure is one run, unless it has several.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Own records | µs for a TLS segment on loopback | 60 | 44 |
+| | Viewers a core on the TLS peak. The release's earlier changes are in this too | 1,280 | 1,644 |
+| Loading readers and voters ahead of the walks over them | Their share of an edge's profile, with 10,000 thin viewers | 2.9% | 0.5% |
+| Keeping freed memory for 10 s | Viewers a core on the TLS peak | 1,704 | 1,948 |
+| Huge pages | The same | 1,948 | 2,080 |
+| | `over_probe_thin` | 1.40 | 1.16 |
+
+The TLS peak is `peak.toml` at 0.0003, with full media and cells of five. Every run of it failed, also those of 0.8.0: where we looked, about 30 bridges were sent without a fault. That cause was not sought.
+Huge pages cost each node 5 to 25 MB, and its heap no longer shrinks. They also make `bytes_per_viewer_tls` move in steps of 1 KB.
+
+## Where it stands
+
+| Measure | Before | Now | Aim |
+|---|---|---|---|
+| `over_probe_thin` | 1.28, 1.36 | 1.19, 1.13, 1.24 | 1.2 |
+| `over_probe_tls` | 2.2 in the study | 1.19, 1.30, 1.22 | 1.35 |
+| `over_probe_tls_phone` | 2.17, against a probe with OpenSSL's records | 1.11, 1.19, 1.17 | 1.5 |
+| `nginx_cpu_ratio_tls` | 2.0 | 3.23, 3.18, 3.24 | 3.0 |
+| `bytes_per_viewer_tls` | 17.4 KB | 3.3, 3.3, 4.3 KB | 3.5 KB |
+| Viewers a core on the TLS peak | 1,280, 1,279, 1,315 | 1,878, 1,638, 1,759 | 1.35 times |
+| Viewers a core on thin `peak.toml` at 0.003 | 12,039, 11,784 | 11,764, and 11,677 under the profiler | 1.15 times |
+
+Own records alone did nothing for `over_probe_tls_phone`, which stayed at 2.25: the cost was in BBR's 22 timed bursts. It fell once only troubled connections were paced.
+
+**The thin peak missed its aim.** Before these changes it stood at 11,231 and 11,608 under the profiler, so they won back about what the release's features had cost. All three runs under the profiler refused taps in the finale, when the four cores were full.
+Edges have half of the CPU, and mixers a third, most of it the scenario's fixed price. Three quarters of an edge's time are the kernel's: 56% of the whole in sends, which on loopback include the viewer's TCP, and 10% in `TCP_INFO`.
+No function of our own has over 1.6%. An edge with no cost of its own would give 1.15 times.
+
+A TLS segment takes 34 to 40 µs, and the probe's 28 to 32. So it is still six times the cipher's cost, and the rest is the kernel's copy, its pages and the viewer's TCP.
+
+## Admission sees interrupts late
+
+With 500 phones under BBR, the edge's core was 33% busy and `loop_busy_share` read 8%. A loop sees only the interrupts that fall into its own turns. If it works for a share p, and interrupts take i, it reads p / (1 - i).
+That reaches 1 just as the core fills, so admission does stop in time. But by computation it then has a tenth of the core to spare, where it counts on a third. This was left as it is: with a real card those interrupts come on the cores
+of its queues, and the kernel does not say whose they are.
+
+## What went wrong on the way
+
+- We expected copies on the links to be next, as `memmove` had 10% of the TLS peak. Over a third of that was page faults: the allocator gave memory back between two cuts.
+- The benchmarks' viewers took the roster's pings for messages, and a run failed when one began like a segment. They now answer them.
