@@ -129,6 +129,7 @@ function drawVotes(show) {
       return made;
     }),
   );
+  element("votes").style.setProperty("--rows", String(show?.firstRows ?? 1));
   onTap("votes", (host) => show?.viewer.countdown.leftMs && show.vote(host));
 }
 

@@ -15,7 +15,9 @@ TEST_F(Door, AGiftsFateIsKnownLongAfterTheLanesHaveForgottenIt) {
     return ok("POST", battle + "/votes", kKey,
               fmt::format(R"({{"id": "{}", "host": "bo"{}}})", id(number), more));
   };
+  const WallMs began = sim.wall_ms();
   for (const uint64_t number : {3, 1, 2}) cast(number, fmt::format(R"(, "points": {})", 10 * number));
+  const WallMs answered = sim.wall_ms();
   cast(4, "");
   EXPECT_THAT(refusal("GET", battle + "/gifts"), StartsWith("409 conflict: voting is still open"));
   ok("POST", battle + "/end");
@@ -34,14 +36,20 @@ TEST_F(Door, AGiftsFateIsKnownLongAfterTheLanesHaveForgottenIt) {
               testing::ElementsAre(VoteAnswer{Verdict::expired}, VoteAnswer{Verdict::closed},
                                    VoteAnswer{Verdict::already_counted, 1}));
 
-  EXPECT_EQ(ok("GET", battle + "/gifts/" + id(3)),
-            parse(fmt::format(R"({{"id": "{}", "counted": true, "host": "bo", "points": 30}})", id(3))));
+  const auto counted = ok("GET", battle + "/gifts/" + id(3)).at("counted_ms").to_number<WallMs>();
+  EXPECT_TRUE(began <= counted && counted <= answered);
+  EXPECT_EQ(
+      ok("GET", battle + "/gifts/" + id(3)),
+      parse(fmt::format(R"({{"id": "{}", "counted": true, "host": "bo", "points": 30, "counted_ms": {}}})",
+                        id(3), counted)));
   EXPECT_EQ(ok("GET", battle + "/gifts/" + id(5)).at("counted"), false);
   const boost::json::value first = ok("GET", battle + "/gifts?limit=2");
   EXPECT_EQ(first.at_pointer("/gifts/1/points"), 20);
-  EXPECT_EQ(ok("GET", battle + "/gifts?cursor=" + first.at("cursor").as_string().c_str()),
-            parse(fmt::format(R"({{"gifts": [{{"id": "{}", "host": "bo", "points": 30}}], "cursor": null}})",
-                              id(3))));
+  EXPECT_EQ(
+      ok("GET", battle + "/gifts?cursor=" + first.at("cursor").as_string().c_str()),
+      parse(fmt::format(
+          R"({{"gifts": [{{"id": "{}", "host": "bo", "points": 30, "counted_ms": {}}}], "cursor": null}})",
+          id(3), counted)));
   for (const char* bad : {"?cursor=x", "?limit=0", "?host=bo", "/17"})
     EXPECT_THAT(refusal("GET", battle + "/gifts" + bad), StartsWith("400")) << bad;
 }

@@ -63,6 +63,7 @@ TEST(Fuzz, NoAlteredTokenGrantsAnythingElse) {
   claims.grant.key = check_token(keys, token, 0).grant.key;
   claims.grant.subject = check_token(keys, token, 0).grant.subject;
   claims.grant.person = person_of("ana");
+  claims.grant.sub = "ana";
   fuzz({token}, 10'000, [&](const std::string& input) {
     EXPECT_EQ(wire::encode(check_token(keys, input, 0)), wire::encode(claims));
   });

@@ -7,13 +7,14 @@ namespace {
 namespace json = boost::json;
 
 json::object gift_to_json(const Gift& gift, const Battle& battle) {
+  json::object out{{"id", to_string(gift.id)},
+                   {"host", battle.hosts.at(gift.host).spec.id},
+                   {"points", gift.points != 0 ? json::value(gift.points) : json::value()}};
   // The tally's clock may differ from the stage's.
-  const WallMs counted =
-      std::min(std::max({gift.counted_ms, battle.created_ms, battle.started_ms}), battle.closed_ms);
-  return {{"id", to_string(gift.id)},
-          {"host", battle.hosts.at(gift.host).spec.id},
-          {"points", gift.points != 0 ? json::value(gift.points) : json::value()},
-          {"counted_ms", gift.counted_ms != 0 ? json::value(counted) : json::value()}};
+  if (gift.counted_ms != 0)
+    out["counted_ms"] =
+        std::min(std::max({gift.counted_ms, battle.created_ms, battle.started_ms}), battle.closed_ms);
+  return out;
 }
 
 void list_gifts(const Call& call) {
