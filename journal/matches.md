@@ -28,7 +28,9 @@ From 4 s after zero the roster clears voters and stops counting newcomers, becau
 Viewers and hosts moved to the next battle at the same moment, so it opened without video. Hosts could have opened a second connection early, but that doubles a phone's upload and leaves out released clients.
 Instead the host's edge copies her chunks to the next battle from zero on. The copy has the lowest rank, so any feed of her own displaces it. While she reconnects, her tile holds its last frame.
 
-## A wrong guess
+## Wrong guesses
+
+Tokens first read the phase `lobby` too. The `watch` of 0.8.0 then stopped with an error, so only the platform reads it now.
 
 Two tests of the stage waited in vain for a close after a change of leader. The lobby was not the cause: that rig's edges answer no calls, so a close within a minute of any loss is `forced`.
 

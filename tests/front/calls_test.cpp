@@ -23,6 +23,7 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
   const std::string battle =
       create(R"("reference": "ours", "result_s": 2, "rooms": ["guests"], "start": "manual")");
   EXPECT_EQ(ok("GET", battle).at("phase"), "lobby");
+  EXPECT_EQ(ok("GET", battle, token({.room = "bo"})).at("phase"), "voting") << "as released clients need it";
   EXPECT_EQ(refusal("POST", battle + "/votes", kKey, vote_body(1, "bo")),
             "403 forbidden: the battle has not started");
   ok("POST", battle + "/start");

@@ -304,9 +304,11 @@ HostSpec host_from_json(std::string id, const json::value& json) {
 }
 
 json::object battle_to_json(const Battle& battle, bool for_platform) {
+  // Clients from before 0.9.0 refuse a phase that they do not know.
+  const bool in_lobby = for_platform && battle.in_lobby();
   json::object out{{"id", to_string(battle.id)},
                    {"version", battle.version},
-                   {"phase", battle.in_lobby() ? "lobby" : name_of(battle.phase)},
+                   {"phase", in_lobby ? "lobby" : name_of(battle.phase)},
                    {"taken_down", battle.taken_down},
                    {"outcome", name_of(battle.outcome)},
                    {"newest_index", or_null(battle.newest)},
@@ -328,7 +330,9 @@ json::object battle_to_json(const Battle& battle, bool for_platform) {
   if (for_platform) {
     add_on_air(battle, out);
     const auto& [peak, viewer_ms, bytes] = battle.usage;
-    out["usage"] = {{"peak_viewers", peak}, {"viewer_s", viewer_ms / 1000}, {"bytes", bytes}};
+    // Earlier releases did not count it.
+    if (battle.ballot.kinds_apart)
+      out["usage"] = {{"peak_viewers", peak}, {"viewer_s", viewer_ms / 1000}, {"bytes", bytes}};
     if (!battle.banned.empty()) out["banned_viewers"] = battle.banned.size();
   } else {
     out.erase("reference");
