@@ -10,7 +10,8 @@ import { Cluster, until } from "../support/cluster.js";
 import { startNginx } from "../support/nginx.js";
 import { bigSeatIs, openPhone, playHls, soundIs } from "./browser.js";
 
-const FPS = 10;
+// Whole frames in each segment, so that they are evenly spaced.
+const FPS = 12;
 const cluster = new Cluster();
 let battle;
 let cache;

@@ -18,6 +18,7 @@ import { Link } from "./link.js";
 if (!isPrivate()) process.exit(rerunInPrivate());
 
 const NAMES = ["Amber", "Blue"];
+const SEGMENT_S = 0.25;
 // Light enough for two cores.
 const LIGHT = { media: { codec: "h264", fps: 10 }, sizes: ["portrait0", "portrait1", "landscape0"], result_s: 1 };
 
@@ -71,7 +72,7 @@ async function playsOn() {
 async function backToLive(id = battle) {
   const began = performance.now();
   await until("a live picture", async () => {
-    const newest = (await read(id)).newest_index / 2;
+    const newest = (await read(id)).newest_index * SEGMENT_S;
     return newest - (await page.evaluate(() => window.frames_shown.at(-1)?.mediaTime)) < 2.5;
   });
   const seconds = (performance.now() - began) / 1000;
@@ -125,11 +126,13 @@ test("on a link of 450 kbit/s it plays the lowest rung, on one connection", asyn
   for (const number of NAMES.keys()) cluster.feed(noisy, number, "--video", video);
   await link.impair("slow", cluster.edges);
   await open(noisy);
-  await until("24 segments", () => segments.length >= 24);
+  await until("48 segments", () => segments.length >= 48);
   await backToLive(noisy);
   await cluster.call("POST", `battles/${noisy}/take-down`);
   const bytes = segments.reduce((sum, segment) => sum + segment.bytes, 0);
-  t.diagnostic(`${Math.round((bytes * 16) / segments.length / 1000)} kbit/s in sizes ${segments.map((s) => s.size)}`);
+  t.diagnostic(
+    `${Math.round((bytes * 8) / SEGMENT_S / segments.length / 1000)} kbit/s in sizes ${segments.map((s) => s.size)}`,
+  );
   assert.ok(segments.filter(({ size }) => size === 0).length > segments.length / 2);
   assert.deepEqual([sockets.length, bridges()], [1, 0]);
 });
@@ -164,7 +167,8 @@ test("on a link that loses packets, each frame has the big tile that its segment
   await open();
   for (let tap = 0; tap < 6; tap++) await makeBig(page, tap % 2);
   const frames = await page.evaluate(() => window.frames_shown);
-  const named = ({ mediaTime }) => segments.find(({ index }) => index === Math.floor(mediaTime * 2 + 1e-3)).focus - 1;
+  const named = ({ mediaTime }) =>
+    segments.find(({ index }) => index === Math.floor(mediaTime / SEGMENT_S + 1e-3)).focus - 1;
   assert.deepEqual(
     frames.filter((frame) => frame.big !== named(frame)),
     [],
@@ -212,7 +216,7 @@ test("after a suspension of 10 s it returns to live with its view and its votes"
   t.diagnostic(`live ${await backToLive()} s after it woke`);
   // There are no bridges if the kernel has kept every segment, and the page reads them before its timer rings.
   for (const { index } of segments.filter(({ focus }) => focus === BRIDGE).slice(-1)) {
-    const gapEnd = (index + 1) / 2;
+    const gapEnd = (index + 1) * SEGMENT_S;
     const shown = await page.evaluate((end) => window.frames_shown.find(({ mediaTime }) => mediaTime >= end), gapEnd);
     assert.ok(shown.mediaTime < gapEnd + 1.5, "the first pictures after the bridges were not shown");
   }

@@ -33,6 +33,6 @@ main(async () => {
   const after = await poll();
   return [
     listed.length === 12 && old.length === 0 && after.length === 0,
-    `${listed.length} of 12 playlists came and ${old.length} were old${old.length ? `, by ${(newest_index - old[0]) / 2} s` : ""}, and ${after.length} of 12 were answered 200 2 s after the take-down`,
+    `${listed.length} of 12 playlists came and ${old.length} were old${old.length ? `, by ${(newest_index - old[0]) / 4} s` : ""}, and ${after.length} of 12 were answered 200 2 s after the take-down`,
   ];
 });

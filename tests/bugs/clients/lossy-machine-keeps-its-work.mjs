@@ -42,7 +42,7 @@ await main(async () => {
   const shares = [early, late].map((viewers) => {
     let [due, missed] = [0, 0];
     for (const { pictures, since } of viewers) {
-      const cuts = Math.floor((Date.now() - since) / 500);
+      const cuts = Math.floor((Date.now() - since) / 250);
       due += cuts;
       // The ends of the span may cut off one.
       missed += Math.max(cuts - 1 - pictures, 0);

@@ -35,11 +35,11 @@ await main(async () => {
   await sleep(groupMs - ((Date.now() - began - 1500) % groupMs));
   await cluster.create(settings, next);
   const first = {};
-  for (let index = 0; index < 28 && (first.picture === undefined || first.sound === undefined); index++) {
+  for (let index = 0; index < 56 && (first.picture === undefined || first.sound === undefined); index++) {
     await until(async () => (await read(next)).newest_index > index, 5000);
     const { lumas, sound } = await look(cluster, next, index);
-    if (lumas.some((luma) => Math.abs(luma - LUMA) < 15)) first.picture ??= index / 2;
-    if (sound) first.sound ??= index / 2;
+    if (lumas.some((luma) => Math.abs(luma - LUMA) < 15)) first.picture ??= index / 4;
+    if (sound) first.sound ??= index / 4;
   }
   return [
     first.picture <= 4 && first.sound <= 4,
