@@ -50,3 +50,18 @@ Five namespaces with links of 14,000 packets a second showed the same. They had 
 | The ferry | 9,159 | 0.30 s | 0.85 s | 0.09% | Passed |
 
 So the three questions were still open, and went to 64 machines again.
+
+## The second runs: a crash that needs 65,536 voters
+
+940675e9, which also leads shards from their homes, on the same shape of fleet, for 60 core-hours. Other tenants took 0.7 cores on average, and 4.3 on the worst machine.
+
+| Run | Outcome |
+|---|---|
+| `top-battle-machines.toml`, unscaled | Failed, narrowly. 30.4 million votes were exact and answered in 0.45 s, and taps that were hit showed in 0.81 s, at 16,853 viewers a core. Cold taps took 1.008 s, `switch` broke 13 times, the generator was 50.4 ms late, and the final took 7.4 s |
+| `peak-machines.toml` at 0.24 | No verdict. It carried its 1.92 million viewers through the storm and the first faults. Then 113 edges crashed, from the top battle's end on, and our own time limit ended the run |
+
+- **The crash.** A close empties the roster, so a report that was answered after it told the edge that all names were kept again. The edge then looked up a leaver whom it had forgotten. Only a battle with a sampled roster could do that, and no test had one. `LargeRoster.*` does now.
+- **The 13 taps** were all on machines that had lost over 2 cores. Our guess is newcomers: the generator had them try all four of that machine's edges, whatever the directions said. They now try one, and then the fallbacks that were named.
+- **Handing on worked.** About 70,000 viewers left the slow machines during the finale, and no gap or bridge came of it.
+
+Question 3 is answered, and 1 nearly. Question 2 needs the quarter again.

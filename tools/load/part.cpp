@@ -90,6 +90,7 @@ class Part {
         pool_(context_, options.share, key_),
         notices_(options.notices),
         random_(key_, options.share.part) {
+    platform_.has_ferry = !options.docks.empty();
     platform_.on_create = [this](const BattleId& id, const BattleSpec& spec) {
       recorder_.create(id, spec, steady_now());
     };

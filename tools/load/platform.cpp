@@ -120,16 +120,21 @@ void Platform::find_edges(BattleNumber battle, const std::string& token,
       Code::ok, first);
 }
 
-// The machine's edges: those that were named, then the one that was asked, and then the others. Last
-// comes the first that was named on another machine.
+// The machine's edges: those that were named, then the one that was asked, and then the others. With a ferry,
+// those named on other machines follow the first, as a phone's fallbacks do. Otherwise one of them comes
+// last.
 client::Edges Platform::own_first(const client::Edges& named, std::optional<client::EdgeNumber> asked) const {
   std::vector<client::EdgeNumber> edges = *own_edges_;
   std::ranges::stable_sort(edges, {}, [&](client::EdgeNumber edge) {
     return std::pair(std::ranges::find(*named, edge), edge != asked);
   });
-  const auto far =
-      std::ranges::find_if(*named, [&](auto edge) { return std::ranges::count(edges, edge) == 0; });
-  if (far != named->end() && !confined()) edges.push_back(*far);
+  std::vector<client::EdgeNumber> far = *named;
+  std::erase_if(far, [&](auto edge) { return std::ranges::count(edges, edge) > 0; });
+  if (has_ferry) {
+    edges.insert(edges.begin() + 1, far.begin(), far.end());
+  } else if (!far.empty() && !confined()) {
+    edges.push_back(far.front());
+  }
   return std::make_shared<const std::vector<client::EdgeNumber>>(std::move(edges));
 }
 

@@ -36,6 +36,8 @@ class Platform {
   // A machine's link cannot carry all its own viewers. While this is on, clients begin at this machine's
   // edges, whatever the directions say. They leave it if they are sent away, or none of those serves them.
   void stay_on_machine(bool stay) { stays_ = stay; }
+  // They can leave at little cost to it.
+  bool has_ferry = false;
   // All that a client may fall back on.
   const client::Edges& all_edges() const { return confined() ? own_edges_ : all_edges_; }
   // The fleet's, the part's own first.

@@ -48,7 +48,8 @@ void RosterReporter::end_waits(bool voting) {
 void RosterReporter::take(const roster::Reported& reported) {
   if (reported.life != life_ || reported.number <= saved_) return;
   saved_ = reported.number;
-  halvings_ = reported.halvings;
+  // A name that was dropped stays so, though a close or a restore begins the roster anew.
+  halvings_ = std::max(halvings_, reported.halvings);
   absl::erase_if(unsaved_,
                  [this](const auto& each) { return each.second.second <= saved_ || !keeps(each.first); });
   if (saved_ >= sent_) patience_ = std::clamp(2 * (node_.now() - sent_at_), kLeastPatience, kMostPatience);
