@@ -30,3 +30,8 @@ A battle without bans costs one test of an empty list for each step of a viewer,
 
 An edge goes by its own copy of the battle, so a vote can count between the ban's answer and its news. Asking the stage for each vote, as it is for a host's requests, would put every vote through the shard.
 A socket that only votes is not closed, since it belongs to no battle. Its votes are `forbidden`.
+
+## A model-made review
+
+With the next battle's cell down, a moderator cannot get a viewer out of the running battle: 15 s of repeats changed nothing. Once `next` was cleared, the ban held within 3 s. `Bans.NeedNoOtherCellThanTheirBattles` is expected to fail for that.
+Banning here first would bring back the battle that shows a ban which its next lacks. A fix needs a second list, of those who are kept out here and not yet shown as banned.

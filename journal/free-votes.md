@@ -46,3 +46,7 @@ These are nanoseconds for each vote that a lane applies, in three runs on a busy
 | They load a later vote's count themselves (chosen) | 28 to 31 | 200 to 250 |
 
 Without a limit those 30 million take about 70. So one core of a tally member applies four million limited votes a second, and a battle spills at one million.
+
+## A model-made review
+
+In 31 battles on real processes, three people each tapped far past a limit of 20 from two edges, with this release's client and 0.8.0's. Nodes were killed and paused, and 23 of the battles ran in a fleet that was set to spill. Each person got exactly 20 votes.

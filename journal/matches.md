@@ -39,3 +39,16 @@ Two tests of the stage waited in vain for a close after a change of leader. The 
 Each doubling of the points added a 30th to a bar, so 35,000 against 12,000 was 50% against 45%. A bar that depends on its own points alone cannot do much better at every scale.
 A share of the total would, but it shrinks. So the shard now keeps the lengths: the leader's grows with the time and her margin, and the others follow in proportion where that lets them grow.
 A steady lead of that size ends at 89% against 30%. A lead that is won in the last seconds of a level battle still shows less, about 89% against 69%.
+
+## A model-made review
+
+It found three wrong answers by reading, and saw each on real processes and as a failing test.
+
+| What happened | Now |
+|---|---|
+| A host who had left the lobby was among her team's winners, and tied with the other host after a forfeit | She cannot win unless she is seated again before the close |
+| A forced close found a tie, the late gift of 100 came in overtime, and 101 beat it in an `exact` result | The result is `forced`. Leaving the overtime out would have ended the battle without that gift |
+| A viewer's sign-off over HTTP for the first countdown came during added time and cleared it, so `unheard_voters` was 0 | It names the added time, as the platform's does |
+
+Then 56 matches of teams ran on real processes through 48 kills and pauses. They had gifts sent from the lobby, racing starts, repeated extensions around zero and 0.8.0's client, and half ran in a fleet that was set to spill.
+Each was `exact`, with the right points, winners and added time, and lacked no timely vote.

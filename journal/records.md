@@ -11,3 +11,7 @@ A dispute could not be answered the next day, and nobody could look at a blanked
 | The peak audience | Edges report the duration of the pictures that they sent, and the leader spreads it over the seconds that it covers | Summing each edge's count takes a viewer who moves for two. The counts that widen a battle are only good to an eighth |
 | A recording | It pulls segments by their index over HTTP | A WebSocket gives bridges for what is over 1.5 s late, which are gaps in a file |
 | The log of runs | Off by default, with a share of the viewers that their `sub` picks | Always on, it names people and writes most when an edge is busiest |
+
+## A model-made review
+
+In 56 battles with kills, pauses and racing repeats, the events listed one start and as many extensions as had been accepted. Stills, usage and gifts' times were only read, with no finding.

@@ -73,3 +73,5 @@ What 0.8.0's own log had dropped on a member stays dropped there. If the others'
 **A final that waited under another serial was not spared.** `PostAgain` renumbers one whose row is damaged or whose serial is taken, and the exceptions went by serial. The log now keeps that other number. By its code, 0.8.0 had the same hole.
 
 The tests are `TakenLateBeforeTheUpgrade.*` and `Webhooks.AForgottenFinal*`.
+
+A later model-made review read the dating of inherited results, and found no way for one to go early. It ran nothing.

@@ -93,6 +93,16 @@ Another 600 battles had no fault. Their 3 to 25 viewers all went sooner or later
 The six were read, not traced. Each seems to lie at a threshold, where 0.8.0's ping phases joined two groups that were over 6.5 s apart, or where it lost a goodbye with an edge. The price of the mends is in the last column:
 an audience that drains away completely is more often taken for one that is cut off. No battle was forced whose viewers mostly stayed. Faster pings would win back part of that, but every small battle would pay for them all the time.
 
+A model-made review then played 30 calm battles, in which voters vanished at even gaps through the last 24 s. It looked whether the close had come 7 s after zero, and did not replay them under the earlier rule.
+
+| Vanished | The close waited if so many others stayed | Or if so many left 1 s after zero |
+|---|---|---|
+| 5, one every 5 s | 2, and not 4 | 2, and not 4 |
+| 9, one every 3 s | 4, and not 6 | Any number tried, up to 20 |
+| 17, one every 1.5 s | 6, and not 10 | The same |
+
+So groups form over more than the 6.5 s that the guarantees name. `VotersWhoVanishOneByOne` is expected to fail for that. In the visits it found one hole, which came with [added time](matches.md#a-model-made-review).
+
 ## What stays
 
 - A cut-off minority's votes still miss an `exact` result, which now counts their voters. A majority that vanishes still forces the close.

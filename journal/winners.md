@@ -43,3 +43,6 @@ A restored stage takes the sealed winners over, and ends the battle `lost` if it
 Writing the tests found two more cases. A guest without points could drop out of a tie. And with a tally that answered at once, the recall was skipped altogether: the leader asked whether the battle was in doubt before that step was applied. All earlier tests had paused the tally.
 
 A restore to before a close that no lane has heard of still reopens the battle, as the manual says.
+
+A further model-made review read the seal and the recall, and found no way to change a winner. It ran the stage's tests of restores, and none on real processes.
+The lanes cannot know [who left a lobby](matches.md#a-model-made-review), so the final of such a battle now waits for a seal too.

@@ -41,6 +41,8 @@ If the true time is 11:00, the token must vote. If it is 12:00, the token must b
 It goes by the platform, for two reasons. The platform has asked for that by sending the header. And if the slow clock is the one that dates the tokens, each still lasts just as long as its signer meant.
 Going by the machine would lose every vote in the first case.
 
+A further model-made review only read these rules. It noted that one token whose `iat` is over a minute ahead ends the platform's say for an hour. That costs votes only if the edge's clock is ahead too.
+
 **Test.** `TokenClock.OneMachinesWrongClockMovesNoOtherAndIsOutvotedIfItIsAhead`.
 
 **Cost.** Links changed. If both of two machines start slow, an edge whose clock is put right takes expired tokens until the other's is too.
