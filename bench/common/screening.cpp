@@ -96,7 +96,7 @@ Screening Studio::screen(const Cut& first, const std::vector<Feed>& feeds, const
   cut.header = header_with(feeds.size());
   for (Index& index = cut.header.index; index * media.segment() < kScreened; ++index) {
     cut.header.countdown = 100s / media.segment() - index;
-    for (Seat seat = 0; seat < feeds.size(); ++seat) {
+    for (size_t seat = 0; seat < feeds.size(); ++seat) {
       cut.tiles[seat] = {TileState::live, fmt::format("Host {}", seat),
                          chunk(first.media, feeds[seat], index)};
       cut.header.counts[seat] = (10'000 + index * media.segment_ms / 7) * (kSeats - seat);
