@@ -123,13 +123,16 @@ void check_spec(const BattleSpec& spec) {
   codec->check_media(spec.media);
 }
 
-// The codec's version is the one default that changes between releases.
+// The defaults of the codec's version and of the segments' length have changed between releases.
 bool repeats(const command::Create& create, const Battle& battle) {
   if (create.request_hash != 0 && create.request_hash == battle.request_hash) return true;
   if (create.next && create.next != battle.next) return false;
   BattleSpec spec = create.spec;
   if (create.request_hash != 0 && spec.media.codec_version == Media().codec_version)
     spec.media.codec_version = battle.spec.media.codec_version;
+  if (create.request_hash != 0 && battle.request_hash == 0 && spec.media.segment_ms == Media().segment_ms &&
+      battle.spec.media.segment_ms == 500)
+    spec.media.segment_ms = 500;
   return spec == battle.spec;
 }
 
