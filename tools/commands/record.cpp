@@ -48,7 +48,7 @@ class Recorder {
   }
 
  private:
-  static void say(const std::string& line) { std::cout << line << std::endl; }
+  static void say(const std::string& line) { std::cout << line << '\n' << std::flush; }
 
   // Once it records, it outlasts any outage, and waits for a next battle to be created.
   std::string get(const std::string& rest) {

@@ -155,7 +155,7 @@ function readSegment(reader) {
     overtime: !!(flags & 128),
     stale: !!(flags & 1),
     lost: !!(flags & 4),
-    clockStopped: (flags & (8 | 64)) === 8,
+    clockStopped: !!(flags & 8) && !(flags & 64),
     inexact: !!(flags & (16 | 32)),
     cutMs,
     countdown,
