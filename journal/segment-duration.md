@@ -69,6 +69,8 @@ by bytes, so their number would too.
 
 ## The decision
 
+This held until 0.9.0, when [chains](chains.md) made 250 ms the default.
+
 The default stays at 500 ms. It is the longest of the three that meets the bar, with 0.2 s to spare on the figure that
 matters most. 250 ms wins that figure by a quarter of a second, but every viewer pays for it all the time, with 35 to 47% more
 bytes or a worse picture, and the average viewer taps once in four minutes.
