@@ -5,6 +5,21 @@ import { tilesOf } from "./client/layouts.js";
 const STRIPS = [16, 16, 24, 32];
 const BLANK = 8;
 
+// A browser converts a frame's colours anew for each part that is drawn of it, so the parts come from a copy.
+const copy = document.createElement("canvas");
+/** The frame and the focus that were drawn last. */
+let drawn = "";
+
+/**
+ * @param {HTMLCanvasElement} canvas
+ * @param {number} width
+ * @param {number} height
+ */
+function contextOf(canvas, width, height) {
+  if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
+  return /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+}
+
 /**
  * @param {HTMLCanvasElement} canvas It lies over the video, whose panel shows through.
  * @param {import("./show.js").Show | undefined} show
@@ -14,6 +29,7 @@ export function drawPreview(canvas, show) {
   // Shaped tiles would not cover the picture that plays.
   const needed =
     seen?.phase.match(/lobby|voting/) && !show?.style?.tile_shape && (seen !== screen?.showing || !canvas.hidden);
+  if (canvas.hidden) drawn = "";
   canvas.hidden = true;
   if (!needed || !seen || !screen || !globalThis.VideoFrame || screen.video.readyState < screen.video.HAVE_CURRENT_DATA)
     return;
@@ -34,9 +50,12 @@ export function drawPreview(canvas, show) {
  */
 function rearrange(canvas, frame, playing, focus, style) {
   const [width, height] = [frame.displayWidth, frame.displayHeight];
-  // This also clears it.
-  Object.assign(canvas, { width, height, hidden: false });
-  const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+  canvas.hidden = false;
+  if (drawn === `${[frame.timestamp, focus]}`) return;
+  drawn = `${[frame.timestamp, focus]}`;
+  contextOf(copy, width, height).drawImage(frame, 0, 0);
+  const context = contextOf(canvas, width, height);
+  context.clearRect(0, 0, width, height);
   const strip = STRIPS[playing.layout.size % STRIPS.length];
   /** @param {import("./client/layouts.js").Rect} tile */
   const pictureOf = (tile) =>
@@ -48,10 +67,10 @@ function rearrange(canvas, frame, playing, focus, style) {
     const [[x, y, w, h], [toX, toY, toW, toH]] = [pictureOf(source), pictureOf(tile)];
     const scale = Math.max(toW / w, toH / h);
     const [cropW, cropH] = [toW / scale, toH / scale];
-    context.drawImage(frame, x + (w - cropW) / 2, y + (h - cropH) / 3, cropW, cropH, toX, toY, toW, toH);
+    context.drawImage(copy, x + (w - cropW) / 2, y + (h - cropH) / 3, cropW, cropH, toX, toY, toW, toH);
     // The name keeps its size. A small tile may lie over the last third of the picture's width.
     const named = Math.min(w, toW, (width * 2) / 3) - BLANK;
-    context.drawImage(frame, x + 2, y + h + strip / 2, 1, 1, toX, toY + toH, toW, strip + 1);
-    context.drawImage(frame, x, y + h, named, strip, toX, toY + toH, named, strip);
+    context.drawImage(copy, x + 2, y + h + strip / 2, 1, 1, toX, toY + toH, toW, strip + 1);
+    context.drawImage(copy, x, y + h, named, strip, toX, toY + toH, named, strip);
   }
 }

@@ -1,7 +1,12 @@
-// usage: switching_bench [peak] [full] [faults] [phones] [bits]
+// usage: switching_bench [peak] [full] [faults] [phones] [bits] [browser]
+#include <boost/json/parse.hpp>
+#include <thread>
+
+#include "base/files.h"
 #include "common/finale.h"
 #include "common/peak_video.h"
 #include "common/play.h"
+#include "common/process.h"
 
 namespace duelcast::bench {
 namespace {
@@ -40,6 +45,14 @@ void measure_phones(Report& report) {
     measure(report, kind + "_", read_scenario_file("scenarios/" + kind + "-phones.toml"), {});
 }
 
+void measure_browser(Report& report) {
+  const Process node(
+      {"sh", "-c", "exec node \"$0\" >browser.json", DUELCAST_SOURCE "/bench/switching/browser.js"});
+  while (node.running()) std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  const boost::json::value figures = boost::json::parse(read_whole_file("browser.json"));
+  for (const auto& [key, value] : figures.as_object()) report[std::string(key)] = value.to_number<double>();
+}
+
 }  // namespace
 }  // namespace duelcast::bench
 
@@ -50,6 +63,7 @@ int main(int argc, char** argv) {
       {"full", [](Report& report) { compare(report, "full_", "full", "0.0002"); }},
       {"faults", measure_faults},
       {"phones", measure_phones},
+      {"browser", measure_browser},
       {"bits", [](Report& report) { report["bits_ratio"] = measure_peak_video().at("bits_ratio"); }}};
   return run_main([&] { return run_parts(parts, {argv + 1, argv + argc}); });
 }

@@ -1,0 +1,42 @@
+# Needless waits
+
+## The problem
+
+A study traced the 1.8 s from camera to screen. A chunk waited 268 ms for its cut on average, and a segment 251 ms at the edge, since hosts and viewers each kept the phase in which they had begun.
+After a cold join, a viewer could stay a whole segment behind for good. With both waits taken out, `peak.toml` at 0.0003 had a p99 of 0.93 s at 250 ms, in one run of a first version with smaller margins. The two were not timed apart.
+
+## Hosts in step
+
+The shard's leader knows how long each chunk will wait. It takes off room for the feed's jitter, and the rest goes to the host as `spare_ms`. The rule is thus in one place, and clients only obey.
+A host's move and its jitter look alike at first. They are told apart by what follows: jitter comes later and then sooner again.
+
+Simulated pairs of hosts, 20 for 60 s with each uplink, had so many held pictures. The first figure is of those that heed the advice.
+
+| Margin, and more while only n chunks are known | Up to 40 ms late | 120 ms | 300 ms | 100 ms in 1 of 3 | 100 ms in 1 of 30 | 220 ms in 1 of 30 |
+|---|---|---|---|---|---|---|
+| 50 + 400 / n ms | 0, 0 | 6, 6 | 41, 43 | 5, 5 | **12, 7** | 35, 48 |
+| 100 + 200 / n ms | | | **56, 42** | 5, 7 | 11, 11 | **33, 31** |
+| 100 + 400 / n ms (chosen) | 3, 3 | 3, 3 | 28, 30 | 1, 1 | 9, 9 | 65, 86 |
+
+In the first two rows the hosts of a pair began in different phases, so those are noisy. No margin covers a feed's first delay if that is longer. It costs one held picture, and the feed then keeps the room.
+
+To end chunks later, a host must leave something out. Live senders and the browser shorten pauses, or else play 0.2 or 0.26% fast. A host whose sound never pauses therefore takes up to a minute to get in step.
+
+## Segments at the edge
+
+Every 2 s a run looks at the least that a segment has waited for its slot. It then brings the slot forward by 4% of a period at a time, which a player follows.
+
+| The time over which a crowd's sends are spread | Result |
+|---|---|
+| Twice the battle's share of the edge's load | Five simulated tests failed. A crowd bunched while its edge was idle, and stalled when that turned slow |
+| Twice its share of the edge's runs, or nothing below 250 runs | One failed: the first viewers stayed bunched, and a slow edge shed 306 where 200 are allowed |
+| The same, as if the edge had at least 512 runs (chosen) | All pass |
+
+So a battle that has half of an edge gains nothing here.
+
+## The tapped host at once
+
+The web player cuts the tapped layout from the playing picture. Two first versions were wrong:
+
+- The video's clock can be several frames from its picture, so the new layout was cut up as the old one for a moment. Pixels and layout now come from one `VideoFrame`.
+- Without a GPU, Chromium converts the whole frame for each part that is drawn of it. That took 0.11 s from the touch at worst, and stalled the video: taps showed after up to 1.8 s. With one copy a frame, it is 0.076 and 0.57 s.
