@@ -76,7 +76,7 @@ include(packaging/install.cmake)
 file(GLOB_RECURSE bench_common_sources CONFIGURE_DEPENDS bench/common/*.cpp)
 add_library(bench_common STATIC EXCLUDE_FROM_ALL ${bench_common_sources})
 target_include_directories(bench_common PUBLIC bench)
-target_compile_definitions(bench_common PRIVATE DUELCAST_SOURCE="${PROJECT_SOURCE_DIR}")
+target_compile_definitions(bench_common PUBLIC DUELCAST_SOURCE="${PROJECT_SOURCE_DIR}")
 target_link_libraries(bench_common PUBLIC duelcast_app duelcast_load duelcast_demo)
 
 # Each folder of bench/ with a main.cpp becomes FOLDER_bench, which its run script builds.
