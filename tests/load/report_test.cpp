@@ -259,6 +259,7 @@ TEST_F(Report, NamesTheMachinesThatWereShortOfCpuAndStaysSmall) {
 }
 
 TEST_F(Report, APhonesPathSetsTheLimits) {
+  scenario_.media.segment_ms = 500;
   scenario_.viewers.round_trip = 100ms;
   scenario_.viewers.link_ratio = 2;
   EXPECT_DOUBLE_EQ(at_number("/limits/tap_to_display_p99_s"), 1.35);
