@@ -65,3 +65,25 @@ So the three questions were still open, and went to 64 machines again.
 - **Handing on worked.** About 70,000 viewers left the slow machines during the finale, and no gap or bridge came of it.
 
 Question 3 is answered, and 1 nearly. Question 2 needs the quarter again.
+
+## The third runs
+
+c3715f93 with the fixes of 1b15745a, for 44 core-hours.
+
+| Run | Outcome |
+|---|---|
+| `top-battle-machines.toml`, unscaled | Failed on cold taps at 1.004 s, and the final at 6.9 s. No promise broke. Votes were answered in 0.45 s, and hit taps showed in 0.81 s, at 17,837 viewers a core. Every final came within 1.8 s of the close |
+| `peak-machines.toml` at 0.24 | Failed. Its 8.5 million votes were exact and answered in 0.97 s. Joins took 12 s, a close was 22 s late, and 1.5% of the cold taps were refused. `gapless` broke 34,521 times, `bitrate` 9,522, `switch` 1,035 and `bar_fresh` 43 |
+
+**The cold taps are probably those made during the move to the next battle,** whose joins took 0.87 s, against 0.54 s on one machine. So question 3 was not answered after all. In those two seconds one stage member sent 1.4 Gbit,
+where it had sent 0.15. We take that for the roster: an edge reports every name until it learns of the sample, reports them again after 150 ms, and the leader logged them all. It now leaves out those that its roster would drop.
+
+**The quarter had three kinds of trouble,** nearly all from one machine that lost 4 to 5 of its 8 cores from 36 s on, just as it took over a dead neighbour's viewers.
+
+| Whose | What | Left to try |
+|---|---|---|
+| The rig's | The generator still takes 1.5 of the cores that are left, and was 0.8 s late there. The ferries bring the pictures back, up to 730 Mbit/s on another such machine. Violations gathered on the neighbours' edges, which fits ferries that were held up | Send a segment over a ferry once, or move the viewer's state |
+| The product's | Its mixers kept 4,000 to 5,500 renditions for 20 s while they got a fifth of their usual CPU | Hand on without waiting for a picture to carry the offer |
+| The product's | About 100 closes of one stage member were 4 to 22 s late, most of them waiting for quiet after a loss. Probably that machine's edges were lost and found again and again | Have an edge that keeps being lost give up its last viewers |
+
+Six other machines lost 3 to 4 cores for a few seconds before the first fault. They handed on their viewers and recovered, but one of those spells cost 2,650 bridges.

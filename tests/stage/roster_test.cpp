@@ -89,5 +89,24 @@ TEST_F(RosterCount, StaysWholeBeyondTheNamesThatItKeeps) {
 
 TEST_F(RosterCount, IsNotStatedForABattleFromBeforeRosters) { EXPECT_EQ(Roster().count(0ms), std::nullopt); }
 
+TEST(SampledRoster, CountsAThinnedReportAsTheWholeOne) {
+  Roster whole;
+  whole.halvings = 1;
+  Roster thin = whole;
+  roster::Entry joined;
+  joined.runs = 1;
+  roster::Entry moved;
+  moved.pictured.set(1ms);
+  roster::Entry over_http;
+  over_http.flags = roster::Entry::kHttp;
+  roster::Report report{.life = 1, .number = 1, .now = {1}};
+  report.summary.began = 2;
+  report.entries = {{1, joined}, {UINT64_MAX, joined}, {UINT64_MAX - 1, moved}, {UINT64_MAX - 2, over_http}};
+  EXPECT_EQ(thin.thinned(report).entries.size(), 3U);
+  whole.take(report, 1ms, false);
+  thin.take(thin.thinned(report), 1ms, false);
+  EXPECT_EQ(wire::encode(thin), wire::encode(whole));
+}
+
 }  // namespace
 }  // namespace duelcast::stage

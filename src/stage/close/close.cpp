@@ -105,7 +105,8 @@ void Close::inherit(std::vector<NodeId> watchers, Time unsettled) {
 void Close::take(const roster::Report& report) {
   const Time now = term_.node.now();
   const bool last = overtime_ || staged_.battle.spec.overtime_ms == 0;
-  term_.propose_later(step::NoteRoster{report, {age_at(now).count()}, last && now >= hear_from_});
+  term_.propose_later(
+      step::NoteRoster{staged_.roster.thinned(report), {age_at(now).count()}, last && now >= hear_from_});
 }
 
 void Close::take(const CallPost::Address& from, const calls::Mark& mark) {

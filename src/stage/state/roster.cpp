@@ -105,6 +105,15 @@ void Roster::take(const roster::Report& report, roster::Stamp now, bool late) {
   }
 }
 
+roster::Report Roster::thinned(roster::Report report) const {
+  std::erase_if(report.entries, [this](const auto& named) {
+    Runs runs;
+    runs.add(named.second);
+    return !roster::is_kept(named.first, halvings) && runs.by_name() == 0;
+  });
+  return report;
+}
+
 void Roster::begin_overtime() {
   overtime = true;
   for (Life& life : std::views::values(lives)) life.summary.signed_off = 0;

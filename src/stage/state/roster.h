@@ -36,6 +36,8 @@ struct Roster {
 
   // `now` is the battle's age.
   void take(const roster::Report& report, roster::Stamp now, bool late);
+  // The same without the entries that would change nothing, so that the log need not carry them.
+  roster::Report thinned(roster::Report report) const;
   // Voids the clearings of all who have not left, also in reports that come later.
   void begin_overtime();
   // Empty unless it is `whole`.
