@@ -122,6 +122,35 @@ TEST_P(Efforts, KeepAChainUnderItsCapThroughSuddenNoise) {
   EXPECT_THAT(wrong_frames(segments), testing::Each(testing::AllOf(testing::Ge(15), testing::Lt(52))));
 }
 
+// At a coarse quantiser, a frame that goes on from her picture keeps its outlines.
+TEST_P(Efforts, KeepNothingInAChainOfAHostWhoIsBlankedOrReplaced) {
+  const auto after = [&](Rect mark, bool replaced) {
+    const Picture picture = Picture::allocate(288, 512);
+    picture.fill(kBlack);
+    const Bytes bare = make_chunk(kShort, {picture});
+    picture.part(mark).fill(kWhite);
+    Cut cut = cut_of(kShort, {make_chunk(kShort, {picture}), bare}, 0);
+    cut.effort = GetParam();
+    Chain chain;
+    std::vector<Bytes> segments;
+    for (; cut.header.index < 2; ++cut.header.index) segments.push_back(mix_on(chain, cut));
+    if (replaced) {
+      cut.header.seating[0] = 2;
+      cut.header.counts.push_back(0);
+    }
+    cut.tiles[0] = replaced ? Tile{TileState::live, "Guest", bare} : Tile{TileState::blanked};
+    segments.push_back(mix_on(chain, cut));
+    std::string pixels =
+        run_on_file(file_of(segments), "ffmpeg -v error -i $FILE -vf trim=start_frame=15 -f md5 -");
+    ++cut.header.index;
+    segments.push_back(mix_on(chain, cut));
+    EXPECT_EQ(keyframes_of(segments), "0 45000\n");
+    return pixels;
+  };
+  for (const bool replaced : {false, true})
+    EXPECT_EQ(after({50, 100, 2, 200}, replaced), after({20, 150, 200, 2}, replaced)) << replaced;
+}
+
 INSTANTIATE_TEST_SUITE_P(H264, Efforts, testing::Values(Effort::lean, Effort::standard, Effort::high));
 
 TEST(H264, AViewerPassesBetweenFormsAndEffortsUnderOneInitSegment) {

@@ -65,7 +65,13 @@ struct VideoChain final : ChainState {
   explicit VideoChain(Effort kept) { effort = kept; }
 
   bool has_begun() const { return encoder || lean_encoder; }
+  void start_afresh() {
+    encoder.reset();
+    lean_encoder.reset();
+  }
 
+  // Those whom its last segment was allowed to show.
+  HostSet hosts = 0;
   // One of these, once it has its keyframe.
   std::unique_ptr<Encoder> encoder;
   std::unique_ptr<lean::Encoder> lean_encoder;
@@ -84,7 +90,11 @@ class VideoScene final : public Scene {
 
   std::vector<Track> mix_chained(Layout layout, size_t budget, Chain& chain) override {
     if (!chain) chain = std::make_unique<VideoChain>(cut_->effort_of(layout));
-    return mix_on(static_cast<VideoChain&>(*chain), layout, budget);
+    auto& video = static_cast<VideoChain&>(*chain);
+    // A frame that goes on from a host's picture keeps traces of it.
+    const HostSet hosts = hosts_on_show();
+    if ((std::exchange(video.hosts, hosts) & ~hosts) != 0) video.start_afresh();
+    return mix_on(video, layout, budget);
   }
 
   bool reserves() const override {
@@ -101,6 +111,15 @@ class VideoScene final : public Scene {
     Picture backdrop;
     lean::SharedPanel coded;
   };
+
+  HostSet hosts_on_show() const {
+    HostSet hosts = 0;
+    for (Seat seat = 0; seat < kSeats; ++seat) {
+      const HostNumber host = cut_->header.seating[seat];
+      if (host != kNoHost && cut_->tiles[seat].state != TileState::blanked) hosts |= only_host(host);
+    }
+    return hosts;
+  }
 
   std::vector<Track> mix_on(VideoChain& chain, Layout layout, size_t budget) {
     store_.share_decoding();
@@ -213,7 +232,7 @@ class VideoScene final : public Scene {
       fragment = encode_fragment(*chain.encoder, encoding, bytes, source);
     }
     if (fragment.size() <= room) return fragment;
-    chain = VideoChain(chain.effort);
+    chain.start_afresh();
     return std::nullopt;
   }
 
