@@ -58,5 +58,5 @@ await main(async () => {
   path.loses = () => false;
   await sleep(1000);
   await createNext();
-  return judge(24);
+  return judge(48);
 });

@@ -17,5 +17,5 @@ await main(async () => {
   await createNext();
   setTimeout(() => run("nft", ["delete table ip cut"]), 1500);
   // The right side is refreshed last.
-  return judge(24, "iw*0.9:ih*0.3");
+  return judge(48, "iw*0.9:ih*0.3");
 });

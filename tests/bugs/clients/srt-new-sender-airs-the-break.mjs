@@ -17,5 +17,5 @@ await main(async () => {
   // So that what was filmed in the break has also arrived in it.
   await sleep(700);
   await createNext();
-  return judge(24);
+  return judge(48);
 });

@@ -17,5 +17,5 @@ await main(async () => {
   await sleep(1500);
   await createNext();
   if (!control) setTimeout(() => run("nft", ["delete table ip cut"]), 1500);
-  return judge(40, "iw*0.9:ih*0.3");
+  return judge(80, "iw*0.9:ih*0.3");
 });
