@@ -22,5 +22,5 @@ await main(async () => {
   await createNext();
   if (killed) setTimeout(() => film(url), 4000);
   else if (!control) setTimeout(() => run("nft", ["delete table ip cut"]), 1500);
-  return judge(killed ? 40 : 20);
+  return judge(killed ? 80 : 40);
 });
