@@ -77,7 +77,7 @@ struct LaneState::Step {
                                        std::vector<VoteAnswer>& answers) {
   finish_restoring();
   if (head.reign != reign_) begin_reign(head.reign);
-  constexpr size_t kAhead = 16;
+  constexpr size_t kAhead = 48;
   std::array<Step, 192> room;
   Box* box = nullptr;
   uint32_t most = 0;

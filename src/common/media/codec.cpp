@@ -11,6 +11,7 @@
 #include "common/media/synthetic/codec.h"
 #include "common/media/tracks.h"
 #include "contracts/model/segment.h"
+#include "contracts/protocol/frame.h"
 
 namespace duelcast {
 namespace {
@@ -75,15 +76,24 @@ std::optional<std::string> check_codecs() {
 }
 
 Bytes make_segment(Scene& scene, const Cut& cut, Layout layout, Chain* chain) {
+  return protocol::frame_payload(make_framed_segment(scene, cut, layout, chain));
+}
+
+Bytes make_framed_segment(Scene& scene, const Cut& cut, Layout layout, Chain* chain) {
   const size_t budget = tracks_budget(cut.media, layout, cut.header);
   const std::vector<Track> tracks =
       chain != nullptr ? scene.mix_chained(layout, budget, *chain) : scene.mix(layout, budget);
-  const size_t least = padded_size(cut.media, layout);
-  std::string segment;
-  segment.reserve(least);
-  wire::Writer(segment).put(std::tie(Segment::kType, layout, cut.header, tracks));
-  if (segment.size() < least) segment.resize(least);
-  return Bytes(std::move(segment));
+  // Room for the longest header.
+  const size_t before = protocol::frame_header_size(SIZE_MAX);
+  const size_t least = before + padded_size(cut.media, layout);
+  std::string frame(before, 0);
+  frame.reserve(least);
+  wire::Writer(frame).put(std::tie(Segment::kType, layout, cut.header, tracks));
+  if (frame.size() < least) frame.resize(least);
+  std::string header;
+  protocol::append_frame_header(header, frame.size() - before);
+  header.copy(&frame[before - header.size()], header.size());
+  return Bytes(std::move(frame)).slice(before - header.size());
 }
 
 }  // namespace duelcast

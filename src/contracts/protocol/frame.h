@@ -7,13 +7,16 @@ namespace duelcast::protocol {
 
 constexpr size_t frame_header_size(size_t payload) { return payload < 126 ? 2 : payload <= 0xffff ? 4 : 10; }
 
-// Appends one unmasked binary frame.
-inline void append_frame(std::string& out, std::string_view payload) {
-  const size_t size = payload.size();
+inline void append_frame_header(std::string& out, size_t size) {
   const size_t header = frame_header_size(size);
   out.push_back('\x82');
   out.push_back(static_cast<char>(header == 2 ? size : header == 4 ? 126 : 127));
   for (size_t left = header - 2; left > 0; --left) out.push_back(static_cast<char>(size >> (8 * (left - 1))));
+}
+
+// Appends one unmasked binary frame.
+inline void append_frame(std::string& out, std::string_view payload) {
+  append_frame_header(out, payload.size());
   out.append(payload);
 }
 

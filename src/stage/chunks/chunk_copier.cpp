@@ -10,6 +10,10 @@ constexpr Window::Limits kWindow{.least_bytes = 256 << 10,
                                  .queue = deadline::kFlowQueue};
 // Enough for what is under way to two members when they fail.
 constexpr Budget::Limits kBudget{.share = 0.1, .most = 2 * kWindow.first_bytes};
+// After a beat with so many chunks, copies wait for the next one and share its packets with the log's
+// entries.
+constexpr Duration kBeat = deadline::kStageBatch;
+constexpr size_t kManyInBeat = 8;
 
 }  // namespace
 
@@ -29,9 +33,20 @@ void ChunkCopier::copy(LogNumber log, const Digest& digest, Bytes chunk, uint32_
   backlog_ += chunk.size();
   budget_.earn(chunk.size() * store_.spares());
   store_.hold(digest, chunk, window_ms * 1ms);
-  copying_.push_back(
-      {log, {++last_number_, digest, std::move(chunk), window_ms}, std::move(done), node_.now()});
-  advance_.set_soon();
+  const Time since = next_start();
+  copying_.push_back({log, {++last_number_, digest, std::move(chunk), window_ms}, std::move(done), since});
+  advance_.set_by(since);
+}
+
+Time ChunkCopier::next_start() {
+  const Time now = node_.now();
+  if (now >= beat_) {
+    many_ = in_beat_ >= kManyInBeat && now < beat_ + kBeat;
+    in_beat_ = 0;
+    beat_ = now + kBeat - now.time_since_epoch() % kBeat;
+  }
+  ++in_beat_;
+  return many_ ? beat_ : now;
 }
 
 // The member may have restarted, and so have lost even what it confirmed.
@@ -65,6 +80,7 @@ void ChunkCopier::advance() {
     if (replica_.leads(copying.log)) copying.done(copying.holders.count() >= store_.spares());
   }
   for (Copying& copying : copying_) {
+    if (copying.since > node_.now()) return advance_.set(copying.since);
     if (!over(copying)) send(copying);
   }
   if (!copying_.empty()) advance_.set_in(deadline::kLateMember / 2);

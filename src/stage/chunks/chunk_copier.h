@@ -28,6 +28,7 @@ class ChunkCopier : public Part {
     LogNumber log = 0;
     CopyChunk message;
     Done done;
+    // When it may leave.
     Time since;
     ChunkStore::Members sent;
     ChunkStore::Members holders;
@@ -35,6 +36,7 @@ class ChunkCopier : public Part {
 
   void take(NodeId from, CopyChunk copy);
   void take(NodeId from, const ChunkHeld& held);
+  Time next_start();
   void advance();
   bool over(const Copying& copying) const;
   void send(Copying& copying);
@@ -45,6 +47,10 @@ class ChunkCopier : public Part {
   std::deque<Copying> copying_;
   uint64_t last_number_ = 0;
   size_t backlog_ = 0;
+  // The end of the present beat, its chunks so far, and whether the last one had many.
+  Time beat_;
+  size_t in_beat_ = 0;
+  bool many_ = false;
   MemberWindows windows_;
   // For copies beyond those that a chunk needs.
   Budget budget_;
