@@ -1,4 +1,5 @@
 // Short segments of real video, plain and chained.
+#include "common/media/h264/backdrop.h"
 #include "common/media/h264/chunk.h"
 #include "common/media/h264/geometry.h"
 #include "common/media/h264/scaler.h"
@@ -149,6 +150,36 @@ TEST_P(Efforts, KeepNothingInAChainOfAHostWhoIsBlankedOrReplaced) {
   };
   for (const bool replaced : {false, true})
     EXPECT_EQ(after({50, 100, 2, 200}, replaced), after({20, 150, 200, 2}, replaced)) << replaced;
+}
+
+TEST_P(Efforts, ShowNewScoresInAChainThoughTheOldOnesLookAlike) {
+  std::vector<Bytes> segments;
+  Clip drawn;
+  Chain chain;
+  for (Index index = 0; index < 4; ++index) {
+    Cut cut = cut_of(kShort, std::vector(6, busy_cut(index, GetParam(), 32).tiles[0].chunk), index);
+    cut.effort = GetParam();
+    cut.header.counts = {1333, 1555, 1000, 1666, 1888, 9000};
+    if (index == 3) cut.header.counts = {1888, 1666, 1888, 1888, 1999, 9888};
+    segments.push_back(mix_on(chain, cut));
+    drawn.push_back(draw_backdrop(cut, kBig.size, {}));
+  }
+  const std::string shown = run_on_file(
+      file_of(segments), "ffmpeg -v error -i $FILE -vf trim=start_frame=22 -frames:v 1 -f rawvideo -");
+  const Rect panel = panel_bounds(kBig.size);
+  int changed = 0;
+  int stale = 0;
+  for (int y = 0; y < panel.height; ++y) {
+    for (int x = 0; x < panel.width; ++x) {
+      const int was = drawn[2].planes[0].row(y)[x];
+      const int due = drawn[3].planes[0].row(y)[x];
+      const int seen = static_cast<uint8_t>(shown.at(y * panel.width + x));
+      if (std::abs(due - was) < 64) continue;
+      ++changed;
+      if (std::abs(seen - was) < std::abs(seen - due)) ++stale;
+    }
+  }
+  EXPECT_LT(stale, changed / 20);
 }
 
 INSTANTIATE_TEST_SUITE_P(H264, Efforts, testing::Values(Effort::lean, Effort::standard, Effort::high));

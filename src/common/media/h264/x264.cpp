@@ -1,5 +1,6 @@
 #include "common/media/h264/x264.h"
 
+#include <algorithm>
 #include <span>
 
 extern "C" {
@@ -14,6 +15,8 @@ namespace {
 
 constexpr int kBt709 = 1;
 constexpr float kSharpOffset = -4;
+// At a coarser one, x264 takes the last frame's 5 for a good enough 6.
+constexpr int kNewTextQuantiser = 30;
 
 // Nothing here may change a fragment's parameter sets with the effort, since viewers pass between efforts.
 void tune(x264_param_t& settings, const Encoding& encoding) {
@@ -68,13 +71,31 @@ int blocks_in(int pixels) { return (pixels + 15) / 16; }
 X264::X264(const Encoding& encoding)
     : encoder_(nullptr, x264_encoder_close),
       offsets_(blocks_in(encoding.width) * blocks_in(encoding.sharp_rows), kSharpOffset) {
+  if (encoding.chained && encoding.sharp_rows > 0)
+    text_ = Picture::allocate(encoding.width, encoding.sharp_rows);
   offsets_.resize(blocks_in(encoding.width) * blocks_in(encoding.height));
   x264_param_t settings = settings_for(encoding);
   encoder_.reset(x264_encoder_open(&settings));
   invariant(encoder_ != nullptr, "x264 takes its settings");
 }
 
+void X264::favour_new_text(const Picture& picture, bool keyframe, int quantiser) {
+  const int columns = blocks_in(text_.width());
+  std::fill_n(offsets_.begin(), columns * blocks_in(text_.height()), kSharpOffset);
+  const float offset = std::min(kSharpOffset, static_cast<float>(kNewTextQuantiser - quantiser));
+  for (int y = 0; y < text_.height() && !keyframe; ++y) {
+    const uint8_t* was = text_.planes[0].row(y);
+    const uint8_t* is = picture.planes[0].row(y);
+    if (std::equal(was, was + text_.width(), is)) continue;
+    for (int x = 0; x < text_.width(); ++x) {
+      if (was[x] != is[x]) offsets_[y / 16 * columns + x / 16] = offset;
+    }
+  }
+  text_.copy_from(picture.part(text_.bounds()));
+}
+
 std::string X264::encode(const Picture& picture, bool keyframe, int quantiser) {
+  if (text_.height() > 0) favour_new_text(picture, keyframe, quantiser);
   x264_picture_t input;
   x264_picture_init(&input);
   input.i_pts = frames_++;

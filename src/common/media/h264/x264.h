@@ -16,9 +16,13 @@ class X264 {
   std::string parameter_sets();
 
  private:
+  void favour_new_text(const Picture& picture, bool keyframe, int quantiser);
+
   std::unique_ptr<x264_t, void (*)(x264_t*)> encoder_;
   // Of the quantiser, for each macroblock, row by row.
   std::vector<float> offsets_;
+  // In a chain, the sharp rows of the last picture.
+  Picture text_;
   int64_t frames_ = 0;
 };
 
