@@ -18,6 +18,10 @@ const RUNS: Record<string, [string, ...string[]]> = {
   "faults and a finale in which every node dies": ["--seed 1 --seconds 26 --viewers 12 --battles 2"],
   "minority faults in cells of 5": ["--seed 2 --seconds 20 --viewers 12 --battles 2 --cell-size 5 --faults minority"],
   "mixer crashes in H.264": ["--seed 3 --seconds 10 --viewers 3 --battles 1 --codec h264 --faults mixer"],
+  "mixer crashes in H.264 chains": [
+    "--seed 3 --seconds 16 --viewers 4 --battles 1 --codec h264 --segment-ms 250 --faults mixer",
+    "chains",
+  ],
   "a mixer outage in H.264": [
     "--seed 3 --outage-s 5 --viewers 3 --battles 1 --codec h264 --drills live-mixer",
     "video",

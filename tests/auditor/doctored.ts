@@ -361,6 +361,13 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
       Object.assign(delivered(record)[0].content.layout, { focus: Focus.bridge }),
     "a repeated segment": (record) => repeat(record, middle(record.all("segment"))),
   },
+  chains: {
+    "a chained segment after a plain one": (record) =>
+      Object.assign(
+        some(delivered(record).find(({ content }) => content.chained && content.cut.index % 8 > 0)?.before),
+        { chained: false },
+      ),
+  },
   resume: {
     "a resumed run that skips": (record) => some(delivered(record).find(({ resumed }) => resumed)).content.cut.index++,
   },

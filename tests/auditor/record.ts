@@ -121,7 +121,7 @@ type Fields = {
     givenUp: Battle;
   };
   content: Segment & { battle: string; hash: string; bytes: number };
-  copy: { battle: string; layout: Layout; index: number; hash: string; mixer: string };
+  copy: { battle: string; layout: Layout; chained: boolean; index: number; hash: string; mixer: string };
   init: { battle: string; size: number | "sound"; data: string };
   dialed: OnLink & { edge: string };
   /** The attempt has ended. */

@@ -32,6 +32,7 @@ export const Tile = { live: 0, held: 1, placeholder: 2, blanked: 3 } as const;
 export const Focus = { grid: 0, leader: 37, bridge: 38, ownRoom: 255 } as const;
 /** Added to a size. */
 export const AUTOMATIC = 128;
+const CHAINED = 64;
 export const NOBODY = 255;
 
 const CODES = `ok malformed unauthorized forbidden unknown_battle unknown_layout unknown_host conflict too_large
@@ -63,6 +64,11 @@ export function layoutName({ focus, size }: Layout): string {
   const name = ["leader", "bridge"][focus - Focus.leader] ?? ["grid", "seat", "pair"][seats.length] + seats.join("-");
   return `${name}.${sizeName(size)}`;
 }
+
+export const formName = ({ layout, chained }: { layout: Layout; chained: boolean }) =>
+  layoutName(layout) + (chained ? ".chain" : "");
+
+export const startsGroup = (index: number, segmentMs: number) => index % Math.floor(2000 / segmentMs) === 0;
 
 export class Writer {
   #parts: Uint8Array[] = [];
@@ -154,7 +160,8 @@ export function readCut(reader: Reader) {
 export function readSegment(data: Buffer, codec: string) {
   const reader = new Reader(data);
   reader.u8();
-  const layout = reader.layout();
+  const { focus, size } = reader.layout();
+  const [layout, chained] = [{ focus, size: size & ~CHAINED }, !!(size & CHAINED)];
   const start = reader.at;
   const cut = readCut(reader);
   const cutChecksum = crc32(data.subarray(start, reader.at));
@@ -163,7 +170,7 @@ export function readSegment(data: Buffer, codec: string) {
   const frames = codec === "synthetic" ? video.list(() => readFrame(video)) : [];
   const fragment = codec === "h264" ? video.data.toString("base64") : "";
   const sound = tracks.find((track) => track.kind === 1)?.data.toString("base64") ?? "";
-  return { layout, cut, cutChecksum, frames, fragment, sound };
+  return { layout, chained, cut, cutChecksum, frames, fragment, sound };
 }
 
 export type Segment = ReturnType<typeof readSegment>;

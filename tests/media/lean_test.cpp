@@ -176,6 +176,32 @@ TEST(Lean, DecodersAgreeOnNoiseAtEveryQp) {
   }
 }
 
+// Stripes and checks put all their energy into a few levels, most of all when they are inverted.
+TEST(Lean, DecodersAgreeOnStripesAtEveryQp) {
+  constexpr Rect kPlace{0, 256, 256, 256};
+  const auto stripes = [](Rect bounds, int inverted) {
+    Picture picture = Picture::allocate(bounds.width, bounds.height);
+    for (const auto& plane : picture.planes) {
+      for (int y = 0; y < plane.height; ++y) {
+        for (int x = 0; x < plane.width; ++x) {
+          const auto bits = static_cast<unsigned>((x & x / 16 & 15) ^ (y & y / 16 & 15));
+          plane.row(y)[x] = std::popcount(bits) % 2 == inverted ? 0 : 255;
+        }
+      }
+    }
+    return picture;
+  };
+  const Clip clip{stripes(kPlace, 0), stripes(kPlace, 1), stripes(kPlace, 0)};
+  for (int qp = lean::kFinestQp; qp <= lean::kCoarsestQp; ++qp) {
+    SCOPED_TRACE(qp);
+    Recording recording(0, qp, false);
+    recording.add(stripes(picture_bounds(0), 0), {{kPlace, clip}}, clip.size(), 1 << 24);
+    recording.expect_both_decoders_to_agree();
+    const NoSimd plain;
+    recording.expect_both_decoders_to_agree();
+  }
+}
+
 TEST(Lean, NeedsNoPanel) {
   Recording recording({.width = 288, .height = 512});
   recording.add(filled(0, kBlack), {{picture_bounds(0), pan(8, 3, -5, 4, 1)}}, 4, 20'000);

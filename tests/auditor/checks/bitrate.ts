@@ -1,5 +1,6 @@
 import { type Check, type History, need, overlaps, type Span } from "../history.ts";
 import type { Entry } from "../record.ts";
+import { startsGroup } from "../wire.ts";
 
 const LONG_MS = 10_000;
 const JITTER_MS = 250;
@@ -89,8 +90,10 @@ export const bitrateChecks: Record<string, Check> = {
   segment_size: {
     run(history, expect) {
       for (const content of history.contents.values()) {
-        const { battle, layout, bytes, at } = content;
-        const limit = 0.95 * history.bytesPerMs(content) * history.media(battle).segment_ms;
+        const { battle, layout, chained, cut, bytes, at } = content;
+        const { segment_ms } = history.media(battle);
+        const share = chained && startsGroup(cut.index, segment_ms) ? 1.5 * 0.95 : 0.95;
+        const limit = share * history.bytesPerMs(content) * segment_ms;
         expect(bytes <= limit, at, { battle, layout, bytes, limit });
       }
     },

@@ -1,6 +1,6 @@
 import { type Check, type Content, groupBy, type History, playsSeasons, same, synthetic } from "../history.ts";
 import type { Entry } from "../record.ts";
-import { bigSeats, Focus, isBridge, layoutName, NOBODY, Tile } from "../wire.ts";
+import { bigSeats, Focus, formName, isBridge, NOBODY, Tile } from "../wire.ts";
 
 const HELD_MS = 2000;
 /** The docs give a chunk's answer no deadline, so this stands for "never". */
@@ -45,8 +45,7 @@ function shownTiles(history: History) {
     );
 }
 
-const address = ({ battle, layout }: Content | Entry<"copy">, index: number) =>
-  `${battle} ${layoutName(layout)} ${index}`;
+const address = (each: Content | Entry<"copy">, index: number) => `${each.battle} ${formName(each)} ${index}`;
 
 /** The check that all copies of each real segment, or of each bridge, agree. */
 const agreement = (bridges: boolean): Check => ({

@@ -8,9 +8,10 @@ import {
   need,
   overlaps,
   playsSeasons,
+  same,
 } from "../history.ts";
 import type { Entry } from "../record.ts";
-import { AUTOMATIC, Flag, Focus, isBridge, isTransient, type Layout } from "../wire.ts";
+import { AUTOMATIC, Flag, Focus, isBridge, isTransient, type Layout, startsGroup } from "../wire.ts";
 
 const JOIN_MS = 2000;
 const ISOLATED_MS = 1500;
@@ -135,6 +136,19 @@ function isStarved(history: History, link: number, from: number, to: number): fa
 export const runChecks: Record<string, Check> = {
   gapless: continuity(() => true),
   resume: { ...continuity(({ resumed }) => resumed), exercised: playsSeasons },
+
+  chains: {
+    applies: (plan) => plan.codec === "h264" && plan.segmentMs < 500,
+    run(history, expect) {
+      for (const { entry, content, before, switched } of deliveries(history)) {
+        const { battle, layout, chained, cut } = content;
+        if (!chained) continue;
+        const linked = before?.chained && same(before.layout, layout);
+        const playable = linked || startsGroup(cut.index, history.media(battle).segment_ms);
+        expect(!!before && !switched && playable, entry.at, { ...entry, layout, cut, before: before?.layout });
+      }
+    },
+  },
 
   auto_size: {
     exercised: (plan) => plan.viewers > plan.battles,

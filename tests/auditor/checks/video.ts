@@ -1,7 +1,7 @@
 // H.264 segments, as ffmpeg decodes them. The geometry and colours are those of docs/media.md.
 import { spawnSync } from "node:child_process";
 import { type Check, type Content, groupBy, type History } from "../history.ts";
-import { isBridge, layoutName } from "../wire.ts";
+import { formName, isBridge } from "../wire.ts";
 import { frameCount } from "./pictures.ts";
 
 const SEAT_COLOURS = [
@@ -56,10 +56,10 @@ export const videoChecks: Record<string, Check> = {
   video: {
     applies: (plan) => plan.codec === "h264",
     run(history, expect) {
-      // A rendition has holes wherever nobody watched it, so this also shows that segments decode alone.
+      // A rendition has holes wherever nobody watched it, so this also shows that plain segments decode alone.
       for (const [key, contents] of groupBy(
         history.contents.values(),
-        ({ battle, layout }) => `${battle} ${layoutName(layout)}`,
+        (content) => `${content.battle} ${formName(content)}`,
       )) {
         const { pixels, complaint } = decode(
           history,

@@ -2,7 +2,7 @@ import { spawn } from "node:child_process";
 import { setTimeout as sleep } from "node:timers/promises";
 import { binary } from "../binary.ts";
 import { type Ballot, now, type Spec } from "../record.ts";
-import { bigSeats, Focus, isBridge, type Layout, layoutName, message, sizeName, Type } from "../wire.ts";
+import { bigSeats, Focus, formName, isBridge, type Layout, message, sizeName, Type } from "../wire.ts";
 import { hostId, postVote, sendBulk } from "./backend.ts";
 import { Host } from "./host.ts";
 import { probeDirectory, probeHls, probeRefusals, probeSocket } from "./probes.ts";
@@ -211,20 +211,24 @@ export class Contest {
       await sleep(700);
       const seen = this.#random.pick(session.recent.filter((item) => item.battle === battle));
       if (!seen) continue;
-      const { layout, cut } = seen.segment;
-      if (session.plan.codec === "h264" && !isBridge(seen.segment)) await probeHls(session, battle, seen.segment);
-      await Promise.all([layout, { ...layout, focus: Focus.bridge }].map((each) => this.#remake(each, cut.index)));
+      const { layout, chained, cut } = seen.segment;
+      if (session.plan.codec === "h264" && !isBridge(seen.segment) && !chained)
+        await probeHls(session, battle, seen.segment);
+      await Promise.all([
+        this.#remake(layout, cut.index, chained),
+        this.#remake({ ...layout, focus: Focus.bridge }, cut.index),
+      ]);
     }
   }
 
-  async #remake(layout: Layout, index: number) {
+  async #remake(layout: Layout, index: number, chained = false) {
     const { session, battle } = this;
     for (const rank of [0, 1]) {
-      const path = `battles/${battle}/segments/${layoutName(layout)}/${index}?mixer=${rank}`;
+      const path = `battles/${battle}/segments/${formName({ layout, chained })}/${index}?mixer=${rank}`;
       const { status, headers, data } = await session.request("GET", path, undefined, undefined, 100);
       if (status !== 200) continue;
       const mixer = headers.get("Duelcast-Mixer") ?? "";
-      session.record.add("copy", { battle, layout, index, hash: session.keep(battle, data), mixer });
+      session.record.add("copy", { battle, layout, chained, index, hash: session.keep(battle, data), mixer });
     }
   }
 

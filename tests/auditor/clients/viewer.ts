@@ -62,6 +62,7 @@ export class Viewer {
       segment: () => this.#recordArrival("segment"),
       ended: () => this.#moveOn(),
     });
+    this.#web.takesChains = session.plan.codec === "h264";
     this.#pulse = setInterval(() => this.#act(), this.#random.between(150, 250));
   }
 
