@@ -87,3 +87,13 @@ where it had sent 0.15. We take that for the roster: an edge reports every name 
 | The product's | About 100 closes of one stage member were 4 to 22 s late, most of them waiting for quiet after a loss. Probably that machine's edges were lost and found again and again | Have an edge that keeps being lost give up its last viewers |
 
 Six other machines lost 3 to 4 cores for a few seconds before the first fault. They handed on their viewers and recovered, but one of those spells cost 2,650 bridges.
+
+## The fourth run
+
+Does the thinner roster bring the cold taps under 1 s? Only a battle of this size fills a link with its names.
+
+fa3e8f1d, for 26 core-hours. `top-battle-machines.toml`, unscaled, **failed only on [the final](late-finals.md), at 6.39 s.** Every final showed within 1.56 s of the close as it came, and no promise broke.
+Joins fell to 0.68 s and cold taps to 0.84 s. Hit taps showed in 0.80 s, and 30.4 million votes were exact and answered in 0.43 s, at 16,969 viewers a core. Five machines were short of CPU in the finale.
+That is one run, on other machines than the last, so it does not show how much of the gain is the roster's.
+
+The whole peak was not tried, since its quarter fails.
