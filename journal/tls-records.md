@@ -70,3 +70,18 @@ of its queues, and the kernel does not say whose they are.
 
 - We expected copies on the links to be next, as `memmove` had 10% of the TLS peak. Over a third of that was page faults: the allocator gave memory back between two cuts.
 - The benchmarks' viewers took the roster's pings for messages, and a run failed when one began like a segment. They now answer them.
+
+## A review
+
+A model that wrote none of this read it against sections 4.6, 5, 6 and 7 of RFC 8446. **It ran nothing**, so trials with malformed input on real nodes, and `policed-phones.toml` with TLS, are not part of it.
+
+It found no hole. Each new secret resets its count of records, and the server's ticket is counted before the handover. A record is sealed once, and what the socket does not take is kept as ciphertext, so no nonce is used twice.
+Padding, sizes, alerts, split handshake messages and key updates follow the RFC. These remain:
+
+- Ticket keys do not change with time. TLS 1.3's last as long as the node secret. TLS 1.2's last as long as the process, whose memory therefore opens all its recorded TLS 1.2 sessions that had tickets.
+- Each resumption earns a new ticket, without the limit on the total that 4.6.1 recommends.
+- A thread's last AES tables are not wiped when their connection ends. A TLS 1.3 session that stays with OpenSSL keeps its first traffic secrets until it ends, also after key updates.
+- Nothing limits a peer's key updates, which cost three HMACs for 27 bytes, or its empty records.
+
+It also found a flaw in the generator that may explain the TLS peak's bridges. A slow viewer reads once every 40 ms, and with TLS a read stops at the end of a record. So it loses the rest of that turn's bytes, and nearly a whole turn
+for a small message, while the check believes that it has its full speed. The peak has about 24 slow viewers at 0.0003. A run with `slow_share = 0` would test this guess.
