@@ -91,7 +91,7 @@ TEST_F(FleetCommand, AWantedLoadSizesEveryRoleUnlessACountIsGiven) {
   EXPECT_GT(fleet->with_role(Role::mixer).size(), 100);
   const size_t homes = fleet->with_role(Role::edge).size();
   EXPECT_EQ(fleet->with_role(Role::tally).size(), 5 * ((homes + 15) / 16));
-  EXPECT_EQ(fleet->with_role(Role::stage).size(), 5 * ((homes + 7) / 8));
+  EXPECT_EQ(fleet->with_role(Role::stage).size(), 5 * (homes / 5));
 }
 
 TEST_F(FleetCommand, FieldCaseTheSampleFleetHasTheThreadsForRealVideo) {

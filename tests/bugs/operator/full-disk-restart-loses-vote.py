@@ -18,7 +18,8 @@ def case(fleet):
     if not gifts_count(20):
         raise CannotRun("gifts do not count without m3")
     subprocess.run(f"cat /dev/zero > {m1.data}/fill", shell=True, capture_output=True)
-    need(lambda: "stage0 has a failing disk" in fleet.status().stdout, "the disk is reported as failing", 60)
+    stage = m1.nodes("stage")[0]["name"]
+    need(lambda: f"{stage} has a failing disk" in fleet.status().stdout, "the disk is reported as failing", 60)
     if CONTROL:
         os.remove(f"{m1.data}/fill")
         need(lambda: gifts_count(5), "gifts count again")
