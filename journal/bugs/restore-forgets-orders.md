@@ -7,3 +7,4 @@
 - **Not tried:** taking the spill back from the lanes, which would keep that battle exact.
 - **Tests:** `Restored.TheVotesOfAForgottenGuestGoToNoOther`, `Restored/RestoredRemoval.*`, `tests/bugs/operator/restore-forgets-spill.py` and `restore-calls-capped-exact.py`.
 - **Cost:** a few bytes for each such battle when a leader begins. It replaces the round trip that asked for expired battles.
+- **The tests' set-up broke** when the planner gave each home a stage member. Two machines got two stage cells, and the tally's machine was backed up first. A battle on that machine came back as `exact [0, 0]` (two runs of two): no backup of its cells had a gift, so it reopened, as the manual says. On the other machine it passed without testing anything (two of two). The rig now asks for one stage cell, and refuses to run unless each tally cell has a later backup than the stage.

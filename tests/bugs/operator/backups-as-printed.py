@@ -33,7 +33,9 @@ def case(fleet):
         return {f"{read.get('outcome')} {points(read)}" for read in reads}
 
     # The machine without a stage member comes last, so the tally's backup is newer than the stage's.
-    order = sorted(machines, key=lambda machine: not machine.nodes("stage"), reverse=CONTROL)
+    order = fleet.stage_first()
+    if CONTROL:
+        order.reverse()
     played = []
     for machine in order:
         played += [play(), play()]

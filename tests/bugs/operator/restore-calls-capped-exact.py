@@ -12,7 +12,7 @@ def case(fleet):
     fleet.set(tally_vote_ids=20000)
     fleet.up()
     battle = fleet.battle()
-    order = sorted(machines, key=lambda machine: not machine.nodes("stage"))
+    order = fleet.stage_first()
     for machine in order:
         if machine is order[0 if CONTROL else 1]:
             fleet.gifts(battle, 13000, points=1, batch=1000)

@@ -15,7 +15,7 @@ def case(fleet):
     fleet.up()
     battle = fleet.battle()
     fleet.gift(battle, 7, "b")
-    order = sorted(machines, key=lambda machine: not machine.nodes("stage"))
+    order = fleet.stage_first()
     for machine in order:
         if machine is order[0 if CONTROL else 1]:
             fleet.gifts(battle, 20000, points=1, batch=1000)

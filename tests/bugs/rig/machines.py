@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 
+from .case import CannotRun
 from .fleet import Fleet, replace
 from .node import entries_of, launch, metric
 
@@ -41,10 +42,20 @@ class MachineFleet(Fleet):
     turn = 0
 
     def plan(self, count, size, *options, logs=1):
+        """It has one stage cell, so a case knows which machines hold its battle."""
         self.machines = [Machine(self, n) for n in range(1, count + 1)]
         each = ["--edges", count, "--relays", count, "--mixers", count]
-        self.plan_on(count, "--cell-size", size, "--shards", logs, "--lanes", logs, *each, *options)
+        cells = ["--cell-size", size, "--stage-cells", 1, "--shards", logs, "--lanes", logs]
+        self.plan_on(count, *cells, *each, *options)
         return self.machines
+
+    def stage_first(self):
+        """An order of backups that leaves each tally cell a newer one than any of the stage's."""
+        others = [machine for machine in self.machines if not machine.nodes("stage")]
+        newer = {entry["cell"] for machine in others for entry in machine.nodes("tally")}
+        if newer != {node.entry["cell"] for node in self.tallies}:
+            raise CannotRun("a tally cell has no member apart from the stage's machines")
+        return [machine for machine in self.machines if machine not in others] + others
 
     def tell(self):
         for machine in self.machines:
