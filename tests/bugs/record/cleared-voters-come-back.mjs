@@ -8,7 +8,11 @@ import("./lab.mjs").then(({ main, client, newId, now, range, request, sleep, Soc
       const ask = (method, what, body, edge = 0) =>
         request(`${cluster.urls[edge]}/v1/battles/${id}/${what}${query}`, { method, token, body, from, ms: 1000 });
       return {
-        signOff: () => control || ask("POST", "sign-off"),
+        async signOff() {
+          if (control) return;
+          const { status } = await ask("POST", "sign-off");
+          if (status !== (query ? 200 : 400)) throw new Error(`a sign-off with the query "${query}" got ${status}`);
+        },
         open: (edge) => ask("GET", "hls/seat0.portrait1.m3u8", undefined, edge),
         async vote(edge) {
           for (const body = { id: newId(), host: "ana" }; ; await sleep(200)) {

@@ -6,7 +6,7 @@ Promise.all([import("./lab.mjs"), import("./http.mjs")]).then(([{ main, now, ran
     const { cluster, create, control } = lab;
     const battle = await create({ voting_s: 8, result_s: 30 }),
       zero = battle.created_ms + 8000,
-      { vote, signOff, judge } = overHttp(lab, battle),
+      { vote, signOff, judge } = overHttp(lab, battle, { signsOff: true }),
       votes = [];
     setInterval(() => now() < zero - 500 && votes.push(...range(18).map(vote)), 500);
     await sleep(zero - 2000 - now());

@@ -3,11 +3,13 @@ import { newId, request, sleep, until } from "./lab.mjs";
 
 export const VIEWERS = "127.3.0.1";
 
-export function overHttp({ cluster, call }, battle) {
+// One that `signsOff` names its visits. Any other is like the clients of 0.8.0, which know of neither.
+export function overHttp({ cluster, call }, battle, { signsOff = false } = {}) {
   const tokenOf = (n) => cluster.token({ role: "viewer", battle: battle.id, sub: `v${n}` });
   const visits = newId();
+  const queryOf = (n) => (signsOff ? `?visit=${visits}${n}` : "");
   const urlOf = (n, what, edge = n) =>
-    `${cluster.urls[edge % cluster.urls.length]}/v1/battles/${battle.id}/${what}?visit=${visits}${n}`;
+    `${cluster.urls[edge % cluster.urls.length]}/v1/battles/${battle.id}/${what}${queryOf(n)}`;
   let polls = 0;
   return {
     // Viewer n sends one vote to the edges in turn, until it has a verdict.

@@ -6,7 +6,7 @@ Promise.all([import("./lab.mjs"), import("./http.mjs")]).then(([{ main, now, ran
     const { cluster, create, control } = lab;
     const battle = await create({ voting_s: 24, result_s: 30, media: { codec: "h264" } }),
       zero = battle.created_ms + 24000,
-      { vote, play, signOff, judge } = overHttp(lab, battle);
+      { vote, play, signOff, judge } = overHttp(lab, battle, { signsOff: true });
     for (const n of range(18)) play(n);
     if (!control) play(18, "127.3.0.2");
     await sleep(zero - 8000 - now());
