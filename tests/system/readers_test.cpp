@@ -100,5 +100,24 @@ TEST_F(RealReaders, OneThatStopsAndOneAtHalfRateCostTheOtherNinetyEightNothing) 
   }
 }
 
+// A turn's bytes are then just short of a record.
+TEST_F(RealReaders, OneWithAQuarterToSpareKeepsUpOverTls) {
+  options.own_tls = true;
+  start();
+  gateway.network().tls().load_verify_file(cluster->file().client_tls.value().cert);
+  const BattleId battle = create_battle();
+  const std::string token = tools::own_token(cluster->file().secrets.keys, battle);
+  const client::Edges edges = gateway.find_edges(battle, token);
+  Reader fast(gateway, token, edges);
+  Reader limited(gateway, tools::own_token(cluster->file().secrets.keys, battle), edges);
+  for (Reader* reader : {&fast, &limited}) reader->viewer.join(client::steady_now(), battle, kThick, {});
+  ASSERT_TRUE(await([&] { return fast.indexes.size() > 4 && limited.indexes.size() > 4; }));
+
+  limited.socket.limit_reading(kThickBytesPerS * 5 / 4);
+  const Index first = fast.indexes.back();
+  ASSERT_TRUE(await([&] { return fast.indexes.back() >= first + 32; }));
+  EXPECT_GE(limited.indexes.back() + 3, fast.indexes.back());
+}
+
 }  // namespace
 }  // namespace duelcast::test
