@@ -51,6 +51,6 @@ Only the chosen options were built. The others lost on paper.
 
 - Two stories of `LateUpstreams` miss limits that were set for 500 ms when they are played with `DUELCAST_SEGMENT_MS=250`, with or without chains. Stalled edges cause 16 to 33 requests to mixers where 10 are allowed.
   And a battle is mostly not back on its first mixer 5 s after that reaches the stage again, for a reason that was not found.
-- The simulator's stories about capacity, pressure and counts of segments are played only at 500 ms.
+- [Two stories of slow mixers miss too](fault-checks.md#stories-at-250-ms). The simulator's stories about shedding, full links and counts of segments are played only at 500 ms.
 - At 250 ms, a synthetic bridge on the lowest rung is 1.4 times as large as an H.264 one, so load runs overstate the way back to live.
 - A segment's frames share its duration evenly. At 30 frames a second they last 36 and 31 ms in turns.

@@ -444,3 +444,35 @@ This review is model-made, by a model that wrote none of the changes.
 | The simulator marks a viewer who resent votes and then stalled as a silent voter | Right. The witness does so for the battles that it follows, and a resent vote makes a voter in another. It allows only a count of unheard voters that is too high, and only if no final had been read. No check of 0.8.0 is touched. Like every silence, it lifts that bound for the whole battle, not by one voter |
 | `early-gift-behind-nginx.py` | Stricter. It pins both answers and the points, before and after the close. It waits 15 s for the answer and 30 s for the final, where it gave them 8 s and 10 s and did not judge either wait |
 | The story of `gift-lists-hold-up-cuts.py` moved to `gift_lists.py` | The same seed, load and verdict |
+
+## A review of the tests that changed with chains and matches
+
+This review is model-made, by a model that wrote none of the changes since `cd9f107b`.
+
+| Change | Verdict |
+|---|---|
+| `UnderPressure.NoNumberOfBadLinks*` allows a first vote 190 ms, not 100, and a second 100 | As strict about pooling: with an edge planted to pool that viewer, all ten of its checks fail, at both lengths. Eased about the wait, so the old test is back as a known bug |
+| `Staging.AHomeUsesAllItsMembers*` lets 0.15 of the battles be led elsewhere | Eased from 0.10 before its first commit. That bound is back as a known bug |
+| The ingest's test no longer has a clock that rests or drifts | The fix is right, as no node can tell those from a lag. But two demands were dropped, and both are back as known bugs |
+| The noisy chain keeps its bound only under budgets that the product does not give | Eased: under the real ones, all but the first segment could freeze. The old bound is back on those. The high effort meets it, and for the others it is a known bug |
+| `Steering.ASmallPicture*` counts 1 and 2 restarts, not 0 and 1 | As strict. The counts are exact, the first loss now brings BBR in, and only the tested rule gives the second |
+| `Door.APlatformRunsABattle*` begins in a lobby, and expects 298.5 s left | Stricter. Every old check stays, and the half second is the time that it adds |
+| "Takes no body" is asked of `start`, not `close` | As strict. `close` now takes a body, and must still refuse the old one |
+
+The simulator's viewer without reports had begun to send them: it dropped a Join's last byte, which is now about chains. It clears the field instead, and its known bug still shows.
+
+### Stories at 250 ms
+
+| Stories that failed with `DUELCAST_SEGMENT_MS=250` | Why | Now |
+|---|---|---|
+| `UnderPressure.ViewersPool*` and `PacketsLost*`, `AmongNeighbours.OneMoment*`, `EdgesBusyWithVotes.PoolThem*` | Their 2.7 writes a second are two segments and 0.7. They had 3.7 to 4.3 | They allow the segments and 0.7, and pass |
+| `ASlowMixer.KeepsItsRenditions*`, `AStoppingNode.HandsOnAll*` | They counted subscriptions while viewers were entering chains | They first let those settle, and pass |
+| `Delivery.ARushFillsSlowEdges*` | Its 4,000 viewers count on two sends a second. 2,581 got in, and none was late | Played only at 500 ms |
+| `SlowThreads.MakeAMixerHandOn*` | Its load counted on 500 ms. With that mended it still breaks `gapless`: 190 bridges, and waits of 2.3 s even after the first 4 s | A known bug |
+| `ASlowMixer.HandsOnRenditionsAFew*` | Once settled, the mixer keeps 10 of 60 subscriptions, where it must keep over 20. No promise breaks | A known bug |
+| `LateUpstreams.FieldCase*` and `EdgesWhoseOwnNetworksStall*` | The battle is not back on its mixer on 2 of 3 seeds. Mixers get 30 to 33 requests, where 10 are allowed. No promise breaks | Known bugs |
+
+No bound or workload changed at 500 ms. The causes of these known bugs were not traced.
+
+`BackToLive.ALongRoundTripNeedsNoBridges` had failed now and then at 250 ms, and an older build did on 1 of 10 seeds. At `0d0445c4`, both of its cases at 250 ms pass on 60 of 60 seeds.
+The cure is probably `80a2ee6f`, which times pictures by the player's buffer. That was not bisected.

@@ -53,7 +53,8 @@ foreach(seeds 1-31 32-62 63-93 94-124)
 endforeach()
 
 # Most stories count in segments of 500 ms. Those that hold for any length are also played at the default, with chains.
-set(chained_suites Partitions Disks Hosts Starved Story Recovery Return Flapping Hiccups Authority BlastRadius)
+set(chained_suites Partitions Disks Hosts Starved Story Recovery Return Flapping Hiccups Authority BlastRadius
+  LateUpstreams Capacity ASlowEdge EdgesBusyWithVotes ASlowMixer SlowThreads AStoppingNode UnderPressure AmongNeighbours)
 list(TRANSFORM chained_suites REPLACE ".+" "*\\0.*")
 list(JOIN chained_suites : chained_filter)
 if(NOT DUELCAST_SANITIZE)

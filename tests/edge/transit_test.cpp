@@ -275,6 +275,18 @@ TEST_P(ReportingPath, ChainsKeepTheCapThroughJitterAndLossesAndOnNearPathsThroug
   }
 }
 
+TEST(Transit, AChainKeepsTheCapThroughTheSameDelaysWithoutReports) {
+  constexpr Kind kKind = Kind::without_reports;
+  std::string excesses;
+  for (uint32_t seed = 0; seed < 100; ++seed) {
+    for (const auto& excess : {excess_of_chain(kKind, seed % 5 * 80ms, 190, false, seed),
+                               excess_of_chain(kKind, seed % 5 * 80ms, 250 << seed % 4, true, seed),
+                               excess_of_chain(kKind, seed % 3 * 80ms, 250 << seed % 4, false, seed)})
+      excesses += excess.value_or("");
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(excesses, ""), "bytes came in");
+}
+
 // The next segment has left before the edge can know of the delay.
 TEST(Transit, AChainKeepsTheCapThroughASuddenDelayOnAFarPath) {
   Path path(480ms, Kind::direct, kChained);

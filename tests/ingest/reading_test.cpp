@@ -3,6 +3,7 @@
 
 #include "ingest/media/ages.h"
 #include "ingest/media/source.h"
+#include "support/known_bug.h"
 #include "support/system.h"
 
 namespace duelcast::ingest {
@@ -99,6 +100,15 @@ TEST_F(ArrivalsTest, AClockThatIsSetMakesNoPacketOld) {
     const auto strays = [&](Duration made) { return made % 5s == 1s ? made + change : made; };
     EXPECT_LT(std::ranges::max(errors(0s, at_once, strays)), 100ms) << change / 1s;
   }
+}
+
+// Both look just like a lag, and are taken for one so that no break is aired.
+TEST_F(ArrivalsTest, AClockThatRestsOrDriftsMakesNoPacketOldForLong) {
+  const auto at_once = [](Duration made) { return made; };
+  const auto rests = [](Duration made) { return made - std::clamp<Duration>(made - 5s, 0s, 20s); };
+  const auto drifts = [](Duration made) { return made - made / 200; };
+  EXPECT_KNOWN_BUG(EXPECT_LT(std::ranges::max(errors(30s, at_once, rests)), 100ms), "rests");
+  EXPECT_KNOWN_BUG(EXPECT_LT(std::ranges::max(errors(0s, at_once, drifts)), 100ms), "drifts");
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "common/media/h264/geometry.h"
 #include "common/media/h264/scaler.h"
 #include "common/media/tracks.h"
+#include "support/known_bug.h"
 #include "video.h"
 
 namespace duelcast::h264 {
@@ -119,8 +120,15 @@ TEST_P(Efforts, KeepAChainUnderItsCapThroughSuddenNoise) {
     EXPECT_LE(wire::encode(tracks).size(), budget);
     segments.emplace_back(wire::encode(Segment::kType, kBig.chain(), cut->header, tracks));
   }
-  EXPECT_THAT(wrong_frames(real_segments), testing::Each(testing::Ge(7)));
-  EXPECT_THAT(wrong_frames(segments), testing::Each(testing::AllOf(testing::Ge(15), testing::Lt(52))));
+  const auto only_mid_group = testing::Each(testing::AllOf(testing::Ge(15), testing::Lt(52)));
+  const std::vector<size_t> frozen = wrong_frames(real_segments);
+  EXPECT_THAT(frozen, testing::Each(testing::Ge(7)));
+  EXPECT_THAT(wrong_frames(segments), only_mid_group);
+  if (GetParam() == Effort::high) {
+    EXPECT_THAT(frozen, only_mid_group);
+  } else {
+    EXPECT_KNOWN_BUG(EXPECT_THAT(frozen, only_mid_group), "frozen");
+  }
 }
 
 // At a coarse quantiser, a frame that goes on from her picture keeps its outlines.

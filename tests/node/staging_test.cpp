@@ -5,6 +5,7 @@
 #include "contracts/placement/homes.h"
 #include "fleet/fleet_plan.h"
 #include "runtime/log/preference.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -75,13 +76,16 @@ TEST(Staging, HomesWithoutAMemberEvenOutTheCells) {
 }
 
 TEST(Staging, AHomeUsesAllItsMembersAndOverloadsNone) {
+  double most_away = 0;
   for (const size_t cells : {9, 14, 16, 50}) {
     const Spread spread(planned(40, 0, 61, cells));
     EXPECT_EQ(spread.held.size(), cells);
     // Half of these machines are home to twice as many battles as the others.
     EXPECT_LT(spread.away, 0.15) << cells;
     EXPECT_LT(spread.busiest_cell, 1.55) << cells;
+    most_away = std::max(most_away, spread.away);
   }
+  EXPECT_KNOWN_BUG(EXPECT_LT(most_away, 0.10), "most_away");
 }
 
 TEST(Staging, WhatDrainsIsNobodysOwn) {

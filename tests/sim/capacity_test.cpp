@@ -1,5 +1,6 @@
 // Nodes that are short of CPU while others have room, and fleets that are short as a whole.
 #include "contracts/model/deadlines.h"
+#include "sim/chain_bugs.h"
 #include "sim/delivery.h"
 #include "support/known_bug.h"
 
@@ -36,6 +37,11 @@ class Capacity : public Delivery {
     waits_[id].turn->set_by(node.now() + 10ms);
   }
 
+  // A viewer's way into a chain takes a second subscription for a while.
+  void settle_on_chains() {
+    if (thin_battle().media.has_chains()) cluster->run_for(10s);
+  }
+
   Hardware& hardware(NodeId id) { return cluster->sim().hardware(id); }
   double metric(NodeId id, const std::string& name) { return cluster->sim().node(id).metrics().value(name); }
 
@@ -54,6 +60,8 @@ class Capacity : public Delivery {
     waits_.clear();
     Delivery::TearDown();
   }
+
+  const Duration period = thin_battle().media.segment();
 
  private:
   struct Wait {
@@ -202,7 +210,7 @@ class EdgesBusyWithVotes : public Capacity {
     make_busy(cluster->with_role(Role::edge), 0.85);
     for (SimViewer* viewer : people) viewer->line().on_written = [this](size_t /*bytes*/) { ++writes_; };
     cluster->run_for(1s);
-    EXPECT_GT(writes_each_per_s(), 4);
+    EXPECT_GT(writes_each_per_s(), lone_writes);
   }
 
   void TearDown() override {
@@ -219,6 +227,9 @@ class EdgesBusyWithVotes : public Capacity {
   }
 
   std::vector<SimViewer*> people;
+  // One for each segment, and a few besides.
+  const double pooled_writes = 1.0s / period + 0.7;
+  const double lone_writes = std::max(4.0, pooled_writes);
 
  private:
   void vote() {
@@ -234,7 +245,7 @@ class EdgesBusyWithVotes : public Capacity {
 TEST_F(EdgesBusyWithVotes, PoolThemForADeadEdgesViewers) {
   cluster->crash(node_id("edge0"));
   EXPECT_LT(longest_wait(people, 2s), 1500ms);
-  EXPECT_LT(writes_each_per_s(), 2.7);
+  EXPECT_LT(writes_each_per_s(), pooled_writes);
   EXPECT_LT(longest_wait(people, 1s), 1500ms);
   for (const char* name : {"edge1", "edge2"})
     EXPECT_LT(cluster->sim().node(node_id(name)).cpu().share(), 0.85);
@@ -247,7 +258,7 @@ TEST_F(EdgesBusyWithVotes, PoolNothingForAFewWhoResume) {
     cluster->run_for(2s);
   }
   EXPECT_GT(cluster->sim().node(node_id("edge0")).cpu().share(), 0.8);
-  EXPECT_GT(writes_each_per_s(), 4);
+  EXPECT_GT(writes_each_per_s(), lone_writes);
 }
 
 class ASlowMixer : public Capacity {
@@ -258,6 +269,7 @@ class ASlowMixer : public Capacity {
     start({.edges = 2, .relays = 0, .mixers = 3, .stage_cells = 1, .tally_cells = 1});
     for (size_t i = 0; i < size_t{2} * kLayouts; ++i)
       people.push_back(&cluster->join(battle, {static_cast<Focus>(i / 2), 0}, i % 2));
+    settle_on_chains();
     victim = cluster->busiest(Role::mixer, battle);
     ASSERT_EQ(metric(victim, "subscriptions"), people.size());
   }
@@ -269,9 +281,11 @@ class ASlowMixer : public Capacity {
 TEST_F(ASlowMixer, HandsOnRenditionsAFewAtATimeAndGetsThemBack) {
   slow({victim}, 1.05);
   EXPECT_LT(longest_wait(people, 10s), 800ms);
-  EXPECT_THAT(metric(victim, "subscriptions"), testing::AllOf(testing::Gt(20), testing::Lt(50)));
+  const double kept = metric(victim, "subscriptions");
+  EXPECT_LT(kept, 50);
+  expect_except_with_chains([&] { EXPECT_GT(kept, 20); }, "kept");
   EXPECT_FALSE(cluster->sim().node(victim).cpu().is_short());
-  EXPECT_LE(growth(Role::mixer, kMixed, [&] { cluster->run_for(5s); }), 10 * kLayouts);
+  EXPECT_LE(growth(Role::mixer, kMixed, [&] { cluster->run_for(5s); }), 5s / period * kLayouts);
 
   hardware(victim).slowness = 0;
   EXPECT_LT(longest_wait(people, 50s), 800ms);
@@ -300,8 +314,9 @@ class SlowThreads : public Capacity {
     std::vector<SimViewer*> people(20);
     for (size_t i = 0; i < people.size(); ++i)
       people[i] = &cluster->join(battle, {static_cast<Focus>(i), 0}, i % 2);
+    settle_on_chains();
     const NodeId victim = cluster->busiest(Role::mixer, battle);
-    const auto work = Duration(500ms) * 10 / pictures / static_cast<int>(metric(victim, "subscriptions"));
+    const auto work = period * 10 / pictures / static_cast<int>(metric(victim, "subscriptions"));
     cluster->sim().work_time = [=](NodeId id, Workers workers) {
       return id == victim && workers == Workers::mixing ? work : 1ms;
     };
@@ -315,7 +330,9 @@ class SlowThreads : public Capacity {
   void TearDown() override {}
 };
 
-TEST_F(SlowThreads, MakeAMixerHandOnRenditionsBeforeAnyPictureIsLost) { expect_no_loss_with_time_for(7); }
+TEST_F(SlowThreads, MakeAMixerHandOnRenditionsBeforeAnyPictureIsLost) {
+  expect_except_with_chains([&] { expect_no_loss_with_time_for(7); }, "was sent a bridge");
+}
 
 TEST_F(SlowThreads, LoseNoPictureThoughTheySlowDownByMore) {
   EXPECT_KNOWN_BUG(expect_no_loss_with_time_for(6), "was sent a bridge");
@@ -340,6 +357,7 @@ class AStoppingNode : public Capacity, public testing::WithParamInterface<Role> 
     start({.edges = 8, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
     for (size_t i = 0; i < 80; ++i)
       people.push_back(&cluster->join(battle, {static_cast<Focus>(i / 8), 0}, i % 8));
+    settle_on_chains();
     victim = cluster->busiest(GetParam(), battle);
   }
   bool drained() { return std::ranges::all_of(cluster->sim().node(victim).parts(), &Part::drained); }

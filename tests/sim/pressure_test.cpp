@@ -59,13 +59,15 @@ class UnderPressure : public testing::Test {
   BattleId battle = cluster.create(thin_battle(2));
   std::vector<SimViewer*> people;
   double writes = 0;
+  // One for each segment, and a few besides.
+  const double pooled_writes = 1.0s / thin_battle().media.segment() + 0.7;
 };
 
 TEST_F(UnderPressure, ViewersPoolTheirVotesAndStayUntilItHasPassed) {
   EXPECT_GT(writes_while_late_by(0ms), 6);
   writes_while_late_by(130ms);
   writes_while_late_by(130ms);
-  EXPECT_LT(writes_while_late_by(130ms), 2.7);
+  EXPECT_LT(writes_while_late_by(130ms), pooled_writes);
   finale(11s);
   EXPECT_GT(writes_while_late_by(0ms), 6);
 }
@@ -76,7 +78,7 @@ TEST_F(UnderPressure, PacketsLostOnAllConnectionsPoolTheVotesButAFewBadLinksDoNo
   // At each phase of a segment, so that every viewer loses one.
   for (int turn = 0; turn < 4; ++turn) lose_packets_of(kViewers, 475ms);
   finale(500ms);
-  EXPECT_LT(writes_while_late_by(0ms), 2.7);
+  EXPECT_LT(writes_while_late_by(0ms), pooled_writes);
   finale(11s);
   EXPECT_GT(writes_while_late_by(0ms), 6);
 }
@@ -92,6 +94,18 @@ TEST_F(UnderPressure, NoNumberOfBadLinksPoolsTheVotesOfAGoodOne) {
       EXPECT_TRUE(healthy.answers.contains(id));
     }
   }
+}
+
+TEST_F(UnderPressure, AGoodLinksAnswersAreAsQuickInARush) {
+  SimViewer& healthy = *people.back();
+  int late = 0;
+  for (int turn = 0; turn < 5; ++turn) {
+    lose_packets_of(kViewers - 1);
+    const VoteId id = healthy.vote(0);
+    cluster.run_for(100ms);
+    late += healthy.answers.contains(id) ? 0 : 1;
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(late, 0), "late");
 }
 
 class AmongNeighbours : public UnderPressure {
@@ -111,7 +125,7 @@ TEST_F(AmongNeighbours, OneMomentOfLossOnItsOwnLinkPoolsTheVotesButNoneOnAPeersD
   EXPECT_GT(writes_while_late_by(0ms), 6);
   finale(5s);
   lose_packets_at(edge);
-  EXPECT_LT(writes_while_late_by(0ms), 2.7);
+  EXPECT_LT(writes_while_late_by(0ms), pooled_writes);
 }
 
 TEST_F(AmongNeighbours, ALastingLagOnLinksWithRoomPoolsNoVotes) {

@@ -4,6 +4,7 @@
 #include "contracts/messages/delivery.h"
 #include "contracts/messages/stage.h"
 #include "contracts/placement/homes.h"
+#include "sim/chain_bugs.h"
 #include "sim/live_battle.h"
 
 namespace duelcast::test {
@@ -92,7 +93,7 @@ TEST_P(LateUpstreams, FieldCaseAMixerCannotReachTheStage) {
   part(mixer, Role::stage, false);
   cluster->run_for(5s);
   EXPECT_EQ(cluster->total(Role::edge, "segments_late_total"), 0);
-  EXPECT_EQ(cluster->busiest(Role::mixer, battle), mixer);
+  expect_except_with_chains([&] { EXPECT_EQ(cluster->busiest(Role::mixer, battle), mixer); }, "busiest");
   EXPECT_LT(mixed_per_watched(), 1.05);
 }
 
@@ -151,7 +152,8 @@ TEST_P(LateUpstreams, EdgesWhoseOwnNetworksStallStayWhereTheyAre) {
     cluster->run_for(2s);
   }
   EXPECT_LE(moves(), 5);
-  EXPECT_LE(cluster->total(Role::mixer, "origin_requests_total") - requests, 10);
+  const double new_requests = cluster->total(Role::mixer, "origin_requests_total") - requests;
+  expect_except_with_chains([&] { EXPECT_LE(new_requests, 10); }, "new_requests");
 }
 
 TEST_P(LateUpstreams, StreamsStayWhileAllMixersAreFrozen) {
