@@ -486,10 +486,15 @@ TEST(Reports, AFastPathSendsOneForSixteenSegmentsAndASlowOneForEach) {
   EXPECT_EQ(reports_in(32s), 4);
 }
 
+Media thin(Media media) {
+  media.rung_bits_per_s = {10'000, 15'000, 20'000, 40'000};
+  return media;
+}
+
 TEST(Reports, SmallSegmentsAreEachReportedOnANarrowLinkButNotByABusyClient) {
   for (const bool narrow : {true, false}) {
     std::mt19937 random(1);
-    Path path(0ms, Kind::behind_a_proxy, {.rung_bits_per_s = {10'000, 15'000, 20'000, 40'000}});
+    Path path(0ms, Kind::behind_a_proxy, thin(kLong));
     path.play(10s);
     path.delay_of = [&](size_t) { return narrow ? 400ms : static_cast<int>(random() % 5) * 60ms + 130ms; };
     path.play(2s);
@@ -499,6 +504,35 @@ TEST(Reports, SmallSegmentsAreEachReportedOnANarrowLinkButNotByABusyClient) {
     path.play(20s);
     EXPECT_EQ(path.reports >= 40, narrow) << path.reports;
   }
+}
+
+TEST(Reports, SmallShortSegmentsAreEachReportedOnANarrowLinkAndPlayWithoutStalls) {
+  for (const Media& media : {kShort, kChained}) {
+    for (const double ratio : {1.05, 1.25, 2.0, 3.0}) {
+      SCOPED_TRACE(testing::Message() << media.has_chains() << " " << ratio);
+      Path path(0ms, Kind::behind_a_proxy, thin(media));
+      path.play(10s);
+      path.link_ratio = ratio;
+      path.play(2s);
+      path.may_probe = false;
+      path.play(20s);
+      path.reports = path.stalls = 0;
+      path.play(20s);
+      EXPECT_GE(path.reports, 80);
+      EXPECT_EQ(path.stalls, 0);
+      EXPECT_LT(path.behind(), media.segment());
+      EXPECT_EQ(path.excess, std::nullopt);
+    }
+  }
+}
+
+// The edge takes a lasting delay of more than a segment for a queue, and keeps pausing to let it drain.
+TEST(Reports, ShortSegmentsKeepUpOnAPathThatHasBecomeLongerByMoreThanOne) {
+  Path path(0ms, Kind::behind_a_proxy, thin(kChained));
+  path.play(10s);
+  path.delay_of = [](size_t) { return 400ms; };
+  path.play(60s);
+  EXPECT_KNOWN_BUG(EXPECT_LT(path.behind(), 1s), "behind");
 }
 
 TEST(Reports, OneThatNeverComesIsAskedForAgain) {
