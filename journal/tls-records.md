@@ -37,7 +37,7 @@ Each figure is one run, unless it has several.
 | Huge pages | The same | 1,948 | 2,080 |
 | | `over_probe_thin` | 1.40 | 1.16 |
 
-The TLS peak is `peak.toml` at 0.0003, with full media and cells of five. Every run of it failed, also those of 0.8.0: where we looked, about 30 bridges were sent without a fault. That cause was not sought.
+The TLS peak is `peak.toml` at 0.0003, with full media and cells of five. Every run of it failed, also those of 0.8.0: where we looked, about 30 bridges were sent without a fault. The cause was in the generator: see the review.
 Huge pages cost each node 5 to 25 MB, and its heap no longer shrinks. They also make `bytes_per_viewer_tls` move in steps of 1 KB.
 
 ## Where it stands
@@ -73,7 +73,7 @@ of its queues, and the kernel does not say whose they are.
 
 ## A review
 
-A model that wrote none of this read it against sections 4.6, 5, 6 and 7 of RFC 8446. **It ran nothing**, so trials with malformed input on real nodes, and `policed-phones.toml` with TLS, are not part of it.
+A model that wrote none of this read it against sections 4.6, 5, 6 and 7 of RFC 8446. It ran nothing. Another such model made the runs below.
 
 It found no hole. Each new secret resets its count of records, and the server's ticket is counted before the handover. A record is sealed once, and what the socket does not take is kept as ciphertext, so no nonce is used twice.
 Padding, sizes, alerts, split handshake messages and key updates follow the RFC. These remain:
@@ -84,4 +84,30 @@ Padding, sizes, alerts, split handshake messages and key updates follow the RFC.
 - Nothing limits a peer's key updates, which cost three HMACs for 27 bytes, or its empty records.
 
 It also found a flaw in the generator that may explain the TLS peak's bridges. A slow viewer reads once every 40 ms, and with TLS a read stops at the end of a record. So it loses the rest of that turn's bytes, and nearly a whole turn
-for a small message, while the check believes that it has its full speed. The peak has about 24 slow viewers at 0.0003. A run with `slow_share = 0` would test this guess.
+for a small message, while the check believes that it has its full speed. The peak has about 24 slow viewers at 0.0003.
+
+### The review's runs
+
+**The guess was right.** A slow viewer now reads until its turn's bytes are used. In a new test, one with a quarter of its speed to spare fell 9 segments behind in 32 before the fix, and keeps within 3 after it.
+
+| The TLS peak, one run each | `gapless` broken | Excused for the viewer's own link | Taps on bad links |
+|---|---|---|---|
+| Before | 31 | 175 | 53 |
+| After, which passed | 0 | 49 | 19, of which one was refused |
+
+An earlier run of the old code shared its four cores with a compiler and other clusters. Its generator was 9 s late and it broke `gapless` 9,338 times, so it says nothing. The run after the fix had to seat its viewers twice, for the same reason.
+
+`policed-phones.toml --tls` passed its one run: a tap's p99 was 0.78 s, the stall share 0.04%, and no bridge was sent.
+
+A real edge gave the same answer to curl, with TLS 1.2 and each of TLS 1.3's three ciphers, and to Node. It also answered `openssl s_client` after both kinds of key update, with padding and with short fragments.
+That answer was a short 404, and all these clients use OpenSSL. No browser was tried. Then Python spoiled its own records after a good handshake:
+
+| What it sent | The edge's answer |
+|---|---|
+| Good records, a byte at a time | The usual one |
+| A record cut short, then the stream's end | `close_notify` |
+| A wrong tag or version, a repeated record, two swapped, or one of 0 or 3 bytes | `bad_record_mac` |
+| A length of 65,535 | `record_overflow` |
+| A plain alert, a late ChangeCipherSpec, an unknown type, or noise | `unexpected_message` |
+
+No spoiled request got an HTTP answer. The edge stayed ready, logged nothing and served the next client.
