@@ -63,3 +63,17 @@ Waits are p99 in seconds, in the order of the runs.
 - Taps and votes wait as long as they did. Taps that a fault hit in `half-cut` took 1.147, 1.106 and 1.130 s before, and 1.020, 1.073 and 1.090 s after.
 - The final may be later after a fault. Its median rose from 1.270 to 1.335 s in `half-cut`, and from 1.245 to 1.319 s in `zone-loss`. The ranges overlap, and the limit is 3 s.
 - The four together, generators included, used 720, 756 and 813 CPU seconds before, and 775, 780 and 794 after.
+
+## Towards 0.9.0
+
+a92c71be and 0d0445c4 alternated on 32 idle cores, with `peak.toml`, thin media and viewers on loopback. All twelve runs passed, and waits are p99.
+
+| Program | Scale | Segments | Tap to display, s | Camera to screen, s | Join, s | Vote's answer, s | Viewers a core |
+|---|---|---|---|---|---|---|---|
+| 0.8.0 | 0.01 | 500 ms | 0.795, 0.799, 0.795 | 1.80, 1.78, 1.79 | 0.533 | 0.09 | 12,627, 13,210, 13,145 |
+| 0d0445c4 | 0.01 | 250 ms, chained | 0.549, 0.553, 0.553 | 1.040, 1.049, 1.032 | 0.285 | 0.185 | 8,590, 8,539, 8,817 |
+| 0.8.0 | 0.02 | 500 ms | 0.795 | 1.81, 1.79, 1.81 | 0.537 | 0.096 | 13,724, 13,751, 13,613 |
+| 0d0445c4 | 0.02 | 500 ms | 0.803, 0.799, 0.799 | 1.47, 1.51, 1.56 | 0.533, 0.549, 0.533 | 0.18 | 13,975, 13,576, 14,350 |
+
+The new default carries 0.65 of 0.8.0's viewers a core on thin media, where a small run had given 0.75 of the same program's at 500 ms. Fixed costs flatter a small run. At 500 ms the gain of 1.02 is within the noise.
+Answers take twice as long, since in a rush they wait for a segment. No calm finale pooled its votes for long enough to show.
