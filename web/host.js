@@ -105,15 +105,17 @@ function addressTrouble() {
   return canHost() ? "" : "This browser cannot encode video. Use a newer one, or OBS.";
 }
 
-/** A new token for the same seat changes nothing on air. Any other address needs a tap. */
-function followAddress() {
-  const sameBattle = live?.host.hasReached(given("battle"));
-  const goesOn = sameBattle && given("token") !== "" && claimsOf(given("token")).sub === live?.sub;
-  if (!goesOn) stop(addressTrouble());
+/** A new token for the same host changes nothing on air, nor does a battle on her way. Any other address needs a tap. */
+async function followAddress() {
+  const sameHost = live && given("battle") && given("token") && claimsOf(given("token")).sub === live.sub;
+  if (!sameHost) stop(addressTrouble());
   link.token = given("token");
   live?.host.setToken(link.token);
   show?.update("portrait0");
   element("live").disabled = addressTrouble() !== "";
+  const [own, chosen] = [live, seat()];
+  if (!own || (await own.host.leadsTo(given("battle")))) return;
+  if (live === own && seat() === chosen) stop(addressTrouble());
 }
 
 /** @param {NonNullable<typeof live>} live */

@@ -58,9 +58,11 @@ test("the token listener may fail with an error page, and end its token with a n
 
 test("a refusal of the old token that crosses the new one stops nothing", LIMIT, async (t) => {
   const viewer = await withLapsedToken((brief) => watching(t, brief, { token: () => new Promise(() => {}) }));
+  const dials = t.mock.method(globalThis, "WebSocket");
   const answer = viewer.vote(battle, 0);
   viewer.setToken(tokenFor());
   assert.equal((await answer).verdict, "counted");
+  assert.equal(dials.mock.callCount(), 0);
   assert.equal((await viewer.get(battle)).status, 200);
 });
 

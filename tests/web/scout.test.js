@@ -1,4 +1,5 @@
 // A browser sends no request while six that were given up still dial. WebSockets get through.
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Viewer } from "../../web/client/index.js";
 import { until } from "../support/cluster.js";
@@ -8,13 +9,18 @@ const JOIN = 16;
 test("a viewer whose requests all hang joins once the network is back", async (t) => {
   let dark = true;
   const sent = [];
+  const openedAt = [];
   globalThis.fetch = (_, { signal }) => {
     dark = false;
     return new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
   };
   globalThis.WebSocket = class {
     constructor() {
-      setTimeout(() => (dark ? this.onerror() : this.onopen()));
+      setTimeout(() => {
+        if (dark) return this.onerror();
+        openedAt.push(performance.now());
+        this.onopen();
+      });
     }
     send([type]) {
       sent.push(type);
@@ -25,4 +31,7 @@ test("a viewer whose requests all hang joins once the network is back", async (t
   t.after(() => viewer.close());
   viewer.join("ab".repeat(16), { focus: 0, size: 0 });
   await until("a Join", () => sent.includes(JOIN));
+  // The scout's socket, and the viewer's, which does not wait out the 4 s of a request that hangs.
+  assert.equal(openedAt.length, 2);
+  assert.ok(openedAt[1] - openedAt[0] < 1000, `${openedAt}`);
 });

@@ -80,6 +80,26 @@ export class Host {
     return battle === this.battle || this.#passed.has(battle);
   }
 
+  /**
+   * Whether it has reached that battle or is on its way there. A platform hears of her feed in the next battle before
+   * she has moved. It says no if no edge answers in time.
+   * @param {string} battle
+   * @returns {Promise<boolean>}
+   */
+  leadsTo(battle) {
+    const search = async () => {
+      const ahead = new Set();
+      for (let id = this.battle; id && !ahead.has(id); ) {
+        if (id === battle || this.hasReached(battle)) return true;
+        ahead.add(id);
+        id = (await (await this.#edges.get(`battles/${id}`)).json()).next;
+      }
+      return false;
+    };
+    const late = new Promise((resolve) => setTimeout(resolve, HELD_MS));
+    return Promise.race([search().catch(() => false), late]).then((found) => !!found || this.hasReached(battle));
+  }
+
   /** @param {string} token For the same host. It opens later connections and battles. */
   setToken(token) {
     this.#edges.setToken(token);

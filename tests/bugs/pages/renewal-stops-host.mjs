@@ -16,6 +16,9 @@ import("./lab.mjs").then(({ main, sleep, until, CONTROL, LIGHT }) =>
       await page.address(ids[CONTROL ? 0 : 1], token());
       await sleep(4000);
     }
+    // Her feed reaches a battle before her page does, so only this renewal surely comes in the third.
+    await page.address(ids[CONTROL ? 0 : 1], token());
+    await sleep(4000);
     const [held, { status, notice }] = [await feeds(ids[2]), await page.words()];
     return [
       held,
