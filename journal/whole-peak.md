@@ -97,3 +97,15 @@ Joins fell to 0.68 s and cold taps to 0.84 s. Hit taps showed in 0.80 s, and 30.
 That is one run, on other machines than the last, so it does not show how much of the gain is the roster's.
 
 The whole peak was not tried, since its quarter fails.
+
+## On one machine, with segments of 250 ms
+
+fa3e8f1d and 0d0445c4 alternated on 32 idle cores. The first two scenarios ran at the same time.
+
+| Run | fa3e8f1d | 0d0445c4 |
+|---|---|---|
+| `peak-faults.toml` at 0.002 | 3 of 3 pass. Hit taps take 0.80, 0.89 and 0.68 s | 3 of 3 pass, with 1.09, 0.82 and 0.94 s |
+| `top-battle-machines.toml` at 0.05 | 3 of 3 fail only on the final | One does. Two also break `switch`, 1 and 9 times |
+| `peak-machines.toml` at 0.01 | **All fail:** closes 0.6 to 1.1 s too late, `switch` 0, 4 and 20 times, joins up to 4.7 s | **All fail:** closes 1.1 to 5.9 s too late, `switch` 20, 26 and 1 times, joins up to 5.5 s |
+
+So the new default is worse here than 500 ms. Its edges take 1.7 times the CPU, and the local cluster is still sized as for 500 ms, which is our guess at the cause. Three runs cannot tell the two commits apart.

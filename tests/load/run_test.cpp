@@ -333,9 +333,12 @@ TEST_F(FleetRun, ViewersWhomTheirMachineTurnsAwayLeaveIt) {
     event = [{kind = "join", at_s = 0, count = 3500, over_s = 3}])";
   const json::value report = rehearse("--machines 5 --edges 2 --set edge_viewers=1400 --watch-packets");
   EXPECT_GT(report.at("across_network_share").to_number<double>(), 0);
-  // They go by ferry, so the link of the machine that plays them carries none of their connections.
-  EXPECT_THAT(in_folder("zcat m*-out/seconds.jsonl.gz").output,
-              testing::AllOf(testing::HasSubstr("link"), testing::Not(testing::HasSubstr("client syn"))));
+  // They go by ferry. Dialling themselves, those 700 would show as 2,800 packets. A few other clients do
+  // dial.
+  const test::Ran dials = in_folder(
+      R"(zcat m*-out/seconds.jsonl.gz | tr , '\n' | awk -F: '/ link /{seen = 1} /client syn/{sum += $NF} )"
+      R"(END {print seen ? sum + 0 : -1}')");
+  EXPECT_THAT(std::stoi(dials.output), testing::AllOf(testing::Ge(0), testing::Lt(700)));
 }
 
 TEST_F(FleetRun, AMachineThatNeverCallsIsReported) {
