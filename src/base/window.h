@@ -28,7 +28,9 @@ class Window {
     size_t bytes = 0;
   };
 
-  explicit Window(const Limits& limits) : limits_(limits), limit_(limits.first_bytes) {}
+  // `path` is the part of each answer's delay that is known to be no queue.
+  explicit Window(const Limits& limits, Duration path = {})
+      : limits_(limits), limit_(limits.first_bytes), path_(path) {}
 
   // While it is open, a message of any size may leave. A sender that can split its work sends `room()`.
   bool open() const { return room() > 0; }
