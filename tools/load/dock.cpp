@@ -7,9 +7,16 @@
 namespace duelcast::load {
 namespace {
 
-constexpr Duration kDockTurn = 5ms;
+constexpr Duration kDockTurn = 10ms;
 // While a line has more than this to send, its viewers' sockets are not read.
 constexpr size_t kMostOnALine = 16 << 20;
+
+// Of the WebSocket frame with which the bytes seem to begin. A wrong guess only hides a repeat from the line.
+size_t first_frame_size(std::string_view bytes) {
+  const auto byte = [bytes](size_t at) -> size_t { return static_cast<uint8_t>(bytes[at]); };
+  if (bytes.size() < 4 || byte(0) < 0x80 || byte(1) > 126) return bytes.size();
+  return std::min(bytes.size(), byte(1) < 126 ? 2 + byte(1) : 4 + 256 * byte(2) + byte(3));
+}
 
 }  // namespace
 
@@ -24,8 +31,10 @@ Dock::Dock(const std::string& url, const std::map<uint32_t, std::string>& edges)
 
 void Dock::run(const std::stop_token& stop) {
   for (; !stop.stop_requested(); std::this_thread::sleep_for(kDockTurn)) {
-    const int accepted = accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
-    if (accepted >= 0) callers_.push_back({FerryLine(std::make_unique<client::PolledSocket>(accepted))});
+    accept_callers();
+    std::vector<FerryLine*> lines;
+    for (Caller& caller : callers_) lines.push_back(&caller.line);
+    FerryLine::find_idle(lines);
     callers_.remove_if([this](Caller& caller) {
       const bool open =
           caller.line.receive([&](const auto& label, auto bytes) { take(caller, label, bytes); });
@@ -40,6 +49,14 @@ void Dock::run(const std::stop_token& stop) {
     timespec used{};
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
     cpu_s_ = static_cast<double>(used.tv_sec) + 1e-9 * static_cast<double>(used.tv_nsec);
+  }
+}
+
+void Dock::accept_callers() {
+  while (true) {
+    const int accepted = accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    if (accepted < 0) return;
+    callers_.push_back({FerryLine(std::make_unique<client::PolledSocket>(accepted))});
   }
 }
 
@@ -83,8 +100,14 @@ void Dock::read_edges() {
     if (caller->line.unsent() > kMostOnALine) continue;
     const std::optional<size_t> size = caller->berths.at(connection).socket.read(buffer);
     if (size == 0) continue;
-    const auto waited_us = static_cast<uint32_t>((client::steady_now() - since).count());
-    caller->line.add({.connection = connection, .waited_us = waited_us}, {buffer.data(), size.value_or(0)});
+    const FerryLine::Label label{connection, 0, to_seconds(since - Time()),
+                                 to_seconds(client::steady_now() - Time())};
+    std::string_view bytes(buffer.data(), size.value_or(0));
+    do {
+      const std::string_view frame = bytes.substr(0, first_frame_size(bytes));
+      caller->line.add(label, frame);
+      bytes.remove_prefix(frame.size());
+    } while (!bytes.empty());
     if (!size) caller->berths.erase(connection);
   }
 }

@@ -48,6 +48,7 @@ class Dock {
   };
 
   void run(const std::stop_token& stop);
+  void accept_callers();
   void take(Caller& caller, const FerryLine::Label& label, std::string_view bytes);
   void open(Caller& caller, const FerryLine::Label& label);
   void read_edges();

@@ -59,11 +59,24 @@ std::unique_ptr<client::Passage> Ferry::open(client::EdgeNumber edge, Ready read
   return std::make_unique<Seat>(route, FerryLine::Label{++connections_, edge}, std::move(ready));
 }
 
+// The dock and the line are the generator's own, so bytes that they have held up were read late.
+Duration Ferry::waited(Route& route, const FerryLine::Label& label) const {
+  if (label.read_s == 0) return {};
+  const Time now = client::steady_now();
+  route.ahead = std::min(route.ahead, now - Time(from_seconds(label.read_s)));
+  return std::max(now - (Time(from_seconds(label.absent_s)) + route.ahead) - network_.input_age(now), 0us);
+}
+
 void Ferry::exchange() {
+  std::vector<FerryLine*> lines;
+  for (Route& route : std::views::values(routes_)) {
+    if (route.line) lines.push_back(&*route.line);
+  }
+  FerryLine::find_idle(lines);
   for (Route& route : std::views::values(routes_)) {
     const auto deliver = [&](const FerryLine::Label& label, std::string_view bytes) {
       const auto found = route.seats.find(label.connection);
-      if (found != route.seats.end()) found->second->deliver(bytes, Duration(label.waited_us));
+      if (found != route.seats.end()) found->second->deliver(bytes, waited(route, label));
     };
     if (!route.line) continue;
     if (route.line->receive(deliver)) {

@@ -27,7 +27,11 @@ class Ferry final : public client::Carrier {
     // Empty until it is needed, and after it was lost.
     std::optional<FerryLine> line;
     absl::flat_hash_map<uint32_t, Seat*> seats;
+    // The least by which this clock has been ahead of the dock's, which includes the quickest crossing.
+    Duration ahead = Duration::max();
   };
+
+  Duration waited(Route& route, const FerryLine::Label& label) const;
 
   client::Network& network_;
   std::vector<std::string> docks_;

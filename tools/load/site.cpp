@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ostream.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include "base/wire.h"
@@ -15,6 +16,8 @@ namespace fs = std::filesystem;
 
 // The victims of a `slow` keep this much.
 constexpr double kFewestCores = 0.1;
+// It gets half a part's share of a busy core.
+constexpr int kEdgeNiceness = 3;
 
 }  // namespace
 
@@ -74,6 +77,7 @@ void Site::take(const order::StartNodes& /*order*/, Answer& /*answer*/) {
 
 void Site::take(const order::AwaitNodes& /*order*/, Answer& /*answer*/) {
   if (cluster_) cluster_->wait_until_ready();
+  lower_edges();
   meter_.emplace(options_.fleet, nodes_,
                  [this](const std::string& name) { return cluster_ ? cluster_->pid(name) : 0; });
 }
@@ -88,15 +92,19 @@ void Site::take(const order::StartParts& order, Answer& /*answer*/) {
                                               : plan_roster(scenario_, fleet, *ids_, options_.roster);
   const Territory territory(scenario_, plan_, fleet, *ids_, roster.size());
   replace_file(notices(), "");
-  const std::vector<std::string> all_docks = docks(roster);
+  std::vector<std::string> far_docks = docks();
+  std::string own_dock;
   std::map<uint32_t, std::string> docked;
+  for (uint32_t edge = 0; const NodeEntry& node : fleet.nodes) {
+    if (node.member.role != Role::edge || far_docks.empty()) continue;
+    if (node.machine == options_.machine) {
+      docked[edge] = fleet.edge_urls()[edge];
+      own_dock = std::exchange(far_docks[edge], {});
+    }
+    ++edge;
+  }
   for (uint32_t part = 0; part < roster.size(); ++part) {
     if (roster[part] != options_.machine) continue;
-    std::vector<std::string> far_docks;
-    if (!all_docks.empty() && !all_docks[part].empty()) {
-      docked[part] = fleet.edge_urls()[part];
-      std::ranges::replace_copy(all_docks, std::back_inserter(far_docks), all_docks[part], std::string());
-    }
     parts_.emplace_back(scenario_, fleet,
                         PartOptions{.share = {territory, part},
                                     .ids = *ids_,
@@ -104,10 +112,10 @@ void Site::take(const order::StartParts& order, Answer& /*answer*/) {
                                     .ca = options_.ca,
                                     .notices = notices(),
                                     .clock_offset = clock_offset_,
-                                    .docks = std::move(far_docks)},
+                                    .docks = far_docks},
                         options_.folder);
   }
-  if (!docked.empty()) dock_.emplace(all_docks[docked.begin()->first], docked);
+  if (!docked.empty()) dock_.emplace(own_dock, docked);
   machine_meter_.emplace(
       fleet, MachineMeter::Options{.interface = interface(),
                                    .nodes = options_.local() ? std::vector<std::string>() : nodes_,
@@ -117,16 +125,27 @@ void Site::take(const order::StartParts& order, Answer& /*answer*/) {
                                    .watch_packets = options_.watch_packets});
 }
 
-// By edge, if its own machine plays its viewers. Those who leave must meet a blackout or a lag themselves.
-std::vector<std::string> Site::docks(const std::vector<std::string>& roster) const {
-  if (options_.local() || options_.fleet.client_tls || scenario_.has_hiccups()) return {};
+// By edge. There are none where viewers must meet the network themselves.
+std::vector<std::string> Site::docks() const {
+  if (options_.local() || options_.roster.across || options_.fleet.client_tls || scenario_.has_hiccups())
+    return {};
   std::vector<std::string> urls;
   for (const NodeEntry& node : options_.fleet.nodes) {
     if (node.member.role != Role::edge) continue;
     const boost::asio::ip::tcp::endpoint dock(boost::asio::ip::make_address(node.address), options_.port + 1);
-    urls.push_back(roster[urls.size()] == node.machine ? fmt::format("http://{}", fmt::streamed(dock)) : "");
+    urls.push_back(fmt::format("http://{}", fmt::streamed(dock)));
   }
   return urls;
+}
+
+// No phone waits for an edge's processor. So on a machine that is short of CPU, the parts go first.
+void Site::lower_edges() {
+  if (options_.local() || !cluster_) return;
+  for (const std::string& name : nodes_) {
+    const pid_t pid = cluster_->pid(name);
+    if (pid != 0 && options_.fleet.node(name).member.role == Role::edge)
+      setpriority(PRIO_PROCESS, pid, getpriority(PRIO_PROCESS, 0) + kEdgeNiceness);
+  }
 }
 
 Reading Site::parts_totals() {
@@ -243,6 +262,7 @@ void Site::take(const order::Change& order, Answer& /*answer*/) {
   for (const auto& [name, disk] : order.start) {
     if (!own({name}).empty()) cluster_->start(name);
   }
+  lower_edges();
   for (const std::string& name : own(order.resume)) cluster_->pause(name, false);
 }
 

@@ -62,7 +62,8 @@ class Site {
 
   // Leaves the process with one thread, and no child.
   void clear();
-  std::vector<std::string> docks(const std::vector<std::string>& roster) const;
+  std::vector<std::string> docks() const;
+  void lower_edges();
   void note_dead_nodes(Answer& answer);
   Reading parts_totals();
   std::string interface() const;
