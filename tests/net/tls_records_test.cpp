@@ -1,5 +1,6 @@
 // The record layer of TLS 1.3 against OpenSSL's, and against what RFC 8446 forbids.
 #include <gmock/gmock.h>
+#include <link.h>
 #include <openssl/err.h>
 
 #include <boost/asio/error.hpp>
@@ -146,6 +147,61 @@ TEST(TlsRecords, AfterThePeersCloseOnlyTheOtherWayGoesOn) {
   opened(warned.tested, warned.forge("\1\x30\x15"));
   EXPECT_THAT(warned.tested.error().message(), testing::HasSubstr("unknown ca"));
   EXPECT_EQ(sealed(warned.tested, "answer"), "");
+}
+
+TEST(TlsRecords, RecordsWithoutDataAreBoundedByTheData) {
+  constexpr size_t kRounds = 200;
+  for (const char* suite : {"TLS_AES_128_GCM_SHA256", "TLS_CHACHA20_POLY1305_SHA256"}) {
+    const TlsPair::Kit kit(Side::server, suite);
+    const auto updates_taken = [&](size_t bytes_between) {
+      TlsPair pair(kit);
+      size_t taken = 0;
+      for (; taken < kRounds && !pair.tested.error(); ++taken) {
+        SSL_key_update(pair.peer.handle(), SSL_KEY_UPDATE_NOT_REQUESTED);
+        opened(pair.tested, sealed(pair.peer, std::string(bytes_between, 'x')));
+      }
+      return taken;
+    };
+    EXPECT_EQ(updates_taken(1), 33) << suite;
+    EXPECT_EQ(updates_taken(256), kRounds) << suite;
+  }
+  TlsPair pair{TlsPair::Kit()};
+  for (int record = 0; record < 32; ++record) opened(pair.tested, pair.forge("\x17"));
+  EXPECT_FALSE(pair.tested.error());
+  opened(pair.tested, pair.forge("\x17"));
+  EXPECT_EQ(alert_heard_by(pair), SSL_AD_UNEXPECTED_MESSAGE);
+}
+
+// The program's own, without its shared libraries'.
+std::string_view thread_locals() {
+  std::string_view found;
+  const auto look = [](dl_phdr_info* program, size_t /*size*/, void* into) {
+    for (const auto& part : std::span(program->dlpi_phdr, program->dlpi_phnum)) {
+      if (part.p_type == PT_TLS)
+        *static_cast<std::string_view*>(into) = {static_cast<char*>(program->dlpi_tls_data), part.p_memsz};
+    }
+    return 1;
+  };
+  dl_iterate_phdr(look, &found);
+  return found;
+}
+
+TEST(TlsRecords, NoKeyOutlastsItsUse) {
+  const auto is_kept = [](const std::string& key) { return thread_locals().find(key) != std::string::npos; };
+  auto pair = std::make_unique<TlsPair>(TlsPair::Kit());
+  opened(pair->tested, pair->forge("x\x17"));
+  ASSERT_TRUE(is_kept(pair->key()));
+  opened(pair->tested, pair->forge("\x18\0\0\1\0\x16"s));
+  EXPECT_FALSE(is_kept(pair->key()));
+  pair->update_forging_key();
+  ASSERT_EQ(opened(pair->tested, pair->forge("x\x17")), "x");
+  const std::string last = pair->key();
+  pair.reset();
+  EXPECT_FALSE(is_kept(last));
+
+  const TlsPair chacha(TlsPair::Kit(Side::server, "TLS_CHACHA20_POLY1305_SHA256"));
+  const std::string_view session(reinterpret_cast<const char*>(&chacha.tested), sizeof chacha.tested);
+  EXPECT_EQ(session.find(chacha.secret()), std::string::npos);
 }
 
 // RFC 8446 allows 2^24.5 records. OpenSSL would take too long to open so many.

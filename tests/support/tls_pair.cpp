@@ -46,8 +46,10 @@ TlsPair::TlsPair(const Kit& kit)
   if (kit.side == Side::client) sequence_ = SSL_CTX_get_num_tickets(kit.peer->native_handle());
 }
 
+std::string TlsPair::key() const { return expand_label(secret_, "key", 16); }
+
 std::string TlsPair::forge(std::string_view inner) {
-  std::string key = expand_label(secret_, "key", 16);
+  std::string key = this->key();
   std::string nonce = expand_label(secret_, "iv", 12);
   for (size_t at = 0; at < 8; ++at) octets_of(nonce)[11 - at] ^= sequence_ >> (8 * at);
   ++sequence_;

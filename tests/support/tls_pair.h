@@ -26,6 +26,9 @@ class TlsPair {
   // sends records of its own.
   std::string forge(std::string_view inner);
   void update_forging_key();
+  // What protects the peer's records.
+  const std::string& secret() const { return secret_; }
+  std::string key() const;
 
   net::TlsSession tested;
   net::TlsSession peer;

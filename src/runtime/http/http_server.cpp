@@ -46,9 +46,9 @@ int ask_for_cheap_key(SSL* session, int* /*alert*/, void* lobby) {
   return SSL_CLIENT_HELLO_SUCCESS;
 }
 
-TlsContext load_tls(const Certificate& certificate, Lobby& lobby) {
+TlsContext load_tls(const Certificate& certificate, Tickets& tickets, Lobby& lobby) {
   TlsContext context = server_tls(certificate.chain_file, certificate.key_file);
-  give_tickets(context->native_handle(), certificate.ticket_secret);
+  tickets.serve(context->native_handle(), certificate.ticket_secret);
   SSL_CTX_set_client_hello_cb(context->native_handle(), ask_for_cheap_key, &lobby);
   return context;
 }
@@ -66,9 +66,19 @@ struct HttpServer::Parts {
         poller(io, metrics) {
     if (options.max_connections == 0) options.max_connections = connections_that_fit();
     refusal_options.request_time = kRefusalTime;
-    if (options.tls) tls = load_tls(*options.tls, *lobby);
+    if (options.tls) tls = load_tls(*options.tls, tickets, *lobby);
+    forget_old_keys();
     listener = &poller.make<Listener>(*lobby, io, options.listen, tls != nullptr,
                                       [this](Descriptor socket) { accept(std::move(socket)); });
+  }
+
+  // Also while no client comes.
+  void forget_old_keys() {
+    tickets.forget_old_keys();
+    key_timer.expires_after(1min);
+    key_timer.async_wait([this, alive = std::weak_ptr(lobby)](const boost::system::error_code& error) {
+      if (!error && !alive.expired()) forget_old_keys();
+    });
   }
 
   void want_turn() {
@@ -97,11 +107,13 @@ struct HttpServer::Parts {
     response.closes = true;
     respond(std::move(response));
   };
+  Tickets tickets;
   TlsContext tls;
   Metrics unread_metrics;
   Metrics& metrics;
   uint64_t& refused;
   boost::asio::io_context& io;
+  boost::asio::steady_timer key_timer{io};
   std::shared_ptr<Lobby> lobby;
   Poller poller;
   Listener* listener;
@@ -148,7 +160,7 @@ bool HttpServer::owes_responses() const { return parts_->lobby->busy(); }
 void HttpServer::serve_waiting() { parts_->lobby->serve(); }
 
 void HttpServer::set_tls(const Certificate& certificate) {
-  parts_->tls = load_tls(certificate, *parts_->lobby);
+  parts_->tls = load_tls(certificate, parts_->tickets, *parts_->lobby);
 }
 
 }  // namespace duelcast

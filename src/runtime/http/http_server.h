@@ -67,7 +67,7 @@ struct Certificate {
   // PEM files.
   std::string chain_file;
   std::string key_file;
-  // See give_tickets.
+  // See http::Tickets.
   std::string ticket_secret{};
 };
 

@@ -24,6 +24,7 @@ const uint8_t* octets(std::string_view bytes) { return reinterpret_cast<const ui
 void RecordKey::set_secret(std::span<const uint8_t> secret) {
   static std::atomic<uint64_t> serials = 0;
   invariant(secret.size() == 32 || secret.size() == 48, "a traffic secret has the size of its hash");
+  wipe_cipher();
   std::ranges::copy(secret, secret_.begin());
   secret_bytes_ = secret.size();
   expand_label("tls13 key", {key_.data(), secret_bytes_ == 48 ? 32U : 16U});
@@ -86,11 +87,22 @@ bool RecordKey::usable() { return aes_library() != nullptr; }
 
 // Making a key's 1 KB of tables anew is as quick as loading them from memory, so a thread keeps only the
 // last.
-const RecordKey::Cipher& RecordKey::cipher() const {
+RecordKey::Cipher& RecordKey::last_cipher() {
   thread_local Cipher last{};
+  return last;
+}
+
+void RecordKey::wipe_cipher() const {
+  if (has_secret() && last_cipher().serial == serial_) explicit_bzero(&last_cipher(), sizeof(Cipher));
+}
+
+const RecordKey::Cipher& RecordKey::cipher() const {
+  Cipher& last = last_cipher();
   if (std::exchange(last.serial, serial_) == serial_) return last;
   const IMB_MGR& aes = *aes_library();
   const bool wide = secret_bytes_ == 48;
+  // A short key would leave the last rounds of a long one.
+  std::ranges::fill(last.tables.expanded_keys, 0);
   (wide ? aes.gcm256_pre : aes.gcm128_pre)(key_.data(), &last.tables);
   last.begin = wide ? aes.gcm256_init : aes.gcm128_init;
   last.encrypt = wide ? aes.gcm256_enc_update : aes.gcm128_enc_update;
@@ -132,6 +144,7 @@ bool RecordKey::open(char* into, std::string_view record) {
 #else
 
 bool RecordKey::usable() { return false; }
+void RecordKey::wipe_cipher() const {}
 size_t RecordKey::seal(char*, uint8_t, std::span<const std::string_view>) { std::abort(); }
 bool RecordKey::open(char*, std::string_view) { std::abort(); }
 

@@ -19,6 +19,8 @@ class RecordKey {
   // Whether `seal` and `open` may be called. They need x86-64 with AES instructions.
   static bool usable();
 
+  ~RecordKey() { wipe_cipher(); }
+
   // A traffic secret of 32 bytes is for AES-128 with SHA-256, and one of 48 for AES-256 with SHA-384.
   void set_secret(std::span<const uint8_t> secret);
   bool has_secret() const { return secret_bytes_ != 0; }
@@ -41,7 +43,9 @@ class RecordKey {
   };
 
   void expand_label(std::string_view label, std::span<uint8_t> into) const;
+  static Cipher& last_cipher();
   const Cipher& cipher() const;
+  void wipe_cipher() const;
   std::array<uint8_t, 12> next_nonce();
 
   // No other key of this process has it.

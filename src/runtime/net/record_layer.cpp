@@ -35,7 +35,10 @@ size_t RecordLayer::open(char* into, std::string_view wire) {
     } else if (record_size(record) > kLargestRecord) {
       fail(SSL_AD_RECORD_OVERFLOW);
     } else if (record.size() == record_size(record)) {
-      filled += open_record(into + filled, record);
+      const size_t data = open_record(into + filled, record);
+      filled += data;
+      idle.earn(data);
+      if (data == 0 && reading_ == Reading::on && !idle.take()) fail(SSL_AD_UNEXPECTED_MESSAGE);
       std::string().swap(partial_);
     }
   }

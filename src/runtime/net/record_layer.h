@@ -3,6 +3,7 @@
 #include <boost/system/error_code.hpp>
 #include <string>
 
+#include "runtime/net/idle_records.h"
 #include "runtime/net/record_key.h"
 
 namespace duelcast::net {
@@ -29,6 +30,7 @@ class RecordLayer {
 
   RecordKey sending;
   RecordKey receiving;
+  IdleRecords idle;
 
  private:
   enum class Writing : uint8_t { data, alert, nothing };

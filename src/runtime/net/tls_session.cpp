@@ -25,6 +25,8 @@ thread_local std::string_view source;
 thread_local std::string* sink = nullptr;
 // Of the session that is in its handshake.
 thread_local RecordLayer* successor = nullptr;
+// That OpenSSL has read. It bounds empty records and warnings itself, but not key updates.
+thread_local size_t handshake_messages = 0;
 
 BIO* new_bio() {
   static const BIO_METHOD* const method = [] {
@@ -49,6 +51,7 @@ BIO* new_bio() {
 // A server's tickets are its first records under its new key.
 void count_record(int writing, int /*version*/, int type, const void* /*bytes*/, size_t /*size*/,
                   SSL* /*ssl*/, void* /*argument*/) {
+  if (writing == 0 && type == SSL3_RT_HANDSHAKE) ++handshake_messages;
   if (successor != nullptr && type == SSL3_RT_HEADER)
     (writing != 0 ? successor->sending : successor->receiving).skip_record();
 }
@@ -89,7 +92,9 @@ void TlsSession::shake_hands() {
   if ((suite == TLS1_3_CK_AES_128_GCM_SHA256 || suite == TLS1_3_CK_AES_256_GCM_SHA384) &&
       fragments == TLSEXT_max_fragment_length_DISABLED && records_.sending.has_secret() &&
       records_.receiving.has_secret() && RecordKey::usable())
-    ssl_.reset();
+    return ssl_.reset();
+  // They would outlast OpenSSL's key updates.
+  records_.sending = records_.receiving = {};
 }
 
 std::span<char> TlsSession::open(std::string_view wire) {
@@ -108,6 +113,7 @@ std::span<char> TlsSession::open(std::string_view wire) {
 
 size_t TlsSession::open_by_openssl(std::span<char> into) {
   size_t filled = 0;
+  handshake_messages = 0;
   while (!error_) {
     size_t more = 0;
     if (SSL_read_ex(handle(), into.data() + filled, into.size() - filled, &more) != 1) {
@@ -116,6 +122,11 @@ size_t TlsSession::open_by_openssl(std::span<char> into) {
     }
     filled += more;
     if (source.empty()) break;
+  }
+  records_.idle.earn(filled);
+  if (!records_.idle.take(handshake_messages)) {
+    ERR_raise(ERR_LIB_SSL, SSL_R_TOO_MANY_KEY_UPDATES);
+    fail();
   }
   // The peer provokes answers and reads none.
   if (output_.size() > kBatchBytes) error_ = boost::asio::error::no_buffer_space;
@@ -148,6 +159,7 @@ TlsSession::Sealed TlsSession::seal(std::span<const std::string_view> pieces) {
     filled += sealed;
     plain += size;
   }
+  records_.idle.earn(plain);
   return {{wire, filled}, plain};
 }
 
