@@ -41,6 +41,15 @@ class QuietBattle {
     }
   }
 
+  void vanish(const Group& group, Duration when) {
+    for (SimViewer* viewer : group) {
+      at(when, [=] {
+        viewer->line().offline = true;
+        viewer->line().reset_at_edges();
+      });
+    }
+  }
+
   void leave(const Group& group, Duration when) {
     for (SimViewer* viewer : group) at(when, [=] { viewer->close(); });
   }
@@ -89,6 +98,22 @@ TEST(CutOffVoters, CountAsTheirEdgesIfItIsLostJustAfterThem) {
   battle.cut_off(battle.add(5, true), -9s, QuietBattle::Cut::by_reset);
   battle.add(10, true, 1);
   battle.at(-5s, [&] { battle.contest.cluster.crash(node_id("edge0")); });
+  battle.expect_every_vote();
+}
+
+TEST(VotersWhoVanishOneByOne, DoNotHoldTheCloseIfTheirEdgeRestartsJustAfterThem) {
+  QuietBattle battle;
+  for (Duration when = -19s; when <= -15s; when += 1s) battle.vanish(battle.add(1, true), when);
+  battle.add(12, true, 1);
+  battle.at(-14s, [&] { battle.contest.cluster.crash(node_id("edge0")); });
+  battle.at(-13s, [&] { battle.contest.cluster.restart(node_id("edge0")); });
+  battle.expect_every_vote();
+}
+
+TEST(VotersWhoVanishOneByOne, DoNotOutnumberTwiceAsManyAsGoTogether) {
+  QuietBattle battle;
+  for (Duration when = -26s; when < -2s; when += 1s) battle.vanish(battle.add(1, true), when);
+  battle.add(12, true, 1);
   battle.expect_every_vote();
 }
 

@@ -233,9 +233,9 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
   bool outage = false;
   absl::flat_hash_set<std::pair<const Roster::Life*, bool>> seen;
   for (const Missing& voter : audience.missing) {
-    if (!seen.emplace(voter.life, voter.stranded).second) continue;
     const NodeId edge = voter.life->edge;
-    if (voter.stranded) sought_.insert(edge);
+    if (voter.stranded || voter.speaks_for_edge) sought_.insert(edge);
+    if (!seen.emplace(voter.life, voter.stranded).second) continue;
     // An edge that no node reaches may be running yet, and hold their votes.
     const auto unreached = [&] {
       return fleet.find(edge) != nullptr && !returns_.contains(edge) && !is_back(roster, *voter.life);
