@@ -69,6 +69,30 @@ TEST_F(OwnLink, AnAutomaticSizeLeavesARungThatItsLinkCannotCarry) {
       "the step down", [&] { return viewer.segments.back().layout.rung() == 0; }, 3s);
 }
 
+// The viewer was busy at first, so its edge overrates the round trip, and small pictures seem to take no
+// time.
+TEST_F(OwnLink, AnAutomaticSizeDoesNotGoBackToARungThatItsLinkStillCannotCarry) {
+  const BattleId battle = create_at_full_bitrates(250);
+  for (Duration busy = 12ms; busy <= 24ms; busy += 4ms) {
+    SimViewer& viewer = cluster.add_viewer();
+    viewer.line().proxied = true;
+    viewer.line().latency = busy;
+    viewer.join(battle, {kGridFocus, 2 | protocol::kAutoSize});
+    const auto at_top = [&] { return !viewer.segments.empty() && viewer.segments.back().layout.rung() == 2; };
+    cluster.await("the top rung", at_top);
+    viewer.line().latency = 1ms;
+    viewer.line().bits_per_s = 900'000;
+    viewer.witness().begin_dip(cluster.now(), 900'000 / 8);
+    cluster.await("the step down", [&] { return !at_top(); });
+    int returns = 0;
+    for (int i = 0; i < 40; ++i, cluster.run_for(250ms)) returns += at_top() ? 1 : 0;
+    EXPECT_EQ(returns, 0) << busy / 1ms;
+    viewer.line().bits_per_s = 1'800'000;
+    cluster.await("the way back up", at_top, 5s);
+    viewer.close();
+  }
+}
+
 TEST_F(OwnLink, AViewerThatResumesWhileNoMixerWorksIsKeptAndHasItsTapsAnswered) {
   const BattleId battle = cluster.create();
   SimViewer& viewer = cluster.join(battle);

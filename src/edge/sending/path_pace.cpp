@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "contracts/model/deadlines.h"
+#include "contracts/model/media.h"
 
 namespace duelcast {
 namespace {
@@ -13,6 +14,10 @@ bool is_short(Duration period) { return period < deadline::kLongestSegment / 2; 
 
 Duration with_time_to_spare(Duration period) { return period * 4 / 5; }
 
+Duration scaled(Duration span, size_t to_bytes, uint32_t from_bytes) {
+  return span * static_cast<int64_t>(to_bytes) / from_bytes;
+}
+
 }  // namespace
 
 void PathPace::learn(const Arrival& picture, Duration period) {
@@ -21,6 +26,11 @@ void PathPace::learn(const Arrival& picture, Duration period) {
   last_plain_bytes_ = plain_bytes;
   // A picture that took about as long as the edge gave it shows no limit of the path's.
   last_delay_ = std::clamp<Duration>(delay < paced * 5 / 4 ? delay - paced : delay, 0us, Span::max());
+  if (bytes >= largest_bytes_ * 15 / 16 || sent > largest_sent_ + Media::kGroupMs * 1ms - period / 2) {
+    largest_sent_ = sent;
+    largest_bytes_ = bytes;
+    largest_delay_ = last_delay_;
+  }
   const bool first = std::exchange(last_bytes_, bytes) == 0;
   if (disturbed && delay > usual(bytes)) return;
   // It has only shared the hiccup of the one before.
@@ -62,7 +72,13 @@ void PathPace::limit_window(std::optional<size_t> bytes, Duration round_trip, Du
 }
 
 bool PathPace::fits(size_t bytes, Duration period) const {
-  return bytes <= most_bytes_ && delay_of(bytes).value_or(period) <= with_time_to_spare(period);
+  return bytes <= most_bytes_ && delay_of(bytes).value_or(period) <= with_time_to_spare(period) &&
+         scaled(largest_delay_, bytes, largest_bytes_) <= with_time_to_spare(period);
+}
+
+bool PathPace::surely_carries(size_t bytes, size_t plain_bytes, Duration understated, Duration period) const {
+  return !smaller(last_plain_bytes_, plain_bytes) &&
+         scaled(last_delay_ + understated, bytes, last_bytes_) <= period;
 }
 
 Duration PathPace::usual(size_t bytes) const {
@@ -76,7 +92,7 @@ Duration PathPace::steady(size_t bytes) const {
 
 std::optional<Duration> PathPace::delay_of(size_t bytes) const {
   if (last_bytes_ == 0) return std::nullopt;
-  return (Duration(last_delay_) + 1ms) * static_cast<int64_t>(bytes) / last_bytes_;
+  return scaled(last_delay_ + 1ms, bytes, last_bytes_);
 }
 
 bool PathPace::even() const {
@@ -85,7 +101,7 @@ bool PathPace::even() const {
 }
 
 Time PathPace::free_at(size_t bytes) const {
-  return too_slow_ ? last_arrival_ + Duration(service_) * static_cast<int64_t>(bytes) / last_bytes_ : Time();
+  return too_slow_ ? last_arrival_ + scaled(service_, bytes, last_bytes_) : Time();
 }
 
 }  // namespace duelcast

@@ -37,8 +37,12 @@ class PathPace {
   // How long so many bytes would take at the pace of the last picture, aside from what the edge itself held
   // back. Empty before the first.
   std::optional<Duration> delay_of(size_t bytes) const;
-  // Whether such a picture would arrive with time to spare. None does until that is known.
+  // Whether such a picture would arrive with time to spare, by the last one and by the largest of late. None
+  // does until that is known.
   bool fits(size_t bytes, Duration period) const;
+  // Whether it would arrive within a period, even if the last one's delay was `understated`. Only a picture
+  // of a rung with such `plain_bytes` can show that.
+  bool surely_carries(size_t bytes, size_t plain_bytes, Duration understated, Duration period) const;
   // For a rung of such plain pictures. The last few were of no higher one and each took nearly as long as it
   // plays, or TCP's window is too small.
   bool too_slow(size_t bytes) const {
@@ -60,6 +64,10 @@ class PathPace {
   // Of the last 2 s of pictures, or four. One hiccup after another must not pass for the path's pace.
   std::array<float, 8> us_per_byte_{};
   Time last_arrival_;
+  // A chain's small pictures multiply each error in their delays.
+  Time largest_sent_;
+  uint32_t largest_bytes_ = 0;
+  Span largest_delay_{};
   uint32_t last_bytes_ = 0;
   uint32_t last_plain_bytes_ = 0;
   uint32_t most_bytes_ = UINT32_MAX;

@@ -71,6 +71,9 @@ class Transit {
   // On a new connection it may include a wait of the client's own, which the sure one does not.
   Duration sure_round_trip() const;
   Duration round_trip() const { return proxied() ? round_trip_ : hop_round_trip_; }
+  // Of the round trip, what TCP cannot vouch for. If that was the client's own wait, delays seem that much
+  // shorter than they are.
+  Duration unproven() const { return reporting_ ? std::max(round_trip_ - hop_round_trip_, 0us) : 0us; }
   // When a report last told of a picture that was far later than usual.
   Time late_at() const { return late_at_; }
 

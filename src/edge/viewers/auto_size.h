@@ -17,6 +17,8 @@ class AutoSize {
   size_t reach(Time now) const {
     return now < rise_from_ ? 0 : now < refused_until_ ? refused_ - 1 : kRungs - 1;
   }
+  // It has stepped down lately, so a step up needs proof.
+  bool wary(Time now) const { return rise_from_ != Time() && now < rise_from_ + kWary; }
 
   void refused(Time now, size_t rung) {
     refused_ = rung;
@@ -29,13 +31,14 @@ class AutoSize {
   // A step up that soon fails makes the next one wait longer.
   void stepped_down(Time now) {
     if (now >= rise_from_)
-      failures_ = now < rise_from_ + kRest * 4 ? std::min(failures_ + 1, kMostDoublings) : 0;
+      failures_ = now < rise_from_ + 2 * kWary ? std::min(failures_ + 1, kMostDoublings) : 0;
     rise_from_ = now + kRest * (1 << failures_);
     strain_ = 0us;
   }
 
  private:
   static constexpr Duration kRest = 2s;
+  static constexpr Duration kWary = 4 * kRest;
   static constexpr int kMostDoublings = 5;
 
   Duration strain_{};

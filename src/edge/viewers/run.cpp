@@ -140,7 +140,7 @@ void Run::follow(Layout layout, Need need) {
 
 Layout Run::choose(Occasion occasion, Layout asked) const {
   const size_t rung = current_.stream() != nullptr ? current_.layout().rung() : 0;
-  return size_.choose(audience_.node().now(), occasion, battle(), asked, rung, outlet_.transit().pace());
+  return size_.choose(audience_.node().now(), occasion, battle(), asked, rung, outlet_.transit());
 }
 
 void Run::tap(const protocol::Switch& request) {

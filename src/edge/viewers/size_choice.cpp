@@ -19,9 +19,10 @@ void SizeChoice::ask(Layout asked) {
 }
 
 Layout SizeChoice::choose(Time now, Occasion occasion, const Battle& battle, Layout asked, size_t rung,
-                          const PathPace& path) const {
+                          const Transit& path) const {
   if (!is_auto(asked)) return asked;
-  const size_t fits = rung_that_fits(battle.spec.media, path);
+  const Media& media = battle.spec.media;
+  const size_t fits = rung_that_fits(media, path.pace());
   switch (occasion) {
     case Occasion::join:
       return resolve_size(battle, asked, fits);
@@ -31,6 +32,10 @@ Layout SizeChoice::choose(Time now, Occasion occasion, const Battle& battle, Lay
     case Occasion::picture:
       // It rises a size at a time, as a buffer on the way can make a slow path look fast to a small segment.
       for (size_t up = rung + 1; up <= std::min(auto_size_->reach(now), fits); ++up) {
+        if (auto_size_->wary(now) &&
+            !path.pace().surely_carries(media.segment_budget(up), media.segment_budget(rung), path.unproven(),
+                                        media.segment()))
+          break;
         if (const Layout next = resolve_size(battle, asked, up, limit_); next.rung() > rung) return next;
       }
       return resolve_size(battle, asked, rung, limit_);

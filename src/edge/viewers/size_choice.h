@@ -1,6 +1,6 @@
 #pragma once
 
-#include "edge/sending/path_pace.h"
+#include "edge/sending/transit.h"
 #include "edge/viewers/auto_size.h"
 #include "edge/viewers/layout_choice.h"
 
@@ -35,7 +35,7 @@ class SizeChoice {
   }
   // `rung` is the one being sent.
   Layout choose(Time now, Occasion occasion, const Battle& battle, Layout asked, size_t rung,
-                const PathPace& path) const;
+                const Transit& path) const;
 
  private:
   std::unique_ptr<AutoSize> auto_size_;
