@@ -109,3 +109,15 @@ fa3e8f1d and 0d0445c4 alternated on 32 idle cores. The first two scenarios ran a
 | `peak-machines.toml` at 0.01 | **All fail:** closes 0.6 to 1.1 s too late, `switch` 0, 4 and 20 times, joins up to 4.7 s | **All fail:** closes 1.1 to 5.9 s too late, `switch` 20, 26 and 1 times, joins up to 5.5 s |
 
 So the new default is worse here than 500 ms. Its edges take 1.7 times the CPU, and the local cluster is still sized as for 500 ms, which is our guess at the cause. Three runs cannot tell the two commits apart.
+
+## What really choked the quarter's slow machine
+
+Its packets by kind gave another cause than we had guessed. Its mixers were not short of CPU: they got no cuts, as the link was full of clients' packets, 55,000 a second.
+Its neighbour had just restarted with an empty edge, and so drew those whom the slow machine handed on. A machine that a fault will take had no dock, so they dialled it themselves. The players' viewers did the same in the other direction.
+
+Now every machine has a dock, a segment crosses a ferry once, and the parts go before the edges when a machine is short.
+
+Two questions need real links and real steal, but not the top battle, so they go to 16 machines:
+
+4. Does a machine that loses half its cores now get lighter by handing on, with no promise broken?
+5. Does `peak-machines.toml` pass with TLS and full bitrates, with every viewer across the network and links half full?
