@@ -19,6 +19,12 @@ class RosterCount : public testing::Test {
         {.life = life, .number = ++number, .now = {0}, .summary = summary, .entries = std::move(entries)},
         0ms, late);
   }
+  void halve() {
+    std::vector<std::pair<roster::Name, Entry>> idle(Roster::kMostEntries);
+    for (roster::Name name = 0; name < idle.size(); ++name) idle[name].first = name;
+    report(99, {}, std::move(idle));
+    ASSERT_EQ(list.halvings, 1);
+  }
   uint64_t unheard() const { return list.count(0ms).value().unheard; }
 
   static constexpr Entry kJoined{.state = Entry::State::here, .runs = 1};
@@ -85,6 +91,31 @@ TEST_F(RosterCount, StaysWholeBeyondTheNamesThatItKeeps) {
   }
   EXPECT_LE(list.entries.size(), Roster::kMostEntries);
   EXPECT_EQ(list.count(0ms), (VoterCount{kLives * kEach, kLives * kEach, kLives * kEach}));
+}
+
+// Its edge has yet to hear of the halving, and so begins no run for the resume.
+TEST_F(RosterCount, HasOneWhoResumesAfterLeavingUnderADroppedName) {
+  list.halvings = 1;
+  const Entry back{.state = Entry::State::here, .runs = 1, .cleared = 1, .pictured = {0}};
+  list.take(list.thinned({.number = 1, .summary = {.began = 1, .left = 1}, .entries = {{UINT64_MAX, back}}}),
+            0ms, false);
+  EXPECT_EQ(unheard(), 1);
+}
+
+TEST_F(RosterCount, HasOneWhoseLeavingIsReportedAfterItsResumeWasDropped) {
+  report(1, {.began = 1}, {{UINT64_MAX, kJoined}});
+  report(2, {}, {{UINT64_MAX, kMoved}});
+  halve();
+  report(1, {.began = 1, .left = 1}, {});
+  EXPECT_EQ(unheard(), 1);
+}
+
+TEST_F(RosterCount, HasOneWhoCameBackAndWasDroppedBeforeOvertime) {
+  report(1, {.began = 1, .left = 1}, {{UINT64_MAX, {.runs = 1, .cleared = 1}}});
+  report(2, {}, {{UINT64_MAX, kMovedAndHeard}});
+  halve();
+  list.begin_overtime();
+  EXPECT_EQ(unheard(), 1);
 }
 
 TEST_F(RosterCount, IsNotStatedForABattleFromBeforeRosters) { EXPECT_EQ(Roster().count(0ms), std::nullopt); }

@@ -18,9 +18,11 @@ struct Runs {
     cleared += entry.cleared;
     flags |= entry.flags;
     moved |= static_cast<bool>(entry.pictured);
+    const bool stays = entry.pictured && !entry.has(Entry::kLeftAfterMove);
+    stays_after_move |= stays;
     if (entry.state != Entry::State::none && heard >= last_heard) {
       last_heard = heard;
-      ends_in_move = entry.pictured && !entry.has(Entry::kLeftAfterMove);
+      ends_in_move = stays;
     }
     if (!entry.has(Entry::kHttp)) return;
     roster::Stamp& last = entry.has(Entry::kHttpSignedOff) ? signed_off : used_http;
@@ -45,11 +47,14 @@ struct Runs {
   uint64_t open() const { return began + by_name() - cleared - cleared_by_name(); }
   // It has left, and then resumed after all.
   bool came_back() const { return ends_in_move && (flags & Entry::kThrough) == 0 && open() == 0; }
+  // What stays unheard once the name is dropped. A mover may yet turn out to have left before it resumed.
+  uint64_t nameless() const { return by_name() + (stays_after_move && !stranger() ? 1 : 0); }
 
   uint64_t began = 0;
   uint64_t cleared = 0;
   uint16_t flags = 0;
   bool moved = false;
+  bool stays_after_move = false;
   roster::Stamp last_heard = roster::kNoStamp;
   bool ends_in_move = false;
   roster::Stamp used_http = roster::kNoStamp;
@@ -90,26 +95,20 @@ void Roster::take(const roster::Report& report, roster::Stamp now, bool late) {
     } else {
       Runs runs;
       runs.add(entry);
-      nameless += runs.by_name();
+      nameless += runs.nameless();
     }
   }
   while (entries.size() > kMostEntries && halvings < 63) {
     const roster::Name dropped = (UINT64_MAX >> ++halvings) + 1;
-    for_each_name(
-        [this](const auto& its) {
-          const Runs runs = runs_of(*this, its);
-          nameless += runs.by_name() + (runs.came_back() ? 1 : 0);
-        },
-        dropped);
+    for_each_name([this](const auto& its) { nameless += runs_of(*this, its).nameless(); }, dropped);
     entries.erase(entries.lower_bound({dropped, 0}), entries.end());
   }
 }
 
 roster::Report Roster::thinned(roster::Report report) const {
   std::erase_if(report.entries, [this](const auto& named) {
-    Runs runs;
-    runs.add(named.second);
-    return !roster::is_kept(named.first, halvings) && runs.by_name() == 0;
+    const auto& [name, entry] = named;
+    return !roster::is_kept(name, halvings) && !entry.pictured && !entry.has(Entry::kHttp);
   });
   return report;
 }
