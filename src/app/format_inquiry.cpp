@@ -6,8 +6,7 @@
 namespace duelcast {
 namespace {
 
-// Nodes that start together are listening by then.
-constexpr Duration kAskFormatAfter = 1s;
+constexpr Duration kAskFormatEvery = 1s;
 
 // They need no fields: see FleetFormat.
 struct AskFormat {
@@ -27,9 +26,14 @@ void ask_format(Node& node) {
 
 }  // namespace
 
-FormatInquiry::FormatInquiry(Node& node) : timer_(node, [&node] { ask_format(node); }) {
+FormatInquiry::FormatInquiry(Node& node)
+    : timer_(node, [this, &node] {
+        ask_format(node);
+        timer_.set_in(kAskFormatEvery);
+      }) {
+  node.on<FormatTold>([this](NodeId /*from*/, const FormatTold& /*told*/) { timer_.cancel(); });
   node.on<AskFormat>([&node](NodeId from, const AskFormat& /*ask*/) { node.send(from, FormatTold{}); });
-  if (node.self().cell == 0) timer_.set_in(kAskFormatAfter);
+  if (node.self().cell == 0) timer_.set_in(kAskFormatEvery);
 }
 
 }  // namespace duelcast

@@ -17,6 +17,10 @@ struct Note {
   std::string text;
 };
 
+struct Question {
+  static constexpr uint16_t kType = 2;
+};
+
 struct Diary : Part {
   explicit Diary(Node& node) : Part(node) {
     node.on<Note>([this](NodeId, Note note) { lines.push_back(note.text); });
@@ -44,6 +48,16 @@ TEST_F(TwoNodes, OnlyAFinalizedFormatOutdatesANode) {
     EXPECT_EQ(lacking, finalized ? kFormat + 1 : 0);
   }
   EXPECT_THAT(at_b.lines, ElementsAre());
+}
+
+// The last release's nodes start in the format before theirs, until they have asked.
+TEST_F(TwoNodes, AMessageWithoutFieldsIsReadInAnyFormat) {
+  bool asked = false;
+  sim.node(b).on<Question>([&](NodeId /*from*/, Question /*question*/) { asked = true; });
+  const FleetFormat earlier{kOldestFormat - 1};
+  EXPECT_THROW(sim.node(b).receive(a, pack(Note{"earlier"}, earlier)), Refusal);
+  sim.node(b).receive(a, pack(Question{}, earlier));
+  EXPECT_TRUE(asked);
 }
 
 TEST_F(TwoNodes, AShortCutDelaysMessagesAndKeepsTheirOrder) {

@@ -48,7 +48,8 @@ void Node::receive(NodeId from, const Bytes& message) {
   if (theirs.finalized) raise_format(theirs.number);
   const auto handler = handlers_.find(type & ~FleetFormat::kTypeBits);
   if (handler == handlers_.end()) return;
-  if (theirs.number < kOldestFormat || theirs.number > kFormat) {
+  // A message without fields is the same in every format, so a node can always ask for the fleet's.
+  if ((theirs.number < kOldestFormat || theirs.number > kFormat) && !reader.rest().empty()) {
     throw Refusal(Code::unsupported, fmt::format("it writes format {}, and this release works in {} to {}",
                                                  theirs.number, kOldestFormat, kFormat));
   }
