@@ -17,6 +17,8 @@ namespace {
 // The log has at most one line about refusals in this time.
 constexpr Duration kRefusalRest = 1s;
 constexpr Duration kClearLead = World::kLinkReset;
+// How long a stopping node keeps hosts on air. It must exit within 10 s.
+constexpr Duration kTimeToMove = 9s;
 
 WallMs wall_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 
@@ -67,11 +69,17 @@ class Ingest::Parts : public Part {
 
   void on_fleet_change() override { inform_gate(); }
 
+  // A refused connection makes an encoder or a balancer try the next node, and a refusal in RTMP does not.
   void on_drain() override {
     stopping_ = true;
-    for (const auto& sender : senders_) sender->end({Code::draining, "this ingest node is shutting down"});
-    inform_gate();
+    rtmp_.reset();
+    rtmps_.reset();
+    tick();
+    for (const auto& sender : senders_) sender->ask_to_move();
+    last_call_.set_in(has_successor() ? kTimeToMove : 0s);
   }
+
+  bool drained() const override { return senders_.empty(); }
 
   // So a balancer that asks for readiness sends newcomers elsewhere.
   std::string waiting_for() const override {
@@ -84,6 +92,18 @@ class Ingest::Parts : public Part {
   }
 
  private:
+  bool draining() const { return stopping_ || node_.self().draining; }
+
+  bool has_successor() const {
+    return std::ranges::any_of(node_.fleet().members(), [this](const auto& each) {
+      return each.first != node_.id() && each.second.role == Role::ingest && !each.second.draining;
+    });
+  }
+
+  void end_all() {
+    for (const auto& sender : senders_) sender->end({Code::draining, "this ingest node is shutting down"});
+  }
+
   void add_gauges() {
     Metrics& metrics = node_.metrics();
     metrics.gauge("ingest_senders", "Hosts who are connected", [this] { return hosts().size(); });
@@ -115,7 +135,7 @@ class Ingest::Parts : public Part {
     return hosts;
   }
 
-  void inform_gate() { gate_.set({keys_, room(), stopping_ || node_.self().draining, hosts()}); }
+  void inform_gate() { gate_.set({keys_, room(), draining(), hosts()}); }
 
   void note_refusal(const std::string& why) {
     ++refused_;
@@ -157,7 +177,7 @@ class Ingest::Parts : public Part {
     }
     spdlog::info("host {} has connected", grant.host);
     const auto sender = senders_.emplace_back(std::make_shared<Sender>(surroundings_, std::move(grant)));
-    sender->start(std::make_unique<Demuxer>(std::move(pipe), format));
+    sender->start(std::move(pipe), format);
     displace_older_than(*sender);
     inform_gate();
   }
@@ -199,7 +219,7 @@ class Ingest::Parts : public Part {
   }
 
   void offer(Sender& sender, const BattleId& battle) const {
-    if (!node_.self().draining) sender.offer(battle);
+    if (!draining()) sender.offer(battle);
   }
 
   void on_found(seats::Key key, const BattleId& battle) {
@@ -212,7 +232,7 @@ class Ingest::Parts : public Part {
     tick_.set_in(seats::kRepeat);
     for (const auto& sender : senders_) {
       // A host dials again, which costs her nothing between two battles.
-      if (node_.self().draining && !sender->on_air())
+      if (draining() && !sender->on_air())
         sender->end({Code::draining, "this ingest node is draining: use another"});
       if (sender->has_picture() && !sender->ending()) look_for_battles(*sender);
     }
@@ -247,6 +267,7 @@ class Ingest::Parts : public Part {
   std::vector<std::shared_ptr<Sender>> senders_;
   Timer tick_{node_, [this] { tick(); }};
   Timer sweep_{node_, [this] { sweep(); }};
+  Timer last_call_{node_, [this] { end_all(); }};
   std::optional<RtmpPort> rtmp_;
   std::optional<RtmpPort> rtmps_;
   std::optional<SrtPort> srt_;

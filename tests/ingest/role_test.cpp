@@ -280,5 +280,29 @@ TEST_F(IngestRole, DamagedStreamsDisturbNoOtherAndDrainingWaitsForTheBattle) {
   EXPECT_EQ(cluster->stop("ingest0"), 0);
 }
 
+TEST_F(IngestRole, AStoppingNodeKeepsAHostOnAirUntilSheHasMoved) {
+  options.shape.ingests = 3;
+  options.settings.ingest_senders = 1;
+  start();
+  const std::string battle = create(mint());
+  const std::string show = film(100);
+  const std::string ana = anas_key();
+  const auto first = send(show, url(kRtmp, ana));
+  until_on_air(battle);
+  // A full node holds up no rolling restart.
+  EXPECT_TRUE(eventually([&] { return command("status").status == 0; }));
+  ASSERT_TRUE(first->sends());
+
+  kill(cluster->pid("ingest0"), SIGTERM);
+  // Only a refused connection makes an encoder try the name's next address.
+  EXPECT_TRUE(eventually([&] {
+    return send(show, url(kRtmp, ana))->last_words().find("Connection refused") != std::string::npos;
+  }));
+  const auto second = send(show, url(kRtmp, ana, "ingest1"));
+  EXPECT_THAT(first->last_words(10s), HasSubstr("a newer connection"));
+  EXPECT_TRUE(eventually([&] { return cluster->pid("ingest0") == 0; }));
+  EXPECT_THAT(read_whole_file(cluster->log_path("ingest0")), HasSubstr("drained"));
+}
+
 }  // namespace
 }  // namespace duelcast::test

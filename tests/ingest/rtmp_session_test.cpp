@@ -94,6 +94,17 @@ TEST(RtmpSession, MistakesAreNamed) {
   for (const auto& [bytes, cause] : cases) EXPECT_THAT(Server().take(bytes), HasSubstr(cause));
 }
 
+TEST(RtmpSession, AsksToMoveOnTheConnectionsOwnStream) {
+  Server server;
+  ASSERT_EQ(server.take(kHandshake + kOpening), "");
+  EXPECT_THAT(server.session.take_output(), HasSubstr("capsEx\0\x3f\xf0"s));
+  server.session.ask_to_move();
+  const std::string request = server.session.take_output();
+  EXPECT_THAT(request, HasSubstr(number(20, 1) + number(0, 4) + text("onStatus") + std::string(9, 0) + "\5"));
+  EXPECT_THAT(request, HasSubstr("level" + text("status")));
+  EXPECT_THAT(request, HasSubstr("code" + text("NetConnection.Connect.ReconnectRequest")));
+}
+
 TEST(RtmpSession, FurtherTracksAreLeftOut) {
   Server server;
   ASSERT_EQ(server.take(kHandshake + kOpening + message(8, "\x95\1mp4a\1call") + message(8, kSound)), "");

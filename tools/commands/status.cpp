@@ -147,14 +147,24 @@ bool a_link_stays_broken(const FleetFile& file, const json::array& reports) {
                              [&](const auto& link) { return before.contains(link); });
 }
 
+// A full ingest node is not ready, so that a balancer passes it over. That is no trouble while one has room.
+bool is_ready_or_full(const json::value& report, const json::array& reports) {
+  const auto takes_senders = [](const json::value& other) {
+    return other.at("ready") == true && other.at("role") == "ingest";
+  };
+  if (report.at("ready") == true) return true;
+  return !report.as_object().contains("error") && report.at("role") == "ingest" &&
+         report.at("draining") == false && std::ranges::any_of(reports, takes_senders);
+}
+
 bool all_nodes_are_well(const FleetFile& file, const json::array& reports) {
   const std::string digest = file.digest();
   for (size_t i = 0; i < reports.size(); ++i) {
     // Even a node that drains honours the keys of its file.
     if (has_another_file(reports[i], digest)) return false;
     // A node that has refused its files would not start again.
-    const bool well =
-        reports[i].at("ready").as_bool() && !faulty(reports[i]) && reports[i].at("fleet_file_error") == "";
+    const bool well = is_ready_or_full(reports[i], reports) && !faulty(reports[i]) &&
+                      reports[i].at("fleet_file_error") == "";
     // A cell counts on a member that drains, too.
     const Member& member = file.nodes[i].member;
     if (!well && (!member.draining || member.cell != 0)) return false;

@@ -18,6 +18,8 @@ class Pipe {
   virtual bool take_loss() { return false; }
   // Why it has ended, unless the sender has simply left.
   virtual std::optional<Error> fault() { return std::nullopt; }
+  // From any thread. It asks the sender to dial again while she goes on sending here, if the protocol can.
+  virtual void ask_to_move() {}
   // From any thread. It ends the reading, and tells the sender why if the protocol can.
   virtual void close(const Error& why) = 0;
 };

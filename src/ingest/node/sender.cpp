@@ -85,7 +85,9 @@ Sender::~Sender() {
   surroundings_.discard(std::move(stream_));
 }
 
-void Sender::start(std::unique_ptr<Demuxer> demuxer) {
+void Sender::start(std::shared_ptr<Pipe> pipe, const char* format) {
+  pipe_ = pipe;
+  auto demuxer = std::make_unique<Demuxer>(std::move(pipe), format);
   const auto on_node = [post = surroundings_.post, weak = weak_from_this()](auto work) {
     post([weak, work] {
       if (const auto self = weak.lock(); self && !self->ending_) work(*self);
@@ -117,6 +119,10 @@ void Sender::on_feed_ended(const Error& why) {
   const bool has_no_other_battle =
       grant_.battle && (why.code == Code::ended || why.code == Code::unsupported);
   if (why.code == Code::displaced || has_no_other_battle) end(why);
+}
+
+void Sender::ask_to_move() const {
+  if (const auto pipe = pipe_.lock()) pipe->ask_to_move();
 }
 
 void Sender::end(const Error& why) {

@@ -26,9 +26,10 @@ class Sender : public std::enable_shared_from_this<Sender> {
   Sender& operator=(const Sender&) = delete;
   ~Sender();
 
-  void start(std::unique_ptr<Demuxer> demuxer);
+  void start(std::shared_ptr<Pipe> pipe, const char* format);
   // She may be seated there. It does nothing if that battle is being fed.
   void offer(const BattleId& battle);
+  void ask_to_move() const;
   void end(const Error& why);
 
   const Grant& grant() const { return grant_; }
@@ -51,6 +52,7 @@ class Sender : public std::enable_shared_from_this<Sender> {
   uint64_t since_ = 0;
   bool has_picture_ = false;
   std::optional<Error> ending_;
+  std::weak_ptr<Pipe> pipe_;
   std::shared_ptr<LiveStream> stream_;
   std::vector<std::shared_ptr<Airing>> airings_;
 };

@@ -33,7 +33,8 @@ constexpr Duration kAcceptPause = 100ms;
 // Carries a connection's FLV to the thread that reads it.
 class FlvPipe final : public Pipe {
  public:
-  explicit FlvPipe(std::function<void(const Error&)> on_close) : on_close_(std::move(on_close)) {}
+  FlvPipe(std::function<void()> on_move, std::function<void(const Error&)> on_close)
+      : on_move_(std::move(on_move)), on_close_(std::move(on_close)) {}
 
   void write(std::string_view bytes) {
     const std::scoped_lock lock(mutex_);
@@ -65,12 +66,14 @@ class FlvPipe final : public Pipe {
     const std::scoped_lock lock(mutex_);
     return fault_;
   }
+  void ask_to_move() override { on_move_(); }
   void close(const Error& why) override {
     finish();
     on_close_(why);
   }
 
  private:
+  std::function<void()> on_move_;
   std::function<void(const Error&)> on_close_;
   std::mutex mutex_;
   std::condition_variable written_;
@@ -109,13 +112,18 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
   }
 
  private:
+  // That member function, for any thread to call.
+  auto posted(auto member) {
+    return [member, executor = socket_.get_executor(), weak = weak_from_this()](const auto&... arguments) {
+      asio::post(executor, [=] {
+        if (const auto self = weak.lock()) std::invoke(member, self, arguments...);
+      });
+    };
+  }
+
   void on_publish(std::string_view key) override {
-    const auto pipe = std::make_shared<FlvPipe>(
-        [executor = socket_.get_executor(), weak = weak_from_this()](const Error& why) {
-          asio::post(executor, [weak, why] {
-            if (const auto self = weak.lock()) self->refuse(why);
-          });
-        });
+    const auto pipe =
+        std::make_shared<FlvPipe>(posted(&Connection::ask_to_move), posted(&Connection::refuse));
     take_(key, pipe);
     pipe_ = pipe;
   }
@@ -152,6 +160,12 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
       refuse(refusal.error());
       if (pipe_) pipe_->finish(refusal.error());
     }
+  }
+
+  void ask_to_move() {
+    if (refused_ || !socket_.is_open()) return;
+    session_.ask_to_move();
+    write();
   }
 
   void refuse(const Error& why) {

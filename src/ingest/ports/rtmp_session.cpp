@@ -16,6 +16,7 @@ constexpr uint32_t kLongTime = 0xffffff;
 // What this side sends is cut at the size that holds until another is set.
 constexpr size_t kOwnChunkSize = 128;
 constexpr uint32_t kMediaStream = 1;
+constexpr double kCanReconnect = 1;
 
 constexpr size_t kMostChunkStreams = 32;
 // Before and after the sender has shown its key.
@@ -222,7 +223,10 @@ void RtmpSession::take_command(std::string_view message) {
   if (name == "connect") {
     send(kWindowSize, big_endian(window_, 4));
     send(kPeerBandwidth, big_endian(window_, 4) + '\2');
-    send(kCommand, result + amf_object({{"fmsVer", amf("FMS/3,0,1,123")}, {"capabilities", amf(31)}}) +
+    send(kCommand, result +
+                       amf_object({{"fmsVer", amf("FMS/3,0,1,123")},
+                                   {"capabilities", amf(31)},
+                                   {"capsEx", amf(kCanReconnect)}}) +
                        status("status", "NetConnection.Connect.Success", "Connected"));
   } else if (name == "createStream") {
     send(kCommand, result + char{kNull} + amf(kMediaStream));
@@ -254,6 +258,11 @@ void RtmpSession::refuse(const Error& why) {
   if (state_ < State::commands) return;
   send_status("error", state_ == State::publishing ? "NetStream.Failed" : "NetStream.Publish.BadName",
               why.message);
+}
+
+void RtmpSession::ask_to_move() {
+  send(kCommand, amf("onStatus") + amf(0) + char{kNull} +
+                     status("status", "NetConnection.Connect.ReconnectRequest", "This node is stopping"));
 }
 
 void RtmpSession::send_status(std::string_view level, std::string_view code, std::string_view description) {

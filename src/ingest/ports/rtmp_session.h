@@ -25,6 +25,8 @@ class RtmpSession {
   void receive(std::string_view bytes);
   // Says why the connection is about to close, if the sender can understand that yet.
   void refuse(const Error& why);
+  // Enhanced RTMP's reconnect request. To a sender that lacks it, it is a status of no meaning.
+  void ask_to_move();
   std::string take_output() { return std::exchange(output_, {}); }
 
  private:
