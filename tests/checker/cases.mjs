@@ -1,5 +1,6 @@
 // The fleets, loads and faults of each case.
 import { firewall } from "../bugs/lab/faults.mjs";
+import { upgrade } from "./upgrade.mjs";
 import { now, range, run, sleep, until } from "./util.mjs";
 
 const UNEVEN = [
@@ -436,6 +437,27 @@ export const CASES = {
         await heal();
       }
     },
+  }),
+  // Many matches, so that faults meet starts, ties, bans and sign-offs.
+  matches: (d) => ({
+    cluster: { settings: QUICK, machines: 4, size: 3, tallies: 2 },
+    matches: true,
+    seconds: 80,
+    chains: range(12).map((n) => ({ viewers: n % 6, votesPerS: 10, voting: [2, 7] })),
+    faults: random({ kinds: [...PLAIN, "split"], extra: ["links"], majority: d.chance(0.5) }),
+  }),
+  upgrade: () => ({
+    cluster: {
+      settings: { ...QUICK, keep_vote_ids_s: 5, cut_window_s: 5 },
+      machines: 4,
+      size: 3,
+      stages: 1,
+      tallies: 2,
+    },
+    matches: true,
+    seconds: 110,
+    chains: range(8).map((n) => ({ viewers: n % 4, votesPerS: 20, voting: [2, 9] })),
+    faults: upgrade,
   }),
   // One ordinary fault around each timed close.
   closes: () => ({

@@ -6,6 +6,7 @@ import { checkBattle } from "./checks/battle.mjs";
 import { checkCalls } from "./checks/calls.mjs";
 import { checkClose } from "./checks/close.mjs";
 import { group, PARTIAL } from "./checks/common.mjs";
+import { checkMatch } from "./checks/match.mjs";
 import { checkSegments } from "./checks/segments.mjs";
 import { checkViewers } from "./checks/viewers.mjs";
 import { checkVotes } from "./checks/votes.mjs";
@@ -122,11 +123,13 @@ export function check(rec, quiet = false) {
       ...posts.filter((p) => p.path === "/final").map((p) => p.t),
     );
     const op = (...whats) => b.ops.find((o) => whats.includes(o.what)),
-      stop = op("close", "end", "take-down"),
+      stop = b.ops.filter((o) => ["close", "end", "take-down"].includes(o.what)).sort((x, y) => x.t0 - y.t0)[0],
       byCall = stop && stop.t0 <= closed + 5;
     outcomes[last.outcome] = (outcomes[last.outcome] ?? 0) + 1;
     b.last = last;
-    const onTime = last.created_ms + Math.ceil((b.spec.voting_s * 1000) / period) * period + 5000,
+    const began = last.started_ms ?? last.created_ms,
+      countdownMs = Math.ceil(((b.spec.voting_s + (last.added_s ?? 0)) * 1000) / period) * period,
+      onTime = began + countdownMs + (last.overtime ? 10000 : 5000),
       late = closed - onTime;
     const battle = {
       n,
@@ -153,6 +156,7 @@ export function check(rec, quiet = false) {
     checkCalls(world, battle);
     const points = checkVotes(world, battle);
     checkClose(world, battle);
+    checkMatch(world, battle);
     checkSegments(world, battle, { versions, ...points });
   }
 

@@ -235,9 +235,13 @@ while True:
 
   start(node) {
     const log = fs.openSync(`${this.folder}/${node.name}.log`, "a");
-    const child = spawn(this.program, ["node", node.name, "--fleet", this.fleet, "--data", `${this.folder}/data`], {
-      stdio: ["ignore", log, log],
-    });
+    const child = spawn(
+      node.program ?? this.program,
+      ["node", node.name, "--fleet", this.fleet, "--data", `${this.folder}/data`],
+      {
+        stdio: ["ignore", log, log],
+      },
+    );
     fs.closeSync(log);
     Object.assign(node, { child, stopping: false, exited: once(child, "exit") });
     child.on("exit", (code, signal) => {

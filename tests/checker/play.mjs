@@ -4,6 +4,7 @@ import { createHash, createHmac } from "node:crypto";
 import http from "node:http";
 import { pathToFileURL } from "node:url";
 import { crc32 } from "node:zlib";
+import { Match } from "./matches.mjs";
 import {
   cat,
   list,
@@ -29,6 +30,8 @@ const [{ Viewer }, { Feed }, { Edges }] = await Promise.all(["viewer", "feed", "
 // After a 412 the platform insists, with the tag that it has brought.
 const lasting = (reply) => reply.status > 0 && ![412, 429].includes(reply.status) && reply.status < 500;
 const open = (verdict) => verdict === "retry" || verdict === "rate_limited";
+// Such a battle takes only gifts from the platform.
+const limited = (b) => b.spec.free_votes_per_viewer !== undefined;
 const hostFrame = (battle, host, number) => {
   const body = cat([host], u32(number), sized(cat(Buffer.from(battle, "hex"), u32(number))));
   return cat(body, u32(crc32(body)));
@@ -167,7 +170,17 @@ export class Play {
     return vote.twin;
   }
 
-  async httpVote(b, vote, host, gift, token) {
+  tokenOf(b, sub) {
+    return this.cluster.token({ role: "viewer", battle: b.id, sub });
+  }
+
+  // A new free vote over HTTP. `who` has a `sub`, and perhaps a `visit`.
+  voteAs(b, who) {
+    return this.httpVote(b, Object.assign(this.vote(b), who), this.dice.int(0, b.view.hosts.length - 1), 0);
+  }
+
+  async httpVote(b, vote, host, gift) {
+    const token = vote.sub && this.tokenOf(b, vote.sub);
     for (; !this.over; await sleep(150)) {
       const t = now(),
         id = this.dice.chance(0.3)
@@ -177,7 +190,7 @@ export class Play {
       const reply = await this.once(
         b,
         "POST",
-        `battles/${b.id}/votes`,
+        `battles/${b.id}/votes${vote.visit ? `?visit=${vote.visit}` : ""}`,
         { id, host: b.names[host], ...(gift ? { points: gift } : {}) },
         token,
       );
@@ -446,9 +459,10 @@ export class Play {
     });
     if (!this.o.spread) await Promise.race([viewer.findEdges(chain.current.id).catch(() => {}), sleep(10000)]);
     join(chain.current);
+    const banned = () => run.end?.[1] === "forbidden";
     const keen = dice.pick([0.02, 0.1, 0.3]),
       leaves = dice.chance(0.2) ? now() + dice.int(5000, 60000) : Infinity;
-    for (; !this.over && now() < leaves; await sleep(dice.int(100, 300))) {
+    for (; !this.over && now() < leaves && !banned(); await sleep(dice.int(100, 300))) {
       if (again) {
         const target = again.b ?? (chain.current !== b ? chain.current : null);
         if (!target && chain.done) break;
@@ -468,9 +482,10 @@ export class Play {
         log.taps.push(tap);
         viewer.switchTo({ focus, size: s + auto }).then((code) => Object.assign(tap, { code, at: now() }));
       }
-      if (left > 0 && dice.chance(left < 4000 ? Math.min(1, keen * 5) : keen)) {
+      if (left > 0 && !(last.flags & 64) && dice.chance(left < 4000 ? Math.min(1, keen * 5) : keen)) {
         const vote = Object.assign(this.vote(b), {
           viewer: log.name,
+          sub: log.name,
           tapped: now(),
           left: Math.round(left),
           host: dice.int(0, last.counts.length - 1),
@@ -484,7 +499,7 @@ export class Play {
     await until(() => !waiting || this.over, 200000);
     log.to = now();
     viewer.close();
-    if (leaves < Infinity && !chain.done && !this.over) this.spawn(this.viewer(chain));
+    if ((leaves < Infinity || banned()) && !chain.done && !this.over) this.spawn(this.viewer(chain));
   }
 
   async mint(after) {
@@ -492,7 +507,7 @@ export class Play {
       await this.insist(null, "POST", "battle-ids", after && this.dice.chance(0.7) ? { after: after.id } : {})
     ).json?.id;
     if (!id) return null;
-    const b = { n: this.rec.battles.length, id, votes: [], feeds: [], frames: new Map() };
+    const b = { n: this.rec.battles.length, id, votes: [], sales: [], feeds: [], frames: new Map() };
     this.rec.battles.push((b.log = { id, ops: [], giftReads: [], ledgers: [] }));
     this.live.set(id, b);
     return b;
@@ -500,10 +515,10 @@ export class Play {
 
   async chain(n, { viewers, votesPerS, voting = [6, 20], plain = false }) {
     const { dice } = this,
-      chain = { n, room: `room${n}` };
+      chain = { n, room: `room${n}`, banned: [] };
     for (let b = await this.mint(), first = true; b && !this.over; first = false) {
       b.names = range(dice.int(2, 6)).map((i) => `h${i}`);
-      const segment_ms = this.o.segmentMs ?? (plain ? 500 : dice.pick([500, 500, 500, 250, 1000]));
+      const segment_ms = this.o.segmentMs ?? (plain ? 250 : dice.pick([250, 250, 250, 500, 1000]));
       b.spec = {
         hosts: b.names.map((id, i) => ({ id, room: `${chain.room}-${i}` })),
         voting_s: dice.int(...voting),
@@ -511,6 +526,7 @@ export class Play {
         reference: `ref${b.n}`,
         media: { codec: "synthetic", segment_ms, fps: 8, rungs_kbit: this.o.rungs ?? [100, 150, 300, 400] },
       };
+      if (this.o.matches) b.match = new Match(this, b, chain, this.operate.bind(this, b));
       Object.assign(b.log, { spec: b.spec, chain: n, names: b.names, asked: now() });
       const made = await this.insist(b, "PUT", `battles/${b.id}`, b.spec);
       if (made.status !== 200) {
@@ -523,6 +539,7 @@ export class Play {
       if (first) for (const _ of range(viewers)) this.spawn(sleep(dice.int(0, 2500)).then(() => this.viewer(chain)));
       this.spawn(this.sendVotes(b, votesPerS));
       this.spawn(this.read(b, chain));
+      if (b.match) this.spawn(b.match.run());
       const next = await this.direct(b, chain, plain);
       this.spawn(this.audit(b));
       b = next ?? (this.stopping ? null : await this.mint(b));
@@ -530,17 +547,19 @@ export class Play {
     chain.done = true;
   }
 
+  async operate(b, what, method, path, body) {
+    const op = { what, t0: now(), path, body },
+      reply = await this.insist(b, method, `battles/${b.id}${path}`, body);
+    b.log.ops.push(
+      Object.assign(op, { t1: now(), status: reply.status, error: reply.json?.error, view: reply.call.view }),
+    );
+    return reply;
+  }
+
   // The platform's calls about one battle, one at a time, until it has ended.
   async direct(b, chain, plain) {
     const { dice } = this,
-      call = async (what, method, path, body) => {
-        const op = { what, t0: now(), path, body },
-          reply = await this.insist(b, method, `battles/${b.id}${path}`, body);
-        b.log.ops.push(
-          Object.assign(op, { t1: now(), status: reply.status, error: reply.json?.error, view: reply.call.view }),
-        );
-        return reply;
-      };
+      call = this.operate.bind(this, b);
     const how = plain ? "timed" : dice.pick(["timed", "timed", "timed", "timed", "close", "end", "take-down"]);
     let at = how === "timed" ? Infinity : now() + dice.int(0, b.spec.voting_s * 1000 + 6000),
       next = !this.stopping && dice.chance(0.8) ? await this.mint(b) : null;
@@ -548,7 +567,8 @@ export class Play {
     for (; b.view.phase !== "ended" && !this.over; await sleep(dice.int(100, 500))) {
       if (now() > at) {
         at = Infinity;
-        await call(how, "POST", `/${how}`, how === "end" && next ? { next: next.id } : undefined);
+        const forfeit = how === "close" && b.match && dice.chance(0.7) ? { forfeit: dice.pick(b.names) } : undefined;
+        await call(how, "POST", `/${how}`, how === "end" && next ? { next: next.id } : forfeit);
       }
       if (plain || !dice.chance(this.o.moderation ?? 0.25)) continue;
       const host = dice.pick(b.view.hosts),
@@ -568,7 +588,8 @@ export class Play {
         ]);
       if (what === "new") {
         const id = `h${b.names.length}`,
-          reply = await call(what, "PUT", `/hosts/${id}`, { name: id, room: `${chain.room}-${id}` });
+          team = b.spec.teams && dice.pick(b.spec.teams).id,
+          reply = await call(what, "PUT", `/hosts/${id}`, { name: id, room: `${chain.room}-${id}`, team });
         if (reply.status === 200) this.spawn(this.host(b, b.names.indexOf(id)));
       } else if (what === "seat" || what === "rename") {
         const reply = await call(what, "PUT", `/hosts/${host.id}`, {
@@ -587,22 +608,21 @@ export class Play {
 
   async sendVotes(b, perS) {
     const { dice } = this,
-      token = this.cluster.token({ role: "viewer", battle: b.id, sub: "by-http" }),
-      sent = [];
-    const gift = () => dice.pick([1, 2, 50, 1000, dice.int(1, 100000), 4294967295]),
+      sent = b.sales;
+    const gift = () => dice.pick([1, 2, 50, 1000, dice.int(1, 100000), b.spec.await_sign_off ? 7 : 4294967295]),
       host = () => dice.int(0, b.view.hosts.length - 1);
     for (let stop = Infinity; now() < stop && !this.over; await sleep(50)) {
       if (b.view.outcome !== "pending" && stop === Infinity) stop = now() + 1000;
-      if (this.backlog > 200000) continue;
+      if (this.backlog > 200000 || b.match?.soldOut) continue;
       const finale = b.newest && b.newest.countdown * b.spec.media.segment_ms < 4000,
         count = Math.floor((perS * (finale ? 4 : 1)) / 20 + dice.next());
-      const items = range(count).map(() => [b, this.vote(b), host(), dice.chance(0.3) ? gift() : 0]);
+      const items = range(count).map(() => [b, this.vote(b), host(), dice.chance(0.3) || limited(b) ? gift() : 0]);
       // Some IDs go twice, through another edge, and half of those with another host and other points, or as the other kind.
       const twice = items
         .filter(() => dice.chance(0.05))
         .map((item) => {
           if (dice.chance(0.5)) return item;
-          const points = dice.chance(0.5) ? gift() : 0;
+          const points = dice.chance(0.5) || limited(b) ? gift() : 0;
           return [b, points > 0 === item[3] > 0 ? item[1] : this.otherKind(b, item[1]), host(), points];
         });
       this.backlog = (this.backlog ?? 0) + count;
@@ -612,9 +632,7 @@ export class Play {
       );
       if (dice.chance(0.08))
         sent.push(
-          dice.chance(0.6)
-            ? this.httpVote(b, this.vote(b), host(), gift())
-            : this.httpVote(b, this.vote(b), host(), 0, token),
+          dice.chance(0.6) ? this.httpVote(b, this.vote(b), host(), gift()) : this.voteAs(b, { sub: "by-http" }),
         );
     }
     await Promise.all(sent);
@@ -674,16 +692,23 @@ export class Play {
   async audit(b) {
     const { dice } = this,
       resend = async (votes) => {
-        const items = votes
-          .filter((vote) => vote.sends.length)
-          .map((vote) => [b, vote, vote.sends[0][1], vote.sends[0][2]]);
+        const all = votes
+            .filter((vote) => vote.sends.length)
+            .map((vote) => [b, vote, vote.sends[0][1], vote.sends[0][2]]),
+          personal = limited(b) ? all.filter((item) => item[1].sub) : [],
+          items = all.filter((item) => !(limited(b) && item[1].sub));
         while (items.length) await this.bulk(items.splice(0, 1500));
+        await Promise.all(
+          range(16).map(async () => {
+            while (personal.length) await this.httpVote(...personal.pop());
+          }),
+        );
       };
     const asOtherKind = () =>
       this.bulk(
         dice
           .some(
-            b.votes.filter((vote) => vote.sends.length && !vote.twin),
+            b.votes.filter((vote) => vote.sends.length && !vote.twin && !(limited(b) && !vote.sub)),
             40,
           )
           .map((vote) => [b, this.otherKind(b, vote), vote.sends[0][1], vote.sends[0][2] ? 0 : 3]),

@@ -15,7 +15,11 @@ if (!CASES[name]) {
 }
 isolate();
 const { Play } = await import("./play.mjs");
-const plan = CASES[name](dice(seed * 7 + 1)),
+const plan = {
+    ...CASES[name](dice(seed * 7 + 1)),
+    ...(process.env.MATCHES && { matches: true }),
+    ...(process.env.SEGMENT_MS && { segmentMs: Number(process.env.SEGMENT_MS) }),
+  },
   cluster = new Cluster(program, plan.cluster),
   seconds = Number(process.env.SECONDS_OF_LOAD ?? plan.seconds ?? 70);
 try {

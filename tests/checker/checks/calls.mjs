@@ -26,7 +26,8 @@ export function checkCalls(world, battle) {
     }
   const hostOf = (o, v) => v.hosts.find((h) => h.id === o.path.split("/")[2]);
   const effect = (o, v) => {
-    const h = hostOf(o, v);
+    const h = hostOf(o, v),
+      closed = !["lobby", "voting"].includes(v.phase);
     return {
       seat: h?.seat != null,
       new: h?.seat != null,
@@ -37,11 +38,15 @@ export function checkCalls(world, battle) {
       mute: h?.muted,
       unmute: !h?.muted,
       remove: h?.removed && h.seat === null,
-      close: v.phase !== "voting",
-      end: v.phase !== "voting" && (!o.body || v.next === o.body.next || v.phase === "ended"),
+      close: closed,
+      end: closed && (!o.body || v.next === o.body.next || v.phase === "ended"),
       "take-down": v.taken_down || v.phase === "ended",
       next: v.next === o.body?.next,
       create: true,
+      start: v.started_ms > 0,
+      extend: v.extensions?.some(({ name }) => o.path.endsWith(`/${name}`)),
+      ban: v.banned_viewers > 0 || v.phase === "ended",
+      "sign-off": v.signed_off || v.closed_ms || (v.added_s ?? 0) > o.body?.added_s,
     }[o.what];
   };
   const subject = (o) =>

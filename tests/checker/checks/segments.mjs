@@ -26,6 +26,14 @@ export function checkSegments(world, battle, { versions, sends, acks }) {
       copies.length === 1,
       () => `${B} ${key}: ${JSON.stringify(copies)}`,
     );
+  // The least and the most segments that the countdown has gained, since not every version was seen.
+  const addedBetween = (from, to) => {
+    if (from === to) return [0, 0];
+    const added = (test) => [...versions.values()].filter(test).map((v) => ((v.added_s ?? 0) * 1000) / period),
+      low = (version) => Math.max(0, ...added((v) => v.version <= version)),
+      high = (version) => Math.min(...added((v) => v.version >= Math.min(version, last.version)));
+    return [Math.max(0, low(to) - high(from)), high(to) - low(from)];
+  };
   let before;
   const header = (s) => [s.phase, s.flags, s.cut, s.countdown, s.version, s.seating, s.counts],
     shown = new Map();
@@ -35,6 +43,8 @@ export function checkSegments(world, battle, { versions, sends, acks }) {
       rung = b.spec.media.rungs_kbit[s.layout & 3];
     if (before?.index === s.index) judge("all layouts of an index have one header", same(header(before), header(s)), W);
     else if (before) {
+      const [least, most] = addedBetween(before.version, s.version),
+        gained = s.countdown - before.countdown + (before.flags & 8 ? 0 : 1);
       judge(
         "no count falls",
         before.counts.every((count, i) => count <= s.counts[i]),
@@ -42,7 +52,7 @@ export function checkSegments(world, battle, { versions, sends, acks }) {
       );
       judge(
         "the countdown, phase and version never go back",
-        s.countdown <= before.countdown &&
+        s.countdown <= before.countdown + most &&
           s.phase >= before.phase &&
           s.version >= before.version &&
           !(before.flags & 2),
@@ -51,7 +61,7 @@ export function checkSegments(world, battle, { versions, sends, acks }) {
       if (s.index === before.index + 1 && s.phase === 0 && before.countdown > 0)
         judge(
           "the countdown stands exactly after flag 8",
-          before.countdown - s.countdown === (before.flags & 8 ? 0 : 1),
+          gained >= least && gained <= most,
           W,
           () => s.cut > onTime + 50000,
         );
@@ -91,7 +101,7 @@ export function checkSegments(world, battle, { versions, sends, acks }) {
             W,
           );
       }
-    if (s.flags & 8) judge("~the clock stops only after a fault", faulty(s.cut - 1000, s.cut), W);
+    if ((s.flags & 72) === 8) judge("~the clock stops only after a fault", faulty(s.cut - 1000, s.cut), W);
     if (s.phase === 2 && final)
       judge(
         "result segments carry the final",

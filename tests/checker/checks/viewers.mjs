@@ -1,4 +1,5 @@
 import { isBridge, PARTIAL, seatsOf } from "./common.mjs";
+import { bansIn } from "./match.mjs";
 
 /** What each viewer got, and when. */
 export function checkViewers(world) {
@@ -68,7 +69,12 @@ export function checkViewers(world) {
       }
       judge(
         "a run ends for its true reason",
-        { ended: !before || before.flags & 2, taken_down: b.last.taken_down, unknown_battle: run.t < b.made }[code],
+        {
+          ended: !before || before.flags & 2,
+          taken_down: b.last.taken_down,
+          unknown_battle: run.t < b.made,
+          forbidden: bansIn(rec, b).get(name)?.may <= endAt,
+        }[code],
         E,
       );
       if (code === "ended" && before) judge("the end names the next battle", (next ?? null) === b.last.next, E);

@@ -1,4 +1,5 @@
 import { same, saved } from "./common.mjs";
+import { bansIn, silentVisits } from "./match.mjs";
 
 /** Each vote, which its kind and its ID name. Gives each host's points as they were sent and acknowledged. */
 export function checkVotes(world, battle) {
@@ -10,7 +11,8 @@ export function checkVotes(world, battle) {
     sends = last.hosts.map(() => []);
   const removal = (host) => b.ops.find((o) => o.what === "remove" && o.path.split("/")[2] === b.names[host]);
   // Viewers with a timely vote that is not in the final, whatever the excuse.
-  const missed = new Set();
+  const missed = new Set(),
+    bans = bansIn(rec, b);
   const isUnknown = (v) => v.sends[0]?.[0] <= closed + 100 && !v.answers.some((a) => a[1] !== "expired");
   let unknown = 0,
     firstFull = Infinity;
@@ -76,11 +78,14 @@ export function checkVotes(world, battle) {
         judge("`unknown_host` only for a removed host", removal(named)?.t0 <= t, V);
         judge("an ID answered `unknown_host` is not in the final for that host", !yes.length || yes[0][2] !== named, V);
         judge("a known ID gets its verdict, not `unknown_host`", !yes.length || sent < yes[0][0], V);
-      } else judge("a valid vote gets no other lasting answer", saved(verdict), V);
+      } else if (verdict !== "forbidden" || !final)
+        judge("a valid vote gets no other lasting answer", saved(verdict), V);
     }
-    if (v.viewer && !yes.length && !removal(v.host) && !v.answers.some((a) => a[1] === "full") && !isUnknown(v))
+    // match.mjs judges that answer.
+    const valid = v.viewer && !v.answers.some((a) => a[1] === "forbidden") && !bans.has(v.viewer);
+    if (valid && !yes.length && !removal(v.host) && !v.answers.some((a) => a[1] === "full") && !isUnknown(v))
       missed.add(v.viewer);
-    if (v.viewer && !byCall && last.outcome === "exact" && !removal(v.host))
+    if (valid && !byCall && last.outcome === "exact" && !removal(v.host))
       judge(
         "a timely vote is in the final",
         yes.length,
@@ -129,7 +134,7 @@ export function checkVotes(world, battle) {
         unheard <= voters,
       say,
     );
-    judge("`unheard_voters` is never too low", missed.size <= unheard, say);
+    judge("`unheard_voters` is never too low", missed.size + silentVisits(battle).length <= unheard, say);
   }
   if (last.outcome === "capped") judge("a capped battle refused a vote", firstFull < Infinity, () => B);
   for (const l of b.ledgers) {
