@@ -11,7 +11,7 @@
 
 namespace duelcast {
 
-// What nodes, zones and keys may be called.
+// What nodes, zones, regions and keys may be called.
 inline constexpr std::string_view kPlainName = "1 to 64 letters, digits, hyphens or underscores";
 bool is_plain_name(std::string_view name);
 
