@@ -30,15 +30,16 @@ class Cluster : public Machines {
   explicit Cluster(const Shape& shape = kSmallCluster, uint64_t seed = 1);
   ~Cluster();
 
-  // The platform tries each of its calls on one edge after another until it has a lasting answer.
-  void begin_create(const BattleSpec& spec, Created created);
+  // The platform tries each of its calls on one edge after another until it has a lasting answer. It calls a
+  // battle in that battle's region.
+  void begin_create(const BattleSpec& spec, Created created, size_t region = 0);
   void begin_command(const BattleId& battle, command::Command command, Reply<BattlePtr> reply = {});
   VoteId gift(const BattleId& battle, HostNumber host, uint32_t points);
   // Has the first two mixers make a segment, for the `identical` check. It is tried once.
   void compare_mixers(const Rendition& rendition, Index index);
 
   // These run the world until they are done, and throw if that takes too long.
-  BattleId create(const BattleSpec& spec = thin_battle());
+  BattleId create(const BattleSpec& spec = thin_battle(), size_t region = 0);
   Result<BattlePtr> command(const BattleId& battle, command::Command command);
   // It has had its first segment.
   SimViewer& join(const BattleId& battle, Layout layout = {}, client::EdgeNumber edge = 0);
@@ -51,6 +52,7 @@ class Cluster : public Machines {
 
   // By default its token opens every battle that host0 is in.
   SimViewer& add_viewer(client::EdgeNumber edge = 0, Grant grant = {.room = "host0"});
+  // In the battle's region, unless `hosts_anywhere`.
   SimHost& add_host(const BattleId& battle, const std::string& id);
   // The newest feed of that host. Creating a battle starts one for each of its hosts.
   SimHost& host(const BattleId& battle, const std::string& id) { return *feeds_.at({battle, id}); }
@@ -77,6 +79,10 @@ class Cluster : public Machines {
   void blackout(bool on = true);
   // Every packet between machines takes that much longer, until the next call.
   void lag(Duration delay);
+  // The region keeps its own links and clients, and neither reaches another region.
+  void isolate_region(size_t region, bool on = true);
+  // All its machines lose their power, or have it again.
+  void power_off_region(size_t region, bool off = true);
   // An outage of every battle begins or ends now.
   void set_outage(check::Fault::Kind kind, bool begins);
 
@@ -84,13 +90,15 @@ class Cluster : public Machines {
   uint64_t draw(uint64_t below) { return sim().rng()() % below; }
 
   std::map<VoteId, VoteAnswer> gift_answers;
+  // Later hosts live in any region.
+  bool hosts_anywhere = false;
 
  private:
   // Calls `attempt` on one edge after another, dead ones too, until it has set its flag.
   using Attempt = std::function<void(Edge&, std::shared_ptr<bool> done)>;
-  void retry(Attempt attempt);
-  void retry(Attempt attempt, uint64_t turn, std::shared_ptr<bool> done);
-  void on_edge(uint64_t turn, std::function<void(Edge&)> action);
+  void retry(size_t region, Attempt attempt);
+  void retry(size_t region, Attempt attempt, uint64_t turn, std::shared_ptr<bool> done);
+  void on_edge(size_t region, uint64_t turn, std::function<void(Edge&)> action);
 
   check::Recorder recorder_;
   Spells spells_{sim(), recorder_};

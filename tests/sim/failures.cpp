@@ -49,6 +49,7 @@ void Failures::begin(NodeId id) {
   if (member == nullptr || member->role == Role::tally || open_.contains(id)) return;
   check::Record& record = recorder_.record();
   check::Fault fault{Kind::minority, recorder_.wall(sim_.now()), check::kStillOpen, {.all = false}};
+  if (!record.regions.of_cells.empty()) fault.region = sim_.fleet().homes().region_of(id);
   if (member->role == Role::edge) {
     fault.edges = {edge_number(*member)};
   } else if (member->role == Role::stage) {
@@ -73,7 +74,10 @@ void Failures::touch_placed_battles() {
     if (member == nullptr || (member->role != Role::relay && member->role != Role::mixer)) continue;
     if (record.faults[place].kind != Kind::minority) continue;
     for (const auto& [battle, seen] : record.battles) {
-      const bool first = sim_.fleet().homes().ranked(battle, member->role, 1).front() == id;
+      const Homes& homes = sim_.fleet().homes();
+      const RegionNumber region =
+          member->role == Role::relay ? homes.region_of(id) : homes.region_of(battle.shard.cell);
+      const bool first = homes.ranked_in(region, battle, member->role, 1).front() == id;
       if (first || (sim_.running(id) && load_of(sim_, id, battle) > 0))
         add(record.faults[place].battles, battle);
     }

@@ -48,6 +48,8 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   void pump(Queue& queue);
   void fill_receive_buffer();
   bool path_down() const;
+  // One way, to an edge of another region.
+  Duration crossing() const;
   // Call it whenever `unsent` may have changed.
   void count_wait();
   void reach_edge(Packet packet);
@@ -110,6 +112,8 @@ class Line final : public client::Transport {
   bool reports = true;
   // If not, its Leave is not sent.
   bool says_leave = true;
+  // Where the client lives.
+  size_t region = 0;
   // One way. Each packet takes up to a quarter longer.
   Duration latency = 5ms;
   // Towards the client. 0 is no limit.

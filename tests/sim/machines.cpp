@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hash.h"
+#include "contracts/placement/homes.h"
 #include "mixer/mixer.h"
 #include "relay/relay.h"
 #include "sim/line.h"
@@ -17,6 +18,7 @@ EdgeProcess::~EdgeProcess() {
 }
 
 Machines::Machines(const Shape& shape, uint64_t seed) : sim_(make_fleet(shape), seed) {
+  sim_.network().between_regions = shape.between_regions;
   sim_.tap = [this](NodeId, NodeId, const Bytes& message) { add_to_digest(message.view()); };
   for (const auto& [id, member] : sim_.fleet().members()) start(id);
   for (const auto& [number, cell] : sim_.fleet().cells()) {
@@ -37,6 +39,24 @@ std::vector<NodeId> Machines::beside(NodeId id) const {
   for (const auto& [other, listed] : sim_.fleet().members()) {
     if (listed.machine == machine) nodes.push_back(other);
   }
+  return nodes;
+}
+
+size_t Machines::region_of(NodeId id) const { return sim_.fleet().homes().region_of(id); }
+
+size_t Machines::region_of(const BattleId& battle) const {
+  return sim_.fleet().homes().region_of(battle.shard.cell);
+}
+
+std::vector<NodeId> Machines::in_region(size_t region, Role role) const {
+  std::vector<NodeId> nodes = with_role(role);
+  std::erase_if(nodes, [&](NodeId id) { return region_of(id) != region; });
+  return nodes;
+}
+
+std::vector<NodeId> Machines::in_region(size_t region) const {
+  std::vector<NodeId> nodes;
+  for (const Role role : kAllRoles) std::ranges::copy(in_region(region, role), std::back_inserter(nodes));
   return nodes;
 }
 

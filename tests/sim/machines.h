@@ -41,7 +41,14 @@ class Machines {
   std::vector<NodeId> with_role(Role role) const;
   // Those on its machine, itself too.
   std::vector<NodeId> beside(NodeId id) const;
+  bool lists(NodeId id) const { return sim_.fleet().find(id) != nullptr; }
   const Member& member(NodeId id) const { return *sim_.fleet().find(id); }
+
+  size_t region_of(NodeId id) const;
+  size_t region_of(const BattleId& battle) const;
+  // In the order of the fleet.
+  std::vector<NodeId> in_region(size_t region, Role role) const;
+  std::vector<NodeId> in_region(size_t region) const;
 
   void crash(NodeId id, Crash how = Crash::kill);
   void restart(NodeId id, DiskState disk = DiskState::intact);

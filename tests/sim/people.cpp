@@ -5,11 +5,22 @@
 #include <numeric>
 
 namespace duelcast::test {
+namespace {
+
+// A story may have taken the edge out of the fleet.
+size_t region_of(const Machines& machines, client::EdgeNumber edge) {
+  const NodeId id = node_id("edge" + std::to_string(edge));
+  return machines.lists(id) ? machines.region_of(id) : 0;
+}
+
+}  // namespace
 
 client::Edges edges_from(const Machines& machines, client::EdgeNumber first) {
   std::vector<client::EdgeNumber> edges(machines.with_role(Role::edge).size());
   std::iota(edges.begin(), edges.end(), 0);
   std::swap(edges.front(), edges.at(first));
+  std::erase_if(
+      edges, [&, own = region_of(machines, first)](auto edge) { return region_of(machines, edge) != own; });
   return std::make_shared<const std::vector<client::EdgeNumber>>(std::move(edges));
 }
 
@@ -24,6 +35,8 @@ SimViewer::SimViewer(Machines& machines, check::Recorder& recorder, client::Edge
       viewer_(line_, edges_from(machines, edge), seed_, *this, &witness_) {
   viewer_.take_chains(true);
   witness_.follow(viewer_);
+  line_.region = region_of(machines, edge);
+  witness_.set_region(line_.region);
 }
 
 void SimViewer::use_edges(const std::vector<std::string>& urls) {
@@ -137,6 +150,8 @@ SimHost::SimHost(Machines& machines, check::Recorder& recorder, client::EdgeNumb
               return door.open_host(socket, grant);
             }),
       host_(line_, edges_from(machines, edge), machines.sim().rng()(), *this) {
+  line_.region = region_of(machines, edge);
+  recorder.place_host(battle, line_.region);
   host_.feed(machines.now(), battle);
   line_.arm();
 }

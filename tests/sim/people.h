@@ -9,9 +9,10 @@
 
 namespace duelcast::test {
 
-// Every edge, with `first` in front.
+// Every edge of its region, with `first` in front.
 client::Edges edges_from(const Machines& machines, client::EdgeNumber first);
 
+// It lives in the region of its first edge, and so does a host.
 class SimViewer final : private client::ViewerListener {
  public:
   SimViewer(Machines& machines, check::Recorder& recorder, client::EdgeNumber edge, Grant grant);

@@ -93,7 +93,8 @@ TEST(SeedFinds, AViewerWhoResumesInALagOf150MsIsLiveInTime) {
       cluster.run_for(3s);
       viewer.go_offline(false);
       const Time back = cluster.now();
-      cluster.run_for(check::way_back_limit(3s, 2 * viewer.line().latency, false));
+      cluster.run_for(check::Vantage{.round_trip_ms = static_cast<uint16_t>(2 * viewer.line().latency / 1ms)}
+                          .way_back_limit(3s));
       late += viewer.last_picture < back ? 1 : 0;
     }
   }

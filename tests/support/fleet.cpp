@@ -6,10 +6,11 @@ FleetPtr make_fleet(const Shape& shape) {
   std::vector<Member> members;
   std::vector<Cell> cells;
   const auto add = [&](Role role, size_t count, size_t first_cell = 0) {
-    for (size_t i = 0; i < count; ++i) {
+    for (size_t i = 0; i < count * std::max<size_t>(shape.regions, 1); ++i) {
       const std::string name = std::string(name_of(role)) + std::to_string(i);
       const auto cell = static_cast<CellNumber>(first_cell == 0 ? 0 : first_cell + i / shape.cell_size);
       members.push_back({name, role, cell, false, role == Role::edge ? name : ""});
+      if (shape.regions > 0) members.back().region = "region" + std::to_string(i / count);
       if (shape.machines > 0) members.back().machine = "machine" + std::to_string(i * shape.machines / count);
       if (shape.zones > 0) {
         const size_t machines = shape.machines > 0 ? shape.machines : count;

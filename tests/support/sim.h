@@ -160,6 +160,10 @@ struct Shape {
   size_t machines = 0;
   // The machines go to so many zones, one zone after another.
   size_t zones = 0;
+  // Each of "region0", "region1" and so on gets all of the above, with the next names and numbers.
+  size_t regions = 0;
+  // The round trip.
+  Duration between_regions = 200ms;
 };
 FleetPtr make_fleet(const Shape& shape);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "contracts/placement/homes.h"
 #include "support/sim.h"
 
 namespace duelcast::test {
@@ -32,6 +33,12 @@ std::optional<Duration> SimNetwork::carry(Machine* from, Machine* to, Traffic tr
   const size_t bytes = payload + packets * kPacketHeader;
   std::optional<Duration> delay;
   if (!blackout) delay = from == nullptr || to == nullptr ? client_lag : lag;
+  if (delay && from != nullptr && to != nullptr && from->region != to->region) {
+    *delay += crossing(from->region, to->region);
+    const double loss = std::min(1.0, lost_between_regions * static_cast<double>(packets));
+    if (parted(from->region, to->region) || (loss > 0 && std::bernoulli_distribution(loss)(sim_.rng())))
+      delay.reset();
+  }
   for (Machine* machine : {from, to}) {
     if (machine == nullptr || !delay) continue;
     const auto wait = pass_link(*machine, packets, bytes);
@@ -69,7 +76,9 @@ SimNetwork::Machine* SimNetwork::machine_of(NodeId node) {
   const Member* member = sim_.fleet().find(node);
   const std::string name = member == nullptr ? "" : member->machine.empty() ? member->name : member->machine;
   const auto known = std::ranges::find(machines_, name, &Machine::name);
-  return machine = known != machines_.end() ? &*known : &machines_.emplace_back(Machine{name});
+  if (known != machines_.end()) return machine = &*known;
+  const size_t region = member == nullptr ? 0 : sim_.fleet().homes().region_of(node);
+  return machine = &machines_.emplace_back(Machine{.name = name, .region = region});
 }
 
 PacketCounts SimNetwork::packets() const {

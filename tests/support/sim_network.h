@@ -1,5 +1,6 @@
-// What befalls a simulated packet between two machines, or between a machine and a client: blackouts, lags
-// and links that fill. It counts them all. The time on the wire is not its business.
+// What befalls a simulated packet between two machines, or between a machine and a client: blackouts, lags,
+// links that fill and the way between regions. It counts them all. The time on a region's own wires is not
+// its business.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -7,6 +8,7 @@
 #include <deque>
 #include <numeric>
 #include <optional>
+#include <set>
 
 #include "contracts/placement/fleet.h"
 
@@ -61,6 +63,7 @@ class SimNetwork {
     bool dark = false;
     // When its link will have caught up.
     Time free_at;
+    size_t region = 0;
   };
 
   explicit SimNetwork(Sim& sim) : sim_(sim) {}
@@ -68,6 +71,12 @@ class SimNetwork {
   // How much longer than usual the packets take, or nothing if they are lost. Null stands for a client.
   std::optional<Duration> carry(Machine* from, Machine* to, Traffic traffic, size_t packets = 1,
                                 size_t payload = 0);
+
+  // What the way from one region to another adds.
+  Duration crossing(size_t from, size_t to) const { return from == to ? 0us : between_regions / 2; }
+  bool parted(size_t from, size_t to) const {
+    return from != to && (isolated_regions.contains(from) || isolated_regions.contains(to));
+  }
 
   Machine* machine_of(NodeId node);
   // Those whose nodes have run or been dialled.
@@ -80,6 +89,10 @@ class SimNetwork {
   // Each way between machines, and between a machine and its clients.
   Duration lag{};
   Duration client_lag{};
+  // The round trip between any two regions, and the share of the packets that are lost there.
+  Duration between_regions{};
+  double lost_between_regions = 0;
+  std::set<size_t> isolated_regions;
   LinkBudget budget;
   // TCP's back-off goes no further: see runtime/net/resends.h.
   Duration longest_resend = 1s;

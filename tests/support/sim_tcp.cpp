@@ -94,7 +94,7 @@ void SimTcp::pass_in(End from, Duration delay, Passed passed) {
   ++way.delayed;
   after(way.last_arrival - now, [this, &way, delay, passed = std::move(passed)] {
     --way.delayed;
-    time_way(way, delay);
+    time_way(way, std::max(delay - crossing(), 0us));
     passed();
   });
 }
@@ -103,6 +103,11 @@ void SimTcp::pass_in(End from, Duration delay, Passed passed) {
 void SimTcp::time_way(Way& way, Duration delay) {
   const Time now = network_.sim().now();
   if (std::exchange(way.timed_at, now) != now) way.queue_delay += (2 * delay - way.queue_delay) / 8;
+}
+
+Duration SimTcp::crossing() const {
+  const auto [from, to] = machines_;
+  return from == nullptr || to == nullptr ? 0us : network_.crossing(from->region, to->region);
 }
 
 Duration SimTcp::queue_delay(End from) const {

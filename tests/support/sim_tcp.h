@@ -36,6 +36,8 @@ class SimTcp {
   uint32_t resends(End from) const { return ways_[from].resends; }
   // What queues and lags add to its smoothed round trip, or 0 if nothing has got through for a second.
   Duration queue_delay(End from) const;
+  // One way, if its machines are in different regions.
+  Duration crossing() const;
 
  private:
   struct Message {

@@ -94,8 +94,8 @@ void SimWire::fill_window(End end) {
 void SimWire::on_passed(End end, size_t bytes) {
   Side& side = ends_[end];
   side.last_arrival = std::max(side.last_arrival, sim_.now() + sim_.latency(side.node, node_at(other(end))));
-  if (sim_.network().lag > 0us) {
-    sim_.after(sim_.network().lag, [self = shared_from_this(), end, bytes] {
+  if (const Duration lag = sim_.network().lag + tcp_.crossing(); lag > 0us) {
+    sim_.after(lag, [self = shared_from_this(), end, bytes] {
       Side& sender = self->ends_[end];
       if (2 * sender.bytes > kWindowBytes + sender.grown)
         sender.grown = std::min(sender.grown + bytes, kMostGrowth);

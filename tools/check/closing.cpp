@@ -35,6 +35,7 @@ Closing::Closing(const BattleId& id, const Record& record)
       battle_(record.battles.at(id)),
       close_(battle_.close),
       faults_(record.faults),
+      regions_(record.regions),
       scheduled_(close_.timed) {
   keep_earliest(scheduled_, close_.called);
   if (close_.timed != 0) due_ = close_.timed + to_ms(between(battle_.created, close_.confirmed));
@@ -75,7 +76,7 @@ void Closing::find_spells(const Spans& turned_away) {
   spells_ = close_.slow_votes;
   for (const Fault& fault : faults_) {
     if (fault.kind == Fault::Kind::slow) continue;
-    const bool stops = fault.stops_voting() && fault.battles.holds(id_);
+    const bool stops = stops_voting(fault);
     if (stops) add_spell(fault.from, fault.until);
     for (const uint32_t edge : fault.edges) add_lack_of_way(fault, edge);
     const bool watcher = takes_a_watcher(fault);
@@ -89,6 +90,15 @@ void Closing::find_spells(const Spans& turned_away) {
       add_spell(std::max({from, zero_, fault.from}), std::min(until, troubled_until));
     }
   }
+}
+
+bool Closing::stops_voting(const Fault& fault) const {
+  if (!fault.stops_voting() || !fault.battles.holds(id_)) return false;
+  return fault.kind != Fault::Kind::parted ||
+         std::ranges::any_of(close_.voters_abroad, [&](const auto& voters) {
+           const auto [region, since] = voters;
+           return since <= fault.until && fault.reaches(regions_.sides(region, id_));
+         });
 }
 
 void Closing::add_spell(WallMs from, WallMs until) {
@@ -113,9 +123,13 @@ bool Closing::takes_a_watcher(const Fault& fault) const {
   });
 }
 
+WallMs Closing::on_time() const {
+  return due_ + kAnyCloseMs + (battle_.anybody_abroad() ? 2 * WallMs{regions_.round_trip_ms} : 0);
+}
+
 // A spell that begins when the close should already have come earns nothing.
 WallMs Closing::earned_by_spells() const {
-  WallMs latest = due_ + kAnyCloseMs;
+  WallMs latest = on_time();
   for (const auto& [from, until] : spells_.ends) {
     if (from > latest) break;
     const WallMs length = until - from;
@@ -272,22 +286,22 @@ void Closing::judge_timely_votes(Scores& scores) const {
 // holds up a call.
 WallMs Closing::final_counts_from() const {
   const bool delayed = std::ranges::any_of(faults_, [&](const Fault& fault) {
-    return fault.is_outage() && fault.stops_voting() && fault.from <= came_ &&
-           battle_.created <= fault.until && fault.battles.holds(id_);
+    return fault.is_outage() && stops_voting(fault) && fault.from <= came_ && battle_.created <= fault.until;
   });
   return delayed && due_ != 0 ? std::max(scheduled_, clock_ran_until()) : scheduled_;
 }
 
-void Closing::time(Timings& timings, Scores& scores) const {
+void Closing::time(const std::function<Timings&(Sides)>& timings_of, Scores& scores) const {
   if (scheduled_ == 0) return;
-  if (due_ != 0 && clock_ran_until() > due_ + kAnyCloseMs && excess().excess == 0us)
-    scores.leave_out(Excuse::spell);
-  if (came_ > scheduled_) timings.close_delay.add(between(scheduled_, came_));
+  if (due_ != 0 && clock_ran_until() > on_time() && excess().excess == 0us) scores.leave_out(Excuse::spell);
+  if (came_ > scheduled_) timings_of({}).close_delay.add(between(scheduled_, came_));
   const WallMs close = final_counts_from();
   for (const auto& [key, viewers] : battle_.finals_shown.amounts) {
     const WallMs shown = (key / 256 + 1) * Series::kStepMs;
+    const Sides sides = regions_.sides(key % 256, id_);
+    Timings& timings = timings_of(sides);
     timings.final_after_close.add(between(std::max(scheduled_, came_), shown), viewers);
-    const WallMs from = timed_from(faults_, id_, std::min(close, shown), shown);
+    const WallMs from = timed_from(faults_, id_, std::min(close, shown), shown, {sides});
     from <= shown ? timings.final_on_screen.add(between(from, shown), viewers)
                   : scores.leave_out(Excuse::outage, viewers);
   }

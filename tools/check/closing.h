@@ -13,16 +13,20 @@ class Closing {
   // How much later a timed close came than its spells allow.
   Excess excess() const;
   // Adds the close's delay, and the waits for the final.
-  void time(Timings& timings, Scores& scores) const;
+  void time(const std::function<Timings&(Sides)>& timings_of, Scores& scores) const;
 
  private:
   void find_close();
   void find_zero();
   void find_spells(const Spans& turned_away);
+  // Whether it keeps the battle from some of its votes.
+  bool stops_voting(const Fault& fault) const;
   void add_spell(WallMs from, WallMs until);
   void add_lack_of_way(const Fault& fault, uint32_t edge);
   // Whether it takes a relay that watched the battle, or an edge that had its viewers or votes.
   bool takes_a_watcher(const Fault& fault) const;
+  // The latest that it may close without a spell.
+  WallMs on_time() const;
   WallMs earned_by_spells() const;
   WallMs latest_allowed() const;
   bool out_of_time() const;
@@ -40,6 +44,7 @@ class Closing {
   const BattleRecord& battle_;
   const CloseRecord& close_;
   const std::vector<Fault>& faults_;
+  const Regions& regions_;
   // The times are 0 if unknown. By its clock or by a call, whichever is first.
   WallMs scheduled_ = 0;
   // By its clock, which started only when the battle came to be.

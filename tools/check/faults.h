@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
@@ -18,6 +19,8 @@ inline constexpr Duration kAfterFault = 5s;
 inline constexpr Duration kMinorityInterrupts = 2s;
 // The loss of a zone counts as a blackout of this length, for the battles that it touches.
 inline constexpr Duration kZoneInterrupts = 2s;
+// The loss of their region parts viewers from a battle elsewhere for no longer, since they can move.
+inline constexpr Duration kRegionInterrupts = 2s;
 // What clocks may differ by.
 inline constexpr WallMs kSkewMs = 100;
 
@@ -38,6 +41,28 @@ struct Scope {
   bool operator==(const Scope&) const = default;
 };
 
+// The regions of a viewer and of its battle, by number.
+struct Sides {
+  uint8_t viewer = 0;
+  uint8_t battle = 0;
+  // Between the two, so it is 0 at home.
+  uint16_t round_trip_ms = 0;
+
+  bool abroad() const { return viewer != battle; }
+  auto operator<=>(const Sides&) const = default;
+};
+
+// What decides how soon a viewer can be live again.
+struct Vantage {
+  Sides sides;
+  // Of its own path.
+  uint16_t round_trip_ms = 0;
+  bool low_rung = false;
+
+  // How soon after an interruption a live picture must arrive.
+  Duration way_back_limit(Duration interruption) const;
+};
+
 struct Fault {
   enum class Kind : uint8_t {
     // The stage reaches no tally cell's majority.
@@ -50,6 +75,8 @@ struct Fault {
     picture,
     // No packet passes between machines, or between edges and clients.
     blackout,
+    // A region has no way to the others. It is an outage only for those whom it parts from their battle.
+    parted,
     // The rest are no outages. Every packet between machines is delayed.
     lag,
     // These three count only for the close. A stage shard or a lane has no leader.
@@ -69,6 +96,8 @@ struct Fault {
   Scope battles;
   // The edges that it befell, as the clients number them.
   std::vector<uint32_t> edges;
+  // Where it struck, if that is one region of several.
+  std::optional<uint8_t> region{};
 
   bool is_outage() const { return kind < Kind::lag; }
   bool only_for_close() const { return kind > Kind::lag && kind < Kind::minority; }
@@ -79,6 +108,8 @@ struct Fault {
   bool overlaps(WallMs first, WallMs last) const {
     return from <= last && first <= until + to_ms(kAfterFault);
   }
+  // Whether its region lets it touch such a viewer.
+  bool reaches(Sides sides) const;
   bool befell(uint32_t edge) const;
   // Whether that edge failed.
   bool took(uint32_t edge) const { return kind != Kind::slow && befell(edge); }
@@ -86,8 +117,10 @@ struct Fault {
 };
 
 bool tally_is_out(const std::vector<Fault>& faults, const BattleId& battle, WallMs at);
-// The service bar leaves out an outage or a lag, and the 5 s after it. This gives the end of the last such
-// time in a wait, which may lie beyond the wait, or else `from`.
-WallMs timed_from(const std::vector<Fault>& faults, const BattleId& battle, WallMs from, WallMs until);
+// The service bar leaves out an outage or a lag, and the 5 s after it. A viewer who was parted from its
+// battle is left out until it is due back to live. This gives the end of the last such time in a wait, which
+// may lie beyond the wait, or else `from`.
+WallMs timed_from(const std::vector<Fault>& faults, const BattleId& battle, WallMs from, WallMs until,
+                  const Vantage& vantage);
 
 }  // namespace duelcast::check

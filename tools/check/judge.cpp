@@ -58,7 +58,12 @@ class BattleJudge {
     if (final_ != nullptr) judge_final();
     const Closing closing(id_, record_);
     closing.judge_votes(scores_);
-    closing.time(findings_.timings, scores_);
+    closing.time(
+        [this](Sides sides) -> Timings& {
+          return sides.abroad() ? findings_.abroad[sides.viewer] : findings_.at_home;
+        },
+        scores_);
+    if (!battle_.anybody_abroad()) findings_.camera_within_region.merge(battle_.camera_to_screen);
     findings_.close_delay.keep_worst(closing.excess());
     findings_.segments_watched += battle_.pruned_copies;
     const IndexRecord* previous = nullptr;
@@ -80,7 +85,7 @@ class BattleJudge {
   void judge_runs_cut_short() {
     const WallMs last_cut = battle_.indexes.empty() ? 0 : battle_.indexes.rbegin()->second.cut_from;
     for (const auto& [at, runs] : battle_.cut_short) {
-      if (at + kSkewMs < last_cut) findings_.timings.broken_runs += runs;
+      if (at + kSkewMs < last_cut) findings_.at_home.broken_runs += runs;
     }
   }
 
@@ -175,7 +180,8 @@ class BattleJudge {
     at_most(sent_.at_most(host, index.first_received), "when the points sent were");
     if (final_ != nullptr) at_most(count_of(*final_, host), "and the final is");
     for (const Fault& fault : faults_) {
-      if (fault.kind == Fault::Kind::tally && index.first_received < fault.until) {
+      if (fault.kind == Fault::Kind::tally && index.first_received < fault.until &&
+          fault.battles.holds(id_)) {
         at_most(sent_.at_most(host, fault.from), "when the points sent before the tally's outage were");
       }
     }
@@ -221,17 +227,20 @@ class BattleJudge {
 
 Findings judge(const Record& record) {
   Findings findings{.scores = record.scores,
-                    .timings = record.timings,
                     .votes_counted = record.votes_counted,
                     .votes_unanswered = record.votes_sent - record.votes_answered,
                     .segments_received = record.segments_received,
                     .bridges_received = record.bridges_received,
-                    .bytes_received = record.bytes_received};
+                    .bytes_received = record.bytes_received,
+                    .at_home = record.timings,
+                    .abroad = record.abroad};
   PleaJudge pleas(record.faults, findings.scores);
   for (const auto& [id, battle] : record.battles) {
     BattleJudge(record, id, findings).judge();
     pleas.hear(id, battle.pleas);
   }
+  findings.timings = findings.at_home;
+  for (const auto& [region, timings] : findings.abroad) findings.timings.merge(timings);
   const Totals runs(record.runs);
   findings.way_back = pleas.way_back([&](WallMs at) { return runs.at_least(0, at) - runs.at_least(1, at); });
   return findings;

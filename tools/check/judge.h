@@ -6,6 +6,7 @@ namespace duelcast::check {
 
 struct Findings {
   Scores scores;
+  // Of all viewers.
   Timings timings;
   uint64_t votes_counted = 0;
   uint64_t votes_unanswered = 0;
@@ -16,6 +17,11 @@ struct Findings {
   uint64_t bytes_received = 0;
   Excess way_back;
   Excess close_delay;
+  // The parts of `timings`, as in a Record.
+  Timings at_home;
+  std::map<uint8_t, Timings> abroad;
+  // With regions: in the battles that have nobody abroad.
+  Histogram camera_within_region;
 };
 
 // Adds the checks that need everybody's record, so merge them all first.

@@ -12,7 +12,7 @@ using Cause = Fault::Kind;
 bool touched(const Fault& fault, const BattleId& battle, const Plea& plea) {
   if (!fault.overlaps(plea.from, plea.until)) return false;
   if (plea.kind == Plea::Kind::tap_given_up) return fault.took(plea.edge) && plea.from <= fault.until;
-  if (fault.only_for_close()) return false;
+  if (fault.only_for_close() || !fault.reaches(plea.sides)) return false;
   // A picture needs no tally.
   if (fault.kind == Cause::tally || fault.kind == Cause::lanes) return false;
   // A lag explains bridges, but earns no time.
@@ -27,12 +27,8 @@ WallMs end_of_interruption(const Fault& fault, const Plea& wait) {
 
 }  // namespace
 
-Duration way_back_limit(Duration interruption, Duration round_trip, bool low_rung) {
-  return 2s + 5 * round_trip + interruption / (low_rung ? 3 : 10);
-}
-
 Duration Plea::excess(WallMs end) const {
-  return between(end, until) - way_back_limit(between(from, end), 1ms * round_trip_ms, low_rung);
+  return between(end, until) - Vantage{sides, round_trip_ms, low_rung}.way_back_limit(between(from, end));
 }
 
 void PleaJudge::hear(const BattleId& battle, const Pleas& pleas) {

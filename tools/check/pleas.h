@@ -15,9 +15,6 @@ namespace duelcast::check {
 inline constexpr Duration kCrowdExtra = 2s;
 inline constexpr Duration kStragglerExtra = 7s;
 
-// How soon after an interruption a live picture must arrive.
-Duration way_back_limit(Duration interruption, Duration round_trip, bool low_rung);
-
 struct Plea {
   enum class Kind : uint8_t {
     // A bridge came at `until` to a viewer that was last on time at `from`.
@@ -36,6 +33,7 @@ struct Plea {
   uint32_t edge = 0;
   // The edge that it lost in that time, or `edge`.
   uint32_t lost_edge = 0;
+  Sides sides{};
   // The rest is for a wait. It includes an interruption of the viewer's own that was this long.
   uint32_t own_ms = 0;
   uint16_t round_trip_ms = 0;

@@ -38,6 +38,8 @@ void merge_battle(const BattleId& id, BattleRecord& battle, const BattleRecord& 
   battle.voting_ms = std::max(battle.voting_ms, other.voting_ms);
   battle.segment_ms = std::max(battle.segment_ms, other.segment_ms);
   battle.close.merge(other.close);
+  battle.host_abroad = battle.host_abroad || other.host_abroad;
+  battle.camera_to_screen.merge(other.camera_to_screen);
 }
 
 }  // namespace
@@ -83,11 +85,20 @@ void CloseRecord::merge(const CloseRecord& other) {
   slow_votes.merge(other.slow_votes);
   for (const auto& [edge, first] : other.edges) keep_earliest(edges[edge], first);
   for (const auto& [edge, spans] : other.silences) silences[edge].merge(spans);
+  for (const auto& [region, first] : other.voters_abroad) keep_earliest(voters_abroad[region], first);
+}
+
+Sides Regions::sides(uint8_t viewer, const BattleId& battle) const {
+  const auto home = of_cells.find(battle.shard.cell);
+  if (home == of_cells.end() || home->second == viewer) return {viewer, viewer};
+  return {viewer, home->second, round_trip_ms};
 }
 
 void Record::merge(const Record& other) {
   scores.merge(other.scores);
   timings.merge(other.timings);
+  for (const auto& [region, more] : other.abroad) abroad[region].merge(more);
+  if (regions.of_cells.empty()) regions = other.regions;
   for (const auto& [id, battle] : other.battles) merge_battle(id, battles[id], battle, scores);
   for (const Fault& fault : other.faults) {
     if (std::ranges::find(faults, fault) == faults.end()) faults.push_back(fault);

@@ -102,6 +102,8 @@ struct CloseRecord {
   std::map<uint32_t, WallMs> edges;
   // By edge, from its last word to a viewer until an overdue next one, or the first of another edge.
   std::map<uint32_t, Spans> silences;
+  // When each other region first had one of the battle's viewers or voters.
+  std::map<uint8_t, WallMs> voters_abroad;
 
   void merge(const CloseRecord& other);
 };
@@ -116,7 +118,7 @@ struct BattleRecord {
   Series saved;
   // Points that were answered as not counted, by host.
   Series rejected;
-  // When viewers who had seen the voting were shown the final.
+  // When viewers who had seen the voting were shown the final. In place of the host it has their region.
   Series finals_shown;
   // Every final that was read over HTTP, by host.
   std::vector<std::vector<uint64_t>> finals;
@@ -128,10 +130,25 @@ struct BattleRecord {
   uint32_t voting_ms = 0;
   uint16_t segment_ms = 0;
   CloseRecord close;
+  bool host_abroad = false;
+  // With regions: of its viewers at home, whose limit depends on the battle.
+  Histogram camera_to_screen;
+
+  bool anybody_abroad() const { return host_abroad || !close.voters_abroad.empty(); }
+};
+
+struct Regions {
+  // By stage cell. Empty for a fleet of one region.
+  std::map<CellNumber, uint8_t> of_cells;
+  // Between any two.
+  uint16_t round_trip_ms = 0;
+
+  Sides sides(uint8_t viewer, const BattleId& battle) const;
 };
 
 struct Record {
   Scores scores;
+  // Of the viewers who live in their battle's region.
   Timings timings;
   std::map<BattleId, BattleRecord> battles;
   std::vector<Fault> faults;
@@ -146,7 +163,11 @@ struct Record {
   uint64_t segments_received = 0;
   uint64_t bridges_received = 0;
   uint64_t bytes_received = 0;
+  Regions regions;
+  // Of the other viewers, by the region where they live.
+  std::map<uint8_t, Timings> abroad;
 
+  Timings& timings_of(Sides sides) { return sides.abroad() ? abroad[sides.viewer] : timings; }
   void merge(const Record& other);
 };
 

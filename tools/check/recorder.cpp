@@ -108,8 +108,10 @@ void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answ
                         {cast.battle, wall(now)});
   if (cast.duplicate) return;
   ++record_.votes_answered;
-  if (const auto wait = timed_part(cast.battle, cast.first_sent, now); wait && standing.timed) {
-    record_.timings.vote_ack.add(*wait);
+  const uint8_t home = record_.regions.sides(0, cast.battle).battle;
+  const Vantage vantage = standing.vantage.value_or(Vantage{{home, home}});
+  if (const auto wait = timed_part(cast.battle, cast.first_sent, now, vantage); wait && standing.timed) {
+    record_.timings_of(vantage.sides).vote_ack.add(*wait);
   } else {
     record_.scores.leave_out(standing.timed ? Excuse::outage : Excuse::own_link);
   }
@@ -138,26 +140,30 @@ void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answ
   ++battle.close.short_voters[standing.voter];
 }
 
-void Recorder::begin_outage(Fault::Kind kind, Time from, Scope battles) {
-  record_.faults.push_back({kind, wall(from), kStillOpen, std::move(battles)});
+void Recorder::begin_outage(Fault::Kind kind, Time from, Scope battles, std::optional<uint8_t> region) {
+  record_.faults.push_back({kind, wall(from), kStillOpen, std::move(battles), {}, region});
 }
 
-void Recorder::end_outage(Fault::Kind kind, Time until, const Scope& battles) {
+void Recorder::end_outage(Fault::Kind kind, Time until, const Scope& battles, std::optional<uint8_t> region) {
   for (Fault& outage : record_.faults) {
-    if (outage.kind != kind || outage.until != kStillOpen || outage.battles != battles) continue;
+    if (outage.kind != kind || outage.until != kStillOpen || outage.battles != battles ||
+        outage.region != region)
+      continue;
     outage.until = wall(until);
     return;
   }
 }
 
-bool Recorder::in_outage(const BattleId& battle, Time from, Time until) const {
+bool Recorder::in_outage(const BattleId& battle, Time from, Time until, Sides sides) const {
   return std::ranges::any_of(record_.faults, [&](const Fault& fault) {
-    return fault.is_outage() && fault.overlaps(wall(from), wall(until)) && fault.battles.holds(battle);
+    return fault.is_outage() && fault.reaches(sides) && fault.overlaps(wall(from), wall(until)) &&
+           fault.battles.holds(battle);
   });
 }
 
-std::optional<Duration> Recorder::timed_part(const BattleId& battle, Time from, Time until) const {
-  const WallMs start = timed_from(record_.faults, battle, wall(from), wall(until));
+std::optional<Duration> Recorder::timed_part(const BattleId& battle, Time from, Time until,
+                                             const Vantage& vantage) const {
+  const WallMs start = timed_from(record_.faults, battle, wall(from), wall(until), vantage);
   if (start == wall(from)) return until - from;
   return start > wall(until) ? std::nullopt : std::optional(until - time(start));
 }

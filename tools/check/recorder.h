@@ -23,6 +23,8 @@ struct Standing {
   client::Edges edges;
   // The same for all votes of one viewer.
   uint64_t voter = 0;
+  // The platform sends its own votes in their battle's region.
+  std::optional<Vantage> vantage{};
 };
 
 enum class Close : uint8_t { call, clock };
@@ -43,6 +45,10 @@ class Recorder {
   // The creation was answered. The time that it took does not make the close late.
   void confirm(const BattleId& battle, Time now) {
     keep_earliest(record_.battles[battle].close.confirmed, wall(now));
+  }
+  // One of the battle's hosts lives in that region.
+  void place_host(const BattleId& battle, uint8_t region) {
+    if (record_.regions.sides(region, battle).abroad()) record_.battles[battle].host_abroad = true;
   }
   // The earliest of several counts.
   void schedule_close(const BattleId& battle, Time when, Close by = Close::call);
@@ -75,8 +81,9 @@ class Recorder {
 
   // For an outage, a lag or a spell: `from` is when it is in place, and `until` just before it is undone.
   // Both may be told ahead of time. A blackout must be known by the time that it ends.
-  void begin_outage(Fault::Kind kind, Time from, Scope battles = {});
-  void end_outage(Fault::Kind kind, Time until, const Scope& battles = {});
+  void begin_outage(Fault::Kind kind, Time from, Scope battles = {}, std::optional<uint8_t> region = {});
+  void end_outage(Fault::Kind kind, Time until, const Scope& battles = {},
+                  std::optional<uint8_t> region = {});
 
   // A stage's wall clock is off by more than clocks may differ, so the times that it states prove nothing.
   void doubt_stated_times() { believes_stated_times_ = false; }
@@ -88,9 +95,10 @@ class Recorder {
   // The rest is for Witness.
 
   // Whether an outage of this battle, or the 5 s after it, overlaps this span.
-  bool in_outage(const BattleId& battle, Time from, Time until) const;
+  bool in_outage(const BattleId& battle, Time from, Time until, Sides sides) const;
   // The part of a wait that counts for the service bar, if any does.
-  std::optional<Duration> timed_part(const BattleId& battle, Time from, Time until) const;
+  std::optional<Duration> timed_part(const BattleId& battle, Time from, Time until,
+                                     const Vantage& vantage) const;
   // The latest that has begun, or null.
   const Fault* last_blackout(const BattleId& battle, Time now) const;
   bool tally_is_out(const BattleId& battle, Time now) const {

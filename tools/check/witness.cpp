@@ -62,7 +62,16 @@ void Witness::note_voter_silent() {
 void Witness::vote_in_other(const BattleId& battle, Time now) {
   recorder_.use_edge(battle, connection_.edge, now);
   other_record_ = &recorder_.record().battles[battle];
+  note_region(battle, *other_record_, now);
   if (may_be_silent(now)) note_voter_silent();
+}
+
+Sides Witness::sides_in(const BattleId& battle) const {
+  return recorder_.record().regions.sides(sides_.viewer, battle);
+}
+
+void Witness::note_region(const BattleId& id, BattleRecord& battle, Time now) const {
+  if (sides_in(id).abroad()) keep_earliest(battle.close.voters_abroad[sides_.viewer], recorder_.wall(now));
 }
 
 bool Witness::may_be_silent(Time now) const {
@@ -92,13 +101,13 @@ void Witness::begin_dip(Time now, uint32_t bytes_per_s) {
 
 void Witness::give_up_on_final(Time now) {
   if (std::exchange(awaits_final_, false) && timed(now - 5s, now) == 5s) {
-    ++recorder_.record().timings.final_on_screen.infinite;
-    ++recorder_.record().timings.final_after_close.infinite;
+    ++own_timings().final_on_screen.infinite;
+    ++own_timings().final_after_close.infinite;
   }
 }
 
 void Witness::on_vote_skipped(Time now) {
-  if (count_timed(now, now)) ++recorder_.record().timings.vote_ack.infinite;
+  if (count_timed(now, now)) ++own_timings().vote_ack.infinite;
 }
 
 bool Witness::low_rung() const { return rate_.bits_per_s < kLowBitsPerS; }
@@ -109,7 +118,8 @@ bool Witness::own_interruption(Time from) const {
 }
 
 std::optional<Duration> Witness::timed(Time from, Time until) const {
-  return impaired_ || own_interruption(from) ? std::nullopt : recorder_.timed_part(battle_, from, until);
+  return impaired_ || own_interruption(from) ? std::nullopt
+                                             : recorder_.timed_part(battle_, from, until, vantage());
 }
 
 std::optional<Duration> Witness::count_timed(Time from, Time until) {
@@ -123,7 +133,7 @@ std::optional<Witness::Blackout> Witness::last_blackout(Time now) const {
   if (blackout == nullptr) return std::nullopt;
   const Time ended = blackout->until > recorder_.wall(now) ? now : recorder_.time(blackout->until);
   const Duration length = ended - recorder_.time(blackout->from);
-  return Blackout{ended, ended + way_back_limit(length, 1ms * round_trip_ms_, low_rung())};
+  return Blackout{ended, ended + vantage().way_back_limit(length)};
 }
 
 // As after a stall, a connection that lived through a blackout brings what it held back all at once.
@@ -145,6 +155,8 @@ void Witness::on_join(Time now, const BattleId& battle, Layout layout, client::I
   if (connection_.served && connection_.lost == kNever) recorder_.use_edge(battle, connection_.edge, now);
   battle_ = battle;
   battle_record_ = &recorder_.record().battles[battle];
+  sides_ = sides_in(battle);
+  note_region(battle, *battle_record_, now);
   if (may_be_silent(now)) note_voter_silent();
   layout_ = layout;
   top_rung_asked_ = std::max<uint8_t>(top_rung_asked_, layout.rung());
@@ -186,7 +198,7 @@ void Witness::on_segment(Time now, const client::Arrival& segment) {
   // Only a bridge or an unreadable segment leaves a switch open.
   check_switch(now, segment, now);
   if ((layout_.size & protocol::kAutoSize) != 0 && !link_.dipped(now) && timed(now, now)) {
-    Timings& timings = recorder_.record().timings;
+    Timings& timings = own_timings();
     timings.auto_bits_asked += media_->rung_bits_per_s[layout_.rung()];
     timings.auto_bits_given += segment.layout.is_bridge() ? 0 : rate_.bits_per_s;
   }
@@ -277,6 +289,7 @@ void Witness::plead(Plea plea, Time from, Time until) {
   };
   plea.from = round(from, wait);
   plea.until = round(until, !wait);
+  plea.sides = sides_;
   if (wait) plea.last_wait = std::exchange(last_wait_, plea.until);
   plea.lost_edge = former_.served && former_.lost >= from - media_->segment() ? former_.edge : plea.edge;
   ++battle_record_->pleas[plea];
@@ -316,15 +329,18 @@ void Witness::time_segment(Time now, Player::Showing showing, const IndexRecord&
   if (index.header.phase == Phase::voting) awaits_final_ = true;
   const auto wait = count_timed(last_picture_, now);
   if (!wait) return;
-  Timings& timings = recorder_.record().timings;
+  Timings& timings = own_timings();
   const Duration stall = std::min(showing.stall, *wait + Player::kBuffer);
   timings.watched_us += (media_->segment() + stall).count();
   timings.stalled_us += stall.count();
   const WallMs shown = recorder_.wall(showing.at);
+  const bool by_battle = !recorder_.record().regions.of_cells.empty() && !sides_.abroad();
   for (const uint32_t captured : index.live_frames) {
-    timings.camera_to_screen.add(std::chrono::milliseconds(static_cast<int32_t>(shown - captured)));
+    const std::chrono::milliseconds delay(static_cast<int32_t>(shown - captured));
+    timings.camera_to_screen.add(delay);
+    if (by_battle) battle_record_->camera_to_screen.add(delay);
   }
-  if (is_final) battle_record_->finals_shown.add(shown, 0, 1);
+  if (is_final) battle_record_->finals_shown.add(shown, sides_.viewer, 1);
 }
 
 void Witness::time_join(Time now, Code code) {
@@ -334,8 +350,8 @@ void Witness::time_join(Time now, Code code) {
   // A join that the battle's end or the viewer's leaving overtook has waited until then.
   const bool refused = code != Code::ok && code != Code::ended;
   const auto add = [&](Histogram& waits) { refused ? void(++waits.infinite) : waits.add(*wait); };
-  add(recorder_.record().timings.join);
-  if ((intent->marks & kAfterEnd) != 0) add(recorder_.record().timings.join_after_end);
+  add(own_timings().join);
+  if ((intent->marks & kAfterEnd) != 0) add(own_timings().join_after_end);
 }
 
 void Witness::on_run_ended(Time now, Code code, std::optional<BattleId> /*next*/) {
@@ -346,13 +362,13 @@ void Witness::on_run_ended(Time now, Code code, std::optional<BattleId> /*next*/
   countdown_ends_ = Time::min();
   meter();
   if (!last_index_) return;
-  Timings& timings = recorder_.record().timings;
+  Timings& timings = own_timings();
   recorder_.record().runs.add(recorder_.wall(now), 1, 1);
   const bool cut_short = code == Code::ended && !saw_last_;
   const bool own = own_interruption(last_picture_);
   if (!over && link_.interrupted_until(last_segment_, now) - last_segment_ > deadline::kInterruption) {
     scores().excuse(Promise::gapless, Excuse::own_link);
-  } else if (cut_short && (own || recorder_.in_outage(battle_, now, now))) {
+  } else if (cut_short && (own || recorder_.in_outage(battle_, now, now, sides_))) {
     scores().leave_out(own ? Excuse::own_link : Excuse::outage);
     ++battle_record_->cut_short[recorder_.wall(now)];
   } else if (!over || cut_short) {
@@ -449,7 +465,7 @@ void Witness::time_taps_displayed_by(Time by) {
 }
 
 void Witness::time_tap(const TimedTap& answered) {
-  Timings& timings = recorder_.record().timings;
+  Timings& timings = own_timings();
   if (impaired_) return timings.impaired.add(answered);
   const Time scheduled = answered.tap.intent.scheduled;
   if (timed(scheduled, answered.displayed) != answered.displayed - scheduled)
@@ -485,7 +501,8 @@ Standing Witness::standing(const client::Cast& cast) const {
           .round_trip_ms = round_trip_ms_,
           .edge = timely ? series->edge : connection_.edge,
           .edges = client_ == nullptr ? nullptr : client_->edges(),
-          .voter = voter_};
+          .voter = voter_,
+          .vantage = Vantage{sides_in(cast.battle), round_trip_ms_, low_rung()}};
 }
 
 Time Witness::link_failure_after(Time from) const {

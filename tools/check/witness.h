@@ -18,6 +18,8 @@ class Witness final : public client::ViewerListener {
   void follow(const client::Viewer& client) { client_ = &client; }
   // `path` is null if nothing is known below TCP.
   void set_path(const Path* path, Duration round_trip);
+  // Where it lives. Call it before the first join.
+  void set_region(uint8_t region) { sides_ = {region, region}; }
   // This viewer is slow or stalls now and then, so its figures are reported apart. That excuses nothing.
   void set_impaired() { impaired_ = true; }
   // It reads no faster than this.
@@ -41,6 +43,8 @@ class Witness final : public client::ViewerListener {
 
   // For a vote that goes on without this viewer.
   Standing standing(const client::Cast& cast) const;
+  // In the battle that it last joined.
+  Sides sides() const { return sides_; }
   // When the countdown in its picture reaches zero, if no further segment comes.
   Time countdown_ends() const { return countdown_ends_; }
   // How long after its cut the last segment came, less the least such time in this run.
@@ -110,6 +114,10 @@ class Witness final : public client::ViewerListener {
   void take_bytes(Time now, size_t bytes);
   void meter();
   bool low_rung() const;
+  Vantage vantage() const { return {sides_, round_trip_ms_, low_rung()}; }
+  Sides sides_in(const BattleId& battle) const;
+  void note_region(const BattleId& id, BattleRecord& battle, Time now) const;
+  Timings& own_timings() { return recorder_.record().timings_of(sides_); }
   bool own_interruption(Time from) const;
   Time link_failure_after(Time from) const;
   // The part of a wait that counts for the service bar, if any does.
@@ -186,6 +194,7 @@ class Witness final : public client::ViewerListener {
   uint32_t unmetered_bytes_ = 0;
   uint16_t round_trip_ms_ = 0;
   uint16_t newest_tap_ = 0;
+  Sides sides_;
   Layout layout_;
   // Since a segment last came with no tap open.
   uint8_t top_rung_asked_ = 0;

@@ -13,7 +13,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr auto kOutageNames = std::to_array<std::string_view>(
-    {"tally", "role", "lanes", "picture", "blackout", "lag", "spell", "no_stage"});
+    {"tally", "role", "lanes", "picture", "blackout", "parted", "lag", "spell", "no_stage"});
 
 void put_battles(const auto& notice, json::object& line) {
   if (notice.ranks) line["ranks"] = json::value_from(*notice.ranks);
