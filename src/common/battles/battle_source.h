@@ -22,6 +22,8 @@ class BattleSource : public Part {
   StageClient& stage() { return stage_; }
   // Whether this node reaches neither a member of the battle's cell nor a relay that could ask instead.
   bool cut_off(const BattleId& id) const;
+  // Whether its news comes from a relay in another region.
+  bool crosses(const BattleId& id) const;
   // As StageClient's.
   void watch(const BattleId& id, uint32_t viewers);
   void count(const BattleId& id, uint32_t viewers);

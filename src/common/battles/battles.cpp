@@ -116,10 +116,14 @@ void Battles::report(const BattleId& id) {
   if (found == entries_.end()) return;
   const uint32_t viewers = viewers_here(id);
   const auto [less, more] = std::minmax(viewers, found->second->reported);
-  if (more - less > 1 + less / 8) source_.count(id, found->second->reported = viewers);
+  if (more - less <= 1 + less / 8) return;
+  source_.count(id, found->second->reported = viewers);
+  if (source_.crosses(id)) on_counted(id, viewers);
 }
 
+// A gate hears of its whole region's viewers, and a battle is as wide there as they need.
 void Battles::on_counted(const BattleId& id, uint32_t viewers) {
+  if (source_.crosses(id)) viewers = viewers_here(id);
   if (const auto found = entries_.find(id); found != entries_.end()) found->second->viewers = viewers;
   if (listener_ != nullptr) listener_->on_counted(id, viewers);
 }

@@ -16,16 +16,18 @@ Minter::Minter(Node& node, Leaders& leaders, Duration patience)
   });
 }
 
-void Minter::mint(uint64_t nonce, Reply<BattleId> reply) {
-  orders_.push_back({nonce, node_.now() + patience_, std::move(reply)});
+void Minter::mint(uint64_t nonce, size_t region, Reply<BattleId> reply) {
+  orders_.push_back({nonce, region, node_.now() + patience_, std::move(reply)});
   serve_.set_soon();
 }
 
-std::optional<Result<BattleId>> Minter::try_mint(uint64_t nonce) {
+std::optional<Result<BattleId>> Minter::try_mint(uint64_t nonce, size_t region) {
   const Homes& homes = node_.fleet().homes();
+  // The fleet has changed since the order.
+  if (region >= homes.regions().size()) return no_shard();
   bool met_full = false;
-  const LogId first = homes.shard_for(nonce);
-  std::vector<CellNumber> cells = homes.cells_near(homes.home_of(nonce), Role::stage);
+  const LogId first = homes.shard_for(nonce, region);
+  std::vector<CellNumber> cells = homes.cells_near(homes.home_of(nonce, region), Role::stage);
   std::ranges::stable_partition(cells, [&](CellNumber cell) { return cell == first.cell; });
   for (const CellNumber number : cells) {
     const Cell& cell = *node_.fleet().find_cell(number);
@@ -45,7 +47,7 @@ std::optional<Result<BattleId>> Minter::try_mint(uint64_t nonce) {
 
 void Minter::serve() {
   for (Order& order : std::exchange(orders_, {})) {
-    if (const auto result = try_mint(order.nonce); result || node_.now() >= order.deadline) {
+    if (const auto result = try_mint(order.nonce, order.region); result || node_.now() >= order.deadline) {
       order.reply(result.value_or(no_shard()));
     } else {
       orders_.push_back(std::move(order));

@@ -5,23 +5,24 @@
 
 namespace duelcast::stage {
 
-// Picks the shards of new battles. It asks only the stage cell of the battle's home, and the next ones round
-// while a cell has no shard that is led and has room.
+// Picks the shards of new battles. It asks only the stage cell of the battle's home, and the next ones of its
+// region while a cell has no shard that is led and has room.
 class Minter {
  public:
   Minter(Node& node, Leaders& leaders, Duration patience);
 
-  void mint(uint64_t nonce, Reply<BattleId> reply);
+  void mint(uint64_t nonce, size_t region, Reply<BattleId> reply);
 
  private:
   struct Order {
     uint64_t nonce = 0;
+    size_t region = 0;
     Time deadline;
     Reply<BattleId> reply;
   };
 
   // Empty while it waits for a cell's first news.
-  std::optional<Result<BattleId>> try_mint(uint64_t nonce);
+  std::optional<Result<BattleId>> try_mint(uint64_t nonce, size_t region);
   void serve();
 
   Node& node_;

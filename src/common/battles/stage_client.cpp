@@ -10,6 +10,7 @@
 #include "common/battles/routes.h"
 #include "common/battles/unlisted.h"
 #include "contracts/model/deadlines.h"
+#include "contracts/placement/homes.h"
 
 namespace duelcast {
 
@@ -62,16 +63,17 @@ class StageClient::Calls {
   }
 
   // Goes from shard to shard, until one has a battle for which the page has no room.
-  void list(const BattleId& from, size_t limit, Reply<Page> reply) {
-    ask_shards(std::make_shared<Listing>(Listing{from, limit, std::move(reply)}));
+  void list(const BattleId& from, std::optional<RegionNumber> region, size_t limit, Reply<Page> reply) {
+    ask_shards(std::make_shared<Listing>(Listing{from, region, limit, std::move(reply)}));
   }
 
   // The first shard at or after that place.
-  std::optional<LogId> shard_from(CellNumber cell, LogNumber log) const {
+  std::optional<LogId> shard_from(CellNumber cell, LogNumber log, std::optional<RegionNumber> region) const {
     const auto& cells = node_.fleet().cells();
     for (auto it = cells.lower_bound(cell); it != cells.end(); ++it) {
       const LogId shard{0, it->first, it->first == cell ? log : LogNumber{0}};
-      if (caller_.exists(shard)) return shard;
+      if (caller_.exists(shard) && (!region || node_.fleet().homes().region_of(shard.cell) == *region))
+        return shard;
     }
     return std::nullopt;
   }
@@ -191,6 +193,7 @@ class StageClient::Calls {
   struct Listing {
     // In the first shard that has not been asked.
     std::optional<BattleId> from;
+    std::optional<RegionNumber> region;
     size_t limit = 0;
     // Empty once it has been called.
     Reply<Page> reply;
@@ -205,16 +208,21 @@ class StageClient::Calls {
 
   // The open calls of one route.
   struct Line {
-    Window window{kWindow};
-    std::set<uint64_t> waiting;
+    Window window;
+    std::set<uint64_t> waiting{};
   };
+
+  Line& line_for(const LogId& route) {
+    return lines_.try_emplace(route, Line{Window(kWindow, node_.hearing().distance(route.cell))})
+        .first->second;
+  }
 
   static BattlePtr share(Battle& battle) { return std::make_shared<const Battle>(std::move(battle)); }
 
   void ask_shards(const std::shared_ptr<Listing>& listing) {
     while (listing->from && listing->answers.size() < listing->at_once) {
       const BattleId from = *listing->from;
-      const std::optional<LogId> next = shard_from(from.shard.cell, from.shard.log + 1);
+      const std::optional<LogId> next = shard_from(from.shard.cell, from.shard.log + 1, listing->region);
       listing->from = next ? std::optional(BattleId{*next, 0}) : std::nullopt;
       start(List{from, 0, listing->limit - listing->page.battles.size(), kMaxPageBytes - listing->bytes},
             [this, listing, answer = &listing->answers.emplace_back()](Result<Found> result) {
@@ -294,7 +302,7 @@ class StageClient::Calls {
     call.deadline = node_.now() + kDeadline;
     call.timer.set(call.deadline);
     retries_.earn(1);
-    lines_[call.route].waiting.insert(last_call_);
+    line_for(call.route).waiting.insert(last_call_);
     send_waiting(call.route);
   }
 
@@ -322,7 +330,7 @@ class StageClient::Calls {
     const auto entry = calls_.extract(number);
     if (!entry) return;
     const Call& call = entry.mapped();
-    Line& line = lines_[call.route];
+    Line& line = line_for(call.route);
     if (!call.ticket) {
       line.waiting.erase(number);
     } else if (node_.now() >= call.deadline) {
@@ -356,8 +364,8 @@ StageClient::StageClient(Node& node, Leaders& leaders, Watcher& watcher)
 
 StageClient::~StageClient() = default;
 
-void StageClient::mint(uint64_t nonce, Reply<BattleId> reply) {
-  calls_->minter.mint(nonce, std::move(reply));
+void StageClient::mint(uint64_t nonce, Reply<BattleId> reply, size_t region) {
+  calls_->minter.mint(nonce, region, std::move(reply));
 }
 
 void StageClient::run(const BattleId& battle, command::Command command,
@@ -371,7 +379,8 @@ void StageClient::run(const BattleId& battle, command::Command command, Reply<Ba
       [reply = std::move(reply)](const Ruling& ruling) { reply(ruling.result()); });
 }
 
-void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> reply) {
+void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> reply,
+                       std::optional<size_t> region) {
   BattleId from;
   try {
     if (!cursor.empty()) from = parse_battle_id(cursor);
@@ -380,10 +389,10 @@ void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> repl
       reply(Error{Code::malformed, "the cursor is not one that a page gave"});
     });
   }
-  const std::optional<LogId> shard = calls_->shard_from(from.shard.cell, from.shard.log);
+  const std::optional<LogId> shard = calls_->shard_from(from.shard.cell, from.shard.log, region);
   if (!shard) return calls_->later([reply] { reply(Page{}); });
   const uint64_t nonce = *shard == Routes::any_epoch(from.shard) ? from.nonce : 0;
-  calls_->list({*shard, nonce}, std::clamp<size_t>(limit, 1, kMaxPage), std::move(reply));
+  calls_->list({*shard, nonce}, region, std::clamp<size_t>(limit, 1, kMaxPage), std::move(reply));
 }
 
 void StageClient::read_gifts(const BattleId& battle, GiftQuery query, Reply<Gifts> reply) {

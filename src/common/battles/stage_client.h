@@ -44,14 +44,14 @@ class StageClient {
   ~StageClient();
 
   // The ID with that nonce, on a shard near its home that works and has room. Nothing is stored.
-  void mint(uint64_t nonce, Reply<BattleId> reply);
+  void mint(uint64_t nonce, Reply<BattleId> reply, size_t region = 0);
   // Replies with `unavailable` after a few seconds at most. See stage::Ask for `seen` and `passed`.
   void run(const BattleId& battle, command::Command command, const std::optional<command::Tag>& seen,
            std::function<void(const Ruling&)> reply, std::optional<command::Legacy> passed = {});
   // For a caller who needs no tag.
   void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply);
-  // The battles that have not ended. A page of large ones has fewer than `limit`.
-  void list(const std::string& cursor, size_t limit, Reply<Page> reply);
+  // The battles that have not ended, in one region or in all. A page of large ones has fewer than `limit`.
+  void list(const std::string& cursor, size_t limit, Reply<Page> reply, std::optional<size_t> region = {});
   // The error is `conflict` while the battle is voting, and `out_of_window` if it has no ledger.
   void read_gifts(const BattleId& battle, stage::GiftQuery query, Reply<Gifts> reply);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "contracts/placement/homes.h"
+
 namespace duelcast::delivery {
 
 Race::Race(Node& node, Upstreams& upstreams, const Rendition& rendition, NodeId upstream)
@@ -16,7 +18,8 @@ bool Race::promised() const {
   // Another relay could only ask the same mixers.
   const Member* member = node_.fleet().find(upstream_);
   const bool deputy = member != nullptr && member->role == Role::relay && !upstreams_.slow(upstream_);
-  return (deputy || !long_lasting()) && node_.now() < shared().promised + deadline::kLateUpstream;
+  return (deputy || !long_lasting()) &&
+         node_.now() < shared().promised + deadline::kLateUpstream + distance();
 }
 
 void Race::order(std::vector<NodeId>& candidates) const {
@@ -58,7 +61,7 @@ Race::Cause Race::cause(Index awaited) {
   const bool answers = upstreams_.answers(upstream_);
   const bool scout = scouts();
   if (scout) upstreams_.ask_after(upstream_, rendition_, awaited);
-  if (slow || now < shared().promised + deadline::kAskAgain) return Cause::slowness;
+  if (slow || now < shared().promised + deadline::kAskAgain + distance()) return Cause::slowness;
   if (!answers || now < shared().beaten + deadline::kSettle) return Cause::plain;
   return scout ? Cause::scouting : Cause::none;
 }
@@ -87,6 +90,7 @@ NodeId Race::first_that_answers(const std::vector<NodeId>& candidates) {
   for (const NodeId id : candidates | std::views::take(widely ? candidates.size() : kReach)) {
     if (only_prompt && upstreams_.slow(id)) continue;
     if (upstreams_.answers(id) && !first) return id;
+    if (node_.hearing().is_abroad(id) && !upstreams_.owes_pong(id) && is_forfeit_to(id)) return id;
     // Beside an upstream that lives, each choice gets a look to answer before a link to the next is opened.
     if (node_.healthy(upstream_) && node_.healthy(id) && !upstreams_.slow(id) && !upstreams_.owes_pong(id))
       break;
@@ -109,6 +113,13 @@ void Race::note_offer(Index awaited, const Head& offered) {
 
 bool Race::second_is_ahead() const {
   return !promised() && second_has_ <= node_.now() - deadline::kLateUpstream;
+}
+
+bool Race::is_forfeit_to(NodeId other) const {
+  const Hearing& hearing = node_.hearing();
+  if (!node_.healthy(upstream_))
+    return node_.fleet().homes().is_abroad(node_.id(), rendition_.battle.shard.cell);
+  return hearing.is_abroad(other) && !hearing.is_abroad(upstream_) && upstreams_.owes_pong(upstream_);
 }
 
 void Race::note_win(NodeId winner, const std::vector<NodeId>& tried) {

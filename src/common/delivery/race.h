@@ -31,7 +31,7 @@ class Race {
   // Whether it has lasted for longer than any upstream is waited for.
   bool long_lasting() const { return node_.now() >= since_ + deadline::kUpstreamPatience; }
   // Its first pings have had no time to be answered.
-  bool just_begun() const { return node_.now() < since_ + deadline::kLook; }
+  bool just_begun() const { return node_.now() < since_ + deadline::kLook + distance(); }
   bool promised() const;
   // Puts those last that were no better for the stream that has just won a race against the same upstream.
   void order(std::vector<NodeId>& candidates) const;
@@ -42,6 +42,9 @@ class Race {
   void note_second_gone() { asked_ = kNever; }
   void note_offer(Index awaited, const Head& offered);
   bool second_is_ahead() const;
+  // Each step of a race for another region's battle would cost a round trip to there. So the stream moves at
+  // once if its upstream has failed, or is near and mute while the other is its way across.
+  bool is_forfeit_to(NodeId other) const;
   // The stream moves to `winner`, and had tried the others before.
   void note_win(NodeId winner, const std::vector<NodeId>& tried);
 
@@ -49,6 +52,7 @@ class Race {
   enum class Cause : uint8_t { none, plain, scouting, slowness };
 
   Upstreams::Lateness& shared() const { return upstreams_.lateness(upstream_, rendition_); }
+  Duration distance() const { return node_.hearing().distance(upstream_); }
   Cause cause(Index awaited);
   bool scouts();
   bool pay(Cause cause, size_t standbys);

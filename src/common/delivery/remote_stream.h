@@ -43,6 +43,8 @@ class RemoteStream : public Stream {
   Time source_returned() const override { return upstreams_.last_return(); }
   void tell_interest();
 
+  // The battle is in another region, so its trouble says nothing of this one's relays and mixers.
+  bool is_foreign() const;
   bool is_relay(NodeId id) const;
   NodeId best_choice() const;
   bool mixers_silent() const;
@@ -54,6 +56,7 @@ class RemoteStream : public Stream {
   void replace_upstream();
   void replace_second();
   void move_to(NodeId peer);
+  void fetch_missed();
   void hear_second(const Head& offered);
   void take_second();
 

@@ -21,7 +21,7 @@ Upstreams::Upstreams(Node& node)
     for (const LogId& shard : pong.coming) contact.lateness[shard].promised = node_.now();
     if (!contact.questions.empty()) want_ping(from);
     const Time pinged = std::exchange(contact.pinged, kNever);
-    const Time recent = node_.now() - deadline::kLateUpstream;
+    const Time recent = node_.now() - deadline::kLateUpstream - node_.hearing().distance(from);
     // A pong that waited out a stall is likely to be followed by the late segments.
     if (pinged <= recent) contact.slow_until = node_.now() + kSettle;
     if (pinged == kNever || pinged <= recent) return;
@@ -47,7 +47,8 @@ bool Upstreams::crowded(NodeId peer) const {
 
 bool Upstreams::owes_pong(NodeId peer) const {
   const auto contact = contacts_.find(peer);
-  return contact != contacts_.end() && contact->second.pinged <= node_.now() - kLook;
+  return contact != contacts_.end() &&
+         contact->second.pinged <= node_.now() - kLook - node_.hearing().distance(peer);
 }
 
 void Upstreams::ask_after(NodeId peer, const Rendition& rendition, Index index) {
@@ -78,7 +79,8 @@ void Upstreams::send_pings() {
 
 bool Upstreams::answered(NodeId peer) const {
   const auto contact = contacts_.find(peer);
-  return contact != contacts_.end() && node_.now() - contact->second.answered < deadline::kLateUpstream &&
+  return contact != contacts_.end() &&
+         node_.now() - contact->second.answered < deadline::kLateUpstream + node_.hearing().distance(peer) &&
          contact->second.answering_since <= node_.now() - kLook;
 }
 

@@ -6,6 +6,7 @@
 #include "common/battles/unlisted.h"
 #include "common/media/codec.h"
 #include "contracts/model/deadlines.h"
+#include "contracts/placement/homes.h"
 
 namespace duelcast::stage {
 namespace {
@@ -167,10 +168,15 @@ bool FeedLine::check_unanswered() {
 
 void FeedLine::await_answer() {
   asked_ = std::min(asked_, lines_.node_.now());
-  lines_.answers_.awaited(lines_.node_.now());
+  // The loss of another region leaves this node as fit as before for the battles of its own.
+  if (!lines_.node_.fleet().homes().is_abroad(lines_.node_.id(), battle().shard.cell))
+    lines_.answers_.awaited(lines_.node_.now());
 }
 
-bool FeedLine::unanswered() const { return asked_ <= lines_.node_.now() - deadline::kStageAnswer; }
+bool FeedLine::unanswered() const {
+  return asked_ <=
+         lines_.node_.now() - deadline::kStageAnswer - lines_.node_.hearing().distance(battle().shard.cell);
+}
 
 void FeedLine::supersede(const std::deque<Unsaved>::iterator& chunk) {
   ++lines_.chunks_superseded_;

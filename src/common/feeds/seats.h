@@ -40,7 +40,8 @@ struct Rival {
 
 using Notices = stage::Batch<600 | kNotice, Seated, Await, Found, Rival>;
 
-// The first two that this node does not know to be down. A fleet may have fewer, or none.
-std::vector<NodeId> desks_of(const Node& node, Key key);
+// A sender's node asks the desks of every region. So a leader tells only those of its own, if that has any.
+std::vector<NodeId> all_desks_of(const Node& node, Key key);
+std::vector<NodeId> near_desks_of(const Node& node, Key key);
 
 }  // namespace duelcast::seats

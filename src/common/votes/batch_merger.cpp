@@ -36,7 +36,8 @@ size_t BatchMerger::waiting() const {
 
 bool BatchMerger::is_slow(const tally::Line& line, Duration span) const {
   const auto oldest = under_way_.lower_bound({line, Time::min()});
-  return oldest != under_way_.end() && oldest->first == line && node_.now() >= oldest->second + span;
+  return oldest != under_way_.end() && oldest->first == line &&
+         node_.now() >= oldest->second + span + node_.hearing().distance(line.pair.lane.cell);
 }
 
 void BatchMerger::send(const tally::Line& line, Batch& batch) {

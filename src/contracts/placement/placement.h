@@ -19,6 +19,9 @@ inline constexpr size_t kMostChoices = 16;
 // once. The relays next to the home ask its mixers, and those further out ask a relay that is nearer. So no
 // machine sends a rendition to more than `Homes::kNeighbours` others, however wide the battle is.
 //
+// In another region the tree's root is the battle's *gate*, which asks the home's relay. So a rendition
+// crosses once. If the gate fails, its first fallback asks its own twin.
+//
 // Of the mixers, the home's come first, so that the chunks are fetched and decoded once, and then the first
 // fallback home's. After that the order differs by layout, so that a large battle spills evenly.
 std::vector<NodeId> upstream_choices(const Fleet& fleet, const Member& self, const Rendition& rendition);
@@ -28,6 +31,7 @@ std::vector<NodeId> further_mixers(const Fleet& fleet, const Rendition& renditio
                                    const std::vector<NodeId>& choices);
 
 // A relay's parent in a battle's tree, and one for when that fails. None if it is next to the home.
+// Abroad, its ways into the battle's region come last.
 std::vector<NodeId> parent_relays(const Fleet& fleet, NodeId relay, const BattleId& battle, uint64_t key);
 
 }  // namespace duelcast::delivery

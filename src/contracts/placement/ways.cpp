@@ -16,18 +16,21 @@ constexpr size_t kStageChoices = 2;
 
 // A home's battles use its first two tally cells: see LaneChoice.
 bool is_near(const Fleet& fleet, NodeId node, CellNumber cell) {
-  const size_t relays = fleet.with_role(Role::relay).size();
-  const std::vector<CellNumber> cells = fleet.homes().cells_near(fleet.homes().machine_of(node), Role::tally);
+  const Homes& homes = fleet.homes();
+  if (homes.is_abroad(node, cell)) return false;
+  const size_t relays = homes.regions()[homes.region_of(node)].with_role(Role::relay).size();
+  const std::vector<CellNumber> cells = homes.cells_near(homes.machine_of(node), Role::tally);
   const bool own = std::ranges::find(cells, cell) - cells.begin() < 2;
   return relays <= kDirectRelays || (own && 2 * relays <= kDirectRelays * cells.size());
 }
 
 // The cells have different hubs in each stretch of the circle.
 std::vector<NodeId> hubs_of(const Fleet& fleet, NodeId relay, CellNumber cell) {
-  const size_t machines = fleet.homes().machines().size();
+  const Homes::Region& region = fleet.homes().regions()[fleet.homes().region_of(relay)];
+  const size_t machines = region.machines;
   const size_t stretches = (machines + kMachinesOfHub - 1) / kMachinesOfHub;
-  const size_t stretch = fleet.homes().machine_of(relay) * stretches / machines;
-  const size_t hub = stretch * machines / stretches + cell % (machines / stretches);
+  const size_t stretch = (fleet.homes().machine_of(relay) - region.first) * stretches / machines;
+  const size_t hub = region.first + stretch * machines / stretches + cell % (machines / stretches);
   std::vector<NodeId> hubs = fleet.homes().apart(hub, Role::relay, cell, kHubChoices);
   // A machine with a member of the cell has its share of these votes already.
   const Cell* listed = fleet.find_cell(cell);

@@ -69,7 +69,7 @@ struct Route {
   uint8_t callers;
   void (*handle)(const Call&);
   // The keys of its query, besides `token`, if it is checked for others.
-  std::array<std::string_view, 2> query{};
+  std::array<std::string_view, 3> query{};
 };
 
 std::span<const Route> battle_routes();

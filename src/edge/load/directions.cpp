@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <ranges>
 
 #include "base/hash.h"
@@ -18,6 +19,16 @@ constexpr double kOverPart = 1.1;
 
 }  // namespace
 
+std::vector<RegionNumber> regions_by_distance(Node& node) {
+  const Homes& homes = node.fleet().homes();
+  std::vector<RegionNumber> regions(homes.regions().size());
+  std::iota(regions.begin(), regions.end(), 0);
+  std::ranges::stable_sort(regions, {}, [&](RegionNumber region) {
+    return std::pair(region != homes.region_of(node.id()), node.hearing().distance_of_region(region));
+  });
+  return regions;
+}
+
 Directions::Directions(Node& node, std::function<double()> own_load)
     : node_(node), loads_(node, std::move(own_load)) {}
 
@@ -28,14 +39,20 @@ Directions::Viewers Directions::viewers_of(Battles& battles, const BattleId& bat
           .bits_per_s = copy != nullptr ? copy->spec.media.rung_bits_per_s.back() : 0};
 }
 
+std::vector<NodeId> Directions::edges_here(const BattleId& battle, size_t count) const {
+  const Homes& homes = node_.fleet().homes();
+  return homes.ranked_in(homes.region_of(node_.id()), battle, Role::edge, count);
+}
+
 size_t Directions::width_for(Viewers viewers) const {
   return edges_for_audience(viewers.everywhere, viewers.bits_per_s, node_.settings());
 }
 
 std::vector<std::string> Directions::for_viewer(const BattleId& battle, Viewers viewers) const {
-  const size_t edges = node_.fleet().with_role(Role::edge).size();
+  const Homes& homes = node_.fleet().homes();
+  const size_t edges = homes.regions()[homes.region_of(node_.id())].with_role(Role::edge).size();
   const size_t width = width_for(viewers);
-  std::vector<NodeId> wide = node_.fleet().homes().ranked(battle, Role::edge, width);
+  std::vector<NodeId> wide = edges_here(battle, width);
   while (wide.size() > 1 && node_.fleet().find(wide.back())->draining) wide.pop_back();
 
   // A client asks an edge that is near it, so it stays here if this edge is among the battle's and has not
@@ -73,12 +90,33 @@ void Directions::scatter_fallbacks(std::vector<NodeId>& choices, std::span<const
 }
 
 std::vector<std::string> Directions::for_host(const BattleId& battle) const {
-  const NodeId home = node_.fleet().homes().ranked(battle, Role::edge, 1).front();
+  const NodeId home = edges_here(battle, 1).front();
   return urls_of(filled_up(starting_at(home, battle.nonce), battle.nonce));
 }
 
-std::vector<std::string> Directions::spares(std::span<const std::string> named) const {
-  const std::span<const NodeId> all = node_.fleet().with_role(Role::edge);
+std::vector<std::string> Directions::spares(const BattleId& battle,
+                                            std::span<const std::string> named) const {
+  std::vector<RegionNumber> regions = regions_by_distance(node_);
+  std::ranges::rotate(regions, regions.begin() + 1);
+  std::stable_partition(regions.begin(), regions.end() - 1, [&](RegionNumber region) {
+    return region == node_.fleet().homes().region_of(battle.shard.cell);
+  });
+  std::vector<std::vector<std::string>> lists(regions.size());
+  std::ranges::transform(regions, lists.begin(),
+                         [&](RegionNumber region) { return spares_in(region, named); });
+  std::vector<std::string> urls;
+  for (size_t turn = 0; turn < kSpares; ++turn) {
+    for (const std::vector<std::string>& list : lists) {
+      if (turn < list.size() && urls.size() < kSpares && std::ranges::count(urls, list[turn]) == 0)
+        urls.push_back(list[turn]);
+    }
+  }
+  return urls;
+}
+
+std::vector<std::string> Directions::spares_in(RegionNumber region,
+                                               std::span<const std::string> named) const {
+  const std::span<const NodeId> all = node_.fleet().homes().regions()[region].with_role(Role::edge);
   const size_t looks = std::min(all.size(), kChoices + kSpares);
   const size_t start = node_.world().random() % all.size();
   std::vector<std::string> urls;
@@ -106,9 +144,10 @@ std::vector<std::string> Directions::with_room(const BattleId& battle, Viewers v
   return urls_of(std::vector(edges.begin(), edges.end()));
 }
 
-MachineNumber Directions::home_after(const BattleId& battle) const {
+MachineNumber Directions::home_after(uint64_t nonce, RegionNumber region) const {
   const Homes& homes = node_.fleet().homes();
-  return homes.machine_of(starting_at(homes.ranked(battle, Role::edge, 1).front(), battle.nonce).front());
+  const NodeId first = homes.near(homes.home_of(nonce, region), Role::edge, nonce, 1).front();
+  return homes.machine_of(starting_at(first, nonce).front());
 }
 
 double Directions::crowded_above() const { return std::max(kCrowded, loads_.mean()); }

@@ -6,8 +6,12 @@
 
 namespace duelcast {
 
+// The node's own first.
+std::vector<RegionNumber> regions_by_distance(Node& node);
+
 // Tells clients which edges to connect to. A small battle stays on one edge of its home, which keeps its
-// renditions few, and a large one widens with its audience, machine by machine.
+// renditions few, and a large one widens with its audience, machine by machine. A client stays in the region
+// of the edge that it asks, where the battle's gate stands for its home.
 //
 // The answer is only a hint, so a rough count of the audience does no harm. Edges that are known to be
 // crowded or out of reach are passed over, or come last if there are few others.
@@ -27,16 +31,19 @@ class Directions {
   // One edge to use, and then edges on other machines for when that fails.
   std::vector<std::string> for_viewer(const BattleId& battle, Viewers viewers) const;
   std::vector<std::string> for_host(const BattleId& battle) const;
-  // For a client whose `named` edges are all down: others from all over the fleet.
-  std::vector<std::string> spares(std::span<const std::string> named) const;
+  // For a client whose `named` edges are all down: others from all over the fleet. The regions take turns,
+  // the battle's first and this one last, since it may be down as a whole.
+  std::vector<std::string> spares(const BattleId& battle, std::span<const std::string> named) const;
   // Where a viewer can go on without this edge.
   std::vector<std::string> away_from_here(const BattleId& battle, Viewers viewers) const;
   // The edges nearby that have room for this one's viewers, in an order that is drawn by their room.
   std::vector<std::string> with_room(const BattleId& battle, Viewers viewers) const;
-  // For a new battle: the home of the one before it, or its first fallback that has room.
-  MachineNumber home_after(const BattleId& battle) const;
+  // For a new battle: the home of the nonce before it, or its first fallback that has room.
+  MachineNumber home_after(uint64_t nonce, RegionNumber region) const;
 
  private:
+  std::vector<NodeId> edges_here(const BattleId& battle, size_t count) const;
+  std::vector<std::string> spares_in(RegionNumber region, std::span<const std::string> named) const;
   size_t width_for(Viewers viewers) const;
   double crowded_above() const;
   uint64_t key_for(const BattleId& battle, Viewers viewers) const;

@@ -113,10 +113,12 @@ void Fetches::fetch(const Rendition& rendition, std::optional<Index> index, Repl
 }
 
 void Fetches::audit(const Rendition& rendition, Index index, size_t mixer_rank, Reply<Edge::Fetched> reply) {
-  const size_t mixers = node_.fleet().with_role(Role::mixer).size();
+  const Homes& homes = node_.fleet().homes();
+  const size_t mixers =
+      homes.regions()[homes.region_of(rendition.battle.shard.cell)].with_role(Role::mixer).size();
   if (mixer_rank >= mixers)
-    return reply(Error{Code::not_found, fmt::format("the fleet has {} mixers", mixers)});
-  const NodeId mixer = node_.fleet().homes().ranked(rendition.battle, Role::mixer, mixer_rank + 1).back();
+    return reply(Error{Code::not_found, fmt::format("the fleet has {} mixers for this battle", mixers)});
+  const NodeId mixer = homes.ranked(rendition.battle, Role::mixer, mixer_rank + 1).back();
   begin(rendition, std::move(reply), Edge::kFetchWait,
         [this, rendition, index, mixer](uint64_t number, Request& /*request*/) {
           node_.send(mixer, delivery::Audit{number, rendition, index});

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "contracts/model/deadlines.h"
+#include "contracts/placement/homes.h"
 
 namespace duelcast {
 namespace {
@@ -21,10 +22,22 @@ constexpr size_t kLargestQueuedBatchBytes = 64 << 10;
 constexpr size_t kRelayFromEdges = 16;
 constexpr size_t kRelayBelowVotes = 200;
 
+// As many votes a second must fit a window to another region, whose answers take longer.
+Window window_for(Duration distance) {
+  const auto longer = static_cast<size_t>(1 + distance / deadline::kLaneBatch);
+  Window::Limits limits = kWindow;
+  limits.least_bytes *= longer;
+  limits.first_bytes *= longer;
+  limits.most_messages *= longer;
+  return Window(limits, distance);
+}
+
 }  // namespace
 
 VoteLine::VoteLine(Context& context, const tally::Line& line)
-    : context_(context), line_(line), window_(kWindow) {}
+    : context_(context),
+      line_(line),
+      window_(window_for(context.node.hearing().distance(line.pair.lane.cell))) {}
 
 void VoteLine::enqueue(uint64_t serial, Ticket ticket, bool alone) {
   queues_[{serial, alone}].push_back(ticket);
@@ -62,8 +75,11 @@ void VoteLine::send_queued() {
 void VoteLine::send(Batch batch) {
   const Time now = context_.node.now();
   const size_t votes = batch.tickets.size();
-  const bool merged =
-      votes < kRelayBelowVotes && context_.node.fleet().with_role(Role::edge).size() >= kRelayFromEdges;
+  const Fleet& fleet = context_.node.fleet();
+  const CellNumber cell = line_.pair.lane.cell;
+  // Only hubs have open links to another region's lanes.
+  const bool merged = fleet.homes().is_abroad(context_.node.id(), cell) ||
+                      (votes < kRelayBelowVotes && fleet.with_role(Role::edge).size() >= kRelayFromEdges);
   const Time oldest = std::ranges::min(batch.runs, {}, &Batch::Run::arrived).arrived;
   const Window::Ticket sent = window_.send(now, batch.writer.size());
   const uint64_t request = context_.sender.send({.lane = line_.pair.lane,

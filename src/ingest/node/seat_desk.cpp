@@ -14,7 +14,7 @@ SeatDesk::SeatDesk(Node& node, Found found, Rival rival)
 
 void SeatDesk::await(seats::Key key, Time connected) {
   const auto age_ms = static_cast<uint64_t>((node_.now() - connected) / 1ms);
-  for (const NodeId desk : seats::desks_of(node_, key)) outbox_.send(desk, seats::Await{key, age_ms});
+  for (const NodeId desk : seats::all_desks_of(node_, key)) outbox_.send(desk, seats::Await{key, age_ms});
 }
 
 void SeatDesk::take(NodeId /*from*/, const seats::Seated& seated) {

@@ -45,6 +45,7 @@ class Link : public LinkEnd::Listener {
   bool healthy() const { return healthy_; }
   bool connected() const { return connection_ != nullptr; }
   bool listed() const;
+  bool abroad() const { return node_.hearing().is_abroad(peer_); }
   size_t queued() const { return connection_ ? connection_->queued() : waiting_bytes_; }
   uint64_t sessions() const { return sessions_; }
 

@@ -29,7 +29,7 @@ size_t LinkSet::sum(size_t (*of)(const Link&)) const {
 std::vector<NodeId> LinkSet::take_lossy_peers() {
   std::vector<NodeId> peers;
   for (Link& link : links_) {
-    if (link.take_loss()) peers.push_back(link.peer());
+    if (!link.abroad() && link.take_loss()) peers.push_back(link.peer());
   }
   return peers;
 }
@@ -37,13 +37,13 @@ std::vector<NodeId> LinkSet::take_lossy_peers() {
 std::vector<NodeId> LinkSet::peers_behind(Duration queue) const {
   std::vector<NodeId> peers;
   for (const Link& link : links_) {
-    if (link.queue_delay() > queue) peers.push_back(link.peer());
+    if (!link.abroad() && link.queue_delay() > queue) peers.push_back(link.peer());
   }
   return peers;
 }
 
 size_t LinkSet::lost_packets() const {
-  return sum([](const Link& link) { return link.lost_packets(); });
+  return sum([](const Link& link) { return link.abroad() ? 0 : link.lost_packets(); });
 }
 
 size_t LinkSet::open_links() const {

@@ -17,6 +17,7 @@ class LinkSet {
   void send(NodeId to, Bytes message);
   size_t queued(NodeId to) const;
   bool healthy(NodeId peer) const;
+  // These tell of this node's own network, so they leave out links to other regions.
   std::vector<NodeId> take_lossy_peers();
   std::vector<NodeId> peers_behind(Duration queue) const;
   size_t lost_packets() const;

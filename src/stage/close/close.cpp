@@ -60,7 +60,7 @@ roster::Stamp Close::age_at(Time time) const {
 std::vector<NodeId> Close::fallbacks() const {
   const Homes& homes = term_.node.fleet().homes();
   const uint64_t nonce = staged_.battle.id.nonce;
-  return homes.apart(homes.home_of(nonce), Role::edge, nonce, 1 + Homes::kNeighbours);
+  return homes.apart(homes.home_of(staged_.battle.id), Role::edge, nonce, 1 + Homes::kNeighbours);
 }
 
 // An edge that the battle's clients were not told of cannot vouch for them.

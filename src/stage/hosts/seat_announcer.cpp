@@ -8,7 +8,8 @@ void SeatAnnouncer::on_change(const Staged& staged) {
   for (const Host& host : battle.hosts) {
     if (!host.seat || host.spec.room.empty()) continue;
     const seats::Key key = seats::key_of(host.spec.room, host.spec.id);
-    for (const NodeId desk : seats::desks_of(node_, key)) outbox_.send(desk, seats::Seated{key, battle.id});
+    for (const NodeId desk : seats::near_desks_of(node_, key))
+      outbox_.send(desk, seats::Seated{key, battle.id});
   }
 }
 

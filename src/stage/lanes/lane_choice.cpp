@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "contracts/placement/homes.h"
 #include "contracts/placement/ways.h"
 
 namespace duelcast {
@@ -42,6 +43,7 @@ std::vector<const Cell*> LaneChoice::cells_for(LogNumber shard, uint64_t turn) c
   uint64_t shards = 0;
   uint64_t position = shard;
   for (const auto& [number, cell] : node_.fleet().cells()) {
+    if (node_.fleet().homes().is_abroad(node_.id(), number)) continue;
     if (cell.role == Role::tally) {
       cells.push_back(&cell);
     } else if (number == node_.self().cell || !cell.draining) {

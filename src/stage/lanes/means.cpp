@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "contracts/messages/tally.h"
+#include "contracts/placement/homes.h"
 
 namespace duelcast::stage {
 namespace {
@@ -102,7 +103,8 @@ void Means::find_needs() {
 void Means::review() {
   own_.serving.clear();
   for (const auto& [number, cell] : node_.fleet().cells()) {
-    if (cell.role == Role::tally && !cell.draining) own_.serving.push_back(number);
+    if (cell.role == Role::tally && !cell.draining && !node_.fleet().homes().is_abroad(node_.id(), number))
+      own_.serving.push_back(number);
   }
   std::set<CellNumber> missed;
   for (const Shard& shard : shards_) {
