@@ -340,12 +340,12 @@ void add_missing_relays(FleetFile& file, const std::vector<FleetMachine>& machin
   }
 }
 
-void place_on_loopback(FleetFile& file) {
+void place_on_loopback(FleetFile& file, std::optional<uint32_t> block) {
   using boost::asio::ip::tcp;
   boost::asio::io_context io;
   std::random_device random;
   // From 127.1.0.0 to 127.250.255.0, which leaves room above for the largest fleet.
-  uint32_t next = 0x7f01'0000 + (random() % (250 * 256) << 8U);
+  uint32_t next = block.value_or(0x7f01'0000 + (random() % (250 * 256) << 8U));
   for (NodeEntry& node : file.nodes) {
     if (placed(node)) continue;
     next += next % 256 == 254 ? 3 : 1;

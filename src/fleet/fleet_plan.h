@@ -68,8 +68,9 @@ void grow(FleetFile& file, const FleetShape& shape, std::span<const FleetMachine
 void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machines);
 // Adds a relay to each of these machines that has several edges and none, so that they share their fetches.
 void add_missing_relays(FleetFile& file, const std::vector<FleetMachine>& machines);
-// Gives each unplaced node a random loopback address of its own, and ports that are free there.
-void place_on_loopback(FleetFile& file);
+// Gives each unplaced node a loopback address of its own, and ports that are free there. The addresses follow
+// `block`, or else a random one.
+void place_on_loopback(FleetFile& file, std::optional<uint32_t> block = {});
 // Deals each role's nodes in turn to that many zones, for a fleet whose nodes share no machine.
 void deal_to_zones(FleetFile& file, size_t zones);
 

@@ -37,7 +37,7 @@ FleetFile LocalCluster::plan(const Options& options) {
                  .client_tls = options.client_tls,
                  .link_tls = options.link_tls,
                  .webhook = options.webhook};
-  grow(file, options.shape);
+  options.lay_out ? options.lay_out(file) : grow(file, options.shape);
   place_on_loopback(file);
   if (options.own_tls) {
     file.link_tls = write_self_signed(absolute(options.folder), file.nodes);

@@ -25,6 +25,8 @@ class LocalCluster {
     std::optional<Webhook> webhook;
     // TLS to clients and between nodes, with a self-signed certificate in the folder.
     bool own_tls = false;
+    // Adds and places the nodes, in place of `shape`.
+    std::function<void(FleetFile&)> lay_out;
     // In place of all those.
     std::optional<FleetFile> planned;
 

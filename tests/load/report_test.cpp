@@ -311,5 +311,54 @@ TEST_F(Report, TheMergeTakesEachPartOfOneRunOnce) {
   expect_refusal("another scenario file or scale");
 }
 
+// Each of the two edges has a region of its own.
+class RegionsReport : public Report {
+ protected:
+  RegionsReport() {
+    scenario_.regions = {2, 200ms};
+    for (PartRecord& part : evidence_.parts) part.run.edge_regions = {0, 1};
+    abroad().watched_us = 1;
+  }
+
+  check::Timings& abroad() { return second().record.abroad[1]; }
+  std::string failures() const { return serialize(at("/failures")); }
+};
+
+TEST_F(RegionsReport, OnlyATapToWhatItsRegionWasNotReceivingGainsTime) {
+  tap(1, 0, 3, 1'250'000);
+  first().taps.taps.back().marks = check::kStorm;
+  EXPECT_THAT(failures(), HasSubstr("home_cold_tap_p99_s"));
+  first().taps.taps.back().abroad = true;
+  EXPECT_EQ(failures(), "[]");
+  second().taps.receptions = {{{0, 0, {}}, 0, 5 * kSecond}};
+  EXPECT_EQ(failures(), "[]");
+  second().taps.receptions = {{{1, 0, {}}, 0, 5 * kSecond}};
+  EXPECT_THAT(failures(), HasSubstr("abroad_warm_tap_p99_s"));
+}
+
+TEST_F(RegionsReport, EachSideIsJudgedByItself) {
+  first().record.timings.vote_ack.add(100ms, 1000);
+  abroad().vote_ack.add(440ms);
+  EXPECT_EQ(failures(), "[]");
+  abroad().vote_ack.add(460ms);
+  EXPECT_THAT(failures(), HasSubstr("abroad_vote_ack_p99_s"));
+  abroad().vote_ack = {};
+  first().record.timings.vote_ack.add(260ms, 100);
+  EXPECT_THAT(failures(), HasSubstr("home_vote_ack_p99_s"));
+  abroad().watched_us = 0;
+  EXPECT_THAT(failures(), HasSubstr("nothing measured the viewers abroad"));
+}
+
+TEST_F(RegionsReport, AWatchedSegmentCrossesToNodesAndStraightToViewers) {
+  first().watched_abroad = {{{1, 7}, 0}, {{1, 8}, 0}};
+  EXPECT_THAT(failures(), HasSubstr("only 0 of 2 segments"));
+  evidence_.usage.crossings = {{1, 7}, {1, 8}, {1, 9}, {1, 9}, {0, 7}};
+  EXPECT_EQ(at_number("/crossings_per_segment"), 1);
+  EXPECT_EQ(failures(), "[]");
+  evidence_.usage.crossings.emplace_back(1, 7);
+  second().watched_abroad = {{{1, 8}, 2}};
+  EXPECT_THAT(failures(), HasSubstr("crossings_per_segment is 2.5"));
+}
+
 }  // namespace
 }  // namespace duelcast::load

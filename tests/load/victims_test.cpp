@@ -4,6 +4,7 @@
 
 #include "fleet/fleet_plan.h"
 #include "load/excuses.h"
+#include "load/sizing.h"
 
 namespace duelcast::load {
 namespace {
@@ -122,6 +123,24 @@ TEST_F(Victims, AMemberOfACellHasNewWorkOnlyIfItLeads) {
   EXPECT_TRUE(took("edge1", {{1, 4}, {2, 1}}));
   EXPECT_FALSE(took("stage2", {{1, 1}, {2, 1}}));
   EXPECT_TRUE(took("stage2", {{1, 2}}));
+}
+
+TEST(VictimsInRegions, ARegionsLossIsAnOutageOfItsOwnCellsAndATwinsIsNone) {
+  FleetFile fleet;
+  lay_out_regions(fleet, {.regions = {.count = 3}}, {.edges = 3, .relays = 3, .mixers = 3});
+  const Loads loads = {{"relay3", {{2, 9}}}, {"relay6", {{2, 1}}}, {"relay7", {{2, 5}}}};
+  const auto victims = [&](Event::Role role) {
+    const auto names = pick_victims({.kind = Event::Kind::kill, .role = role}, {2, 2}, fleet, {}, loads);
+    return std::set(names.begin(), names.end());
+  };
+  EXPECT_THAT(victims(Event::Role::twin), ElementsAre("edge7", "mixer7", "relay7", "stage7", "tally7"));
+  EXPECT_THAT(outages_from(fleet, victims(Event::Role::twin)), IsEmpty());
+  EXPECT_EQ(victims(Event::Role::region).size(), 15);
+  const CellNumber stage = fleet.node("stage3").member.cell;
+  using Kind = check::Fault::Kind;
+  EXPECT_THAT(outages_from(fleet, victims(Event::Role::region)),
+              ElementsAre(Loss{Kind::tally, stage}, Loss{Kind::role, stage}, Loss{Kind::lanes, stage + 1},
+                          Loss{Kind::picture, stage}, Loss{Kind::no_stage, stage}));
 }
 
 }  // namespace

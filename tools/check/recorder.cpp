@@ -94,6 +94,11 @@ void Recorder::vote_sent(const client::Cast& cast) {
   record_.battles[cast.battle].sent.add(wall(cast.first_sent), cast.vote.host, cast.vote.points());
 }
 
+Vantage Recorder::vantage_of(const client::Cast& cast, const Standing& standing) const {
+  const uint8_t home = record_.regions.sides(0, cast.battle).battle;
+  return standing.vantage.value_or(Vantage{{home, home}});
+}
+
 void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answer,
                              const Standing& standing) {
   const bool possible = cast.duplicate ? answer.verdict == Verdict::already_counted
@@ -108,8 +113,7 @@ void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answ
                         {cast.battle, wall(now)});
   if (cast.duplicate) return;
   ++record_.votes_answered;
-  const uint8_t home = record_.regions.sides(0, cast.battle).battle;
-  const Vantage vantage = standing.vantage.value_or(Vantage{{home, home}});
+  const Vantage vantage = vantage_of(cast, standing);
   if (const auto wait = timed_part(cast.battle, cast.first_sent, now, vantage); wait && standing.timed) {
     record_.timings_of(vantage.sides).vote_ack.add(*wait);
   } else {

@@ -72,6 +72,7 @@ class Recorder {
   // verdict that is not worth retrying. A duplicate is told only with its answer. All must be valid votes.
   void vote_sent(const client::Cast& cast);
   void vote_answered(Time now, const client::Cast& cast, VoteAnswer answer, const Standing& standing = {});
+  Vantage vantage_of(const client::Cast& cast, const Standing& standing) const;
   // That edge has a viewer or a vote of the battle.
   void use_edge(const BattleId& battle, client::EdgeNumber edge, Time now) {
     keep_earliest(record_.battles[battle].close.edges[edge], wall(now));

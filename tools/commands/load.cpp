@@ -93,10 +93,12 @@ void plan_locally(const CLI::App& command, LoadOptions& options, const load::Sce
   size_unless_given(command, options, load::size_for(scenario, usable_cores()));
   load::RunOptions& run = options.run;
   run.fleet_path = run.folder / "fleet.toml";
-  FleetFile planned =
-      LocalCluster::plan({.folder = run.folder, .shape = options.sizing.shape, .own_tls = options.tls});
+  LocalCluster::Options cluster{.folder = run.folder, .shape = options.sizing.shape, .own_tls = options.tls};
+  if (scenario.has_regions())
+    cluster.lay_out = [&](FleetFile& file) { load::lay_out_regions(file, scenario, cluster.shape); };
+  FleetFile planned = LocalCluster::plan(cluster);
   planned.settings.mixer_threads = options.sizing.mixer_threads;
-  if (scenario.loses_a_zone()) deal_to_zones(planned, load::kLocalZones);
+  if (scenario.loses_a_zone() && !scenario.has_regions()) deal_to_zones(planned, load::kLocalZones);
   planned.save(run.fleet_path);
   run.fleet = FleetFile::load(run.fleet_path);
   run.parts = options.sizing.parts;
@@ -126,6 +128,7 @@ void join_fleet(load::RunOptions& run, const load::Scenario& scenario) {
   refuse_if(run.machines().contains(""), "every node in the fleet file needs a machine");
   refuse_if(!run.machines().contains(run.machine), "neither the fleet file nor --players has " + run.machine);
   refuse_if(scenario.has_phones(), "phone paths, dips and holds need --local");
+  refuse_if(scenario.has_regions(), "a scenario with regions needs --local");
   refuse_if(scenario.loses_a_zone() && run.fleet.nodes.at(0).member.zone.empty(),
             "the role zone needs a fleet file with zones");
   refuse_if(run.running && scenario.has_faults(), "no fault can be carried out on nodes that are --running");

@@ -28,7 +28,7 @@ Api::Api(client::Network& network, client::Edges edges)
     : network_(network),
       http_(network),
       edges_(std::move(edges)),
-      avoided_until_(edges_->size()),
+      avoided_until_(std::ranges::max(*edges_) + 1),
       random_(edges_->front()) {}
 
 void Api::call(client::HttpRequest request, Reply<client::HttpAnswer> reply, Code patient_with,
@@ -41,6 +41,10 @@ void Api::call_once(client::HttpRequest request, Reply<client::HttpAnswer> reply
 }
 
 void Api::attempt(const std::shared_ptr<Call>& call) {
+  if (stand_in_ != nullptr) {
+    call->first.reset();
+    return after(detour_, [other = stand_in_, call] { other->attempt(call); });
+  }
   const bool first_works = call->first && avoided_until_[*call->first] <= client::steady_now();
   const client::EdgeNumber edge = first_works ? *call->first : pick();
   call->request.timeout = kPatience * (call->failures + 1);
@@ -65,13 +69,13 @@ void Api::after(Duration delay, std::function<void()> then) {
 }
 
 client::EdgeNumber Api::pick() {
-  const size_t edges = avoided_until_.size();
+  const size_t edges = edges_->size();
   const Time now = client::steady_now();
   boost::container::static_vector<client::EdgeNumber, kEdgesInUse> usable;
   for (size_t i = 0; i < edges && usable.size() < kEdgesInUse; ++i) {
     if (avoided_until_[(*edges_)[i]] <= now) usable.push_back((*edges_)[i]);
   }
-  return usable.empty() ? random_.below(edges) : usable[random_.below(usable.size())];
+  return usable.empty() ? (*edges_)[random_.below(edges)] : usable[random_.below(usable.size())];
 }
 
 }  // namespace duelcast::load

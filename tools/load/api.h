@@ -18,6 +18,11 @@ class Api {
   void call_once(client::HttpRequest request, Reply<client::HttpAnswer> reply);
   // Unlike an Alarm, it cannot be cancelled.
   void after(Duration delay, std::function<void()> then);
+  // From now on its calls go to `other`, and each takes that much longer. Null ends that.
+  void hand_to(Api* other, Duration detour) {
+    stand_in_ = other;
+    detour_ = detour;
+  }
 
   // Hears of each transient refusal, and of each call that had no answer.
   std::function<void(const Error&)> on_trouble = [](const Error&) {};
@@ -33,6 +38,8 @@ class Api {
   client::Edges edges_;
   std::vector<Time> avoided_until_;
   Random random_;
+  Api* stand_in_ = nullptr;
+  Duration detour_{};
 };
 
 }  // namespace duelcast::load

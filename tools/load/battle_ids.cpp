@@ -9,10 +9,11 @@ BattleIds::BattleIds(const Fleet& fleet, const std::vector<PlannedBattle>& plan,
     : key_(key), ids_(plan.size()) {
   const Homes& homes = fleet.homes();
   for (BattleNumber first = 0; first < plan.size() && plan[first].rank == first + 1; ++first) {
-    const MachineNumber home = homes.home_of(mix64(key, first));
+    const Region region = plan[first].region;
+    const MachineNumber home = homes.home_of(mix64(key, first), region);
     for (std::optional<BattleNumber> battle = first; battle; battle = plan[*battle].next) {
       const uint64_t nonce = battle == first ? mix64(key, first) : homes.nonce_at(home, mix64(key, *battle));
-      ids_[*battle] = {homes.shard_for(nonce), nonce};
+      ids_[*battle] = {homes.shard_for(nonce, region), nonce};
       ids_[*battle].shard.epoch = epochs.at(ids_[*battle].shard.cell);
     }
   }

@@ -138,14 +138,17 @@ class BulkVoter::Line final : public client::Client {
 
 BulkVoter::BulkVoter(client::Network& network, const Platform& platform, check::Recorder& recorder,
                      Duration timeout, Answered answered)
-    : recorder_(recorder),
+    : platform_(platform),
+      recorder_(recorder),
       timeout_(timeout),
       answered_(std::move(answered)),
       alarm_(network, [this](Time now) { flush(now); }) {
-  const std::vector<client::EdgeNumber>& edges = *platform.near_edges();
-  for (size_t line = 0; line < std::min(kLines, edges.size()); ++line) {
-    auto socket = std::make_unique<client::WebSocket>(network, "/v1/votes", platform.key());
-    lines_.push_back(std::make_unique<Line>(*this, std::move(socket), edges[line]));
+  for (Region region = 0; region < platform.regions(); ++region) {
+    const std::vector<client::EdgeNumber>& edges = *platform.near_edges(region);
+    for (size_t line = 0; line < std::min(kLines, edges.size()); ++line) {
+      auto socket = std::make_unique<client::WebSocket>(network, "/v1/votes", platform.key());
+      lines_.push_back(std::make_unique<Line>(*this, std::move(socket), edges[line]));
+    }
   }
 }
 
@@ -163,17 +166,20 @@ void BulkVoter::queue(Parcel parcel) {
 
 void BulkVoter::flush(Time now) {
   ++turn_;
-  for (const Parcel& parcel : std::exchange(unsent_, {})) pick_line(now, parcel.avoid).add(now, parcel);
+  for (const Parcel& parcel : std::exchange(unsent_, {})) pick_line(now, parcel).add(now, parcel);
   for (const auto& line : lines_) line->flush(now);
 }
 
-BulkVoter::Line& BulkVoter::pick_line(Time now, std::optional<client::EdgeNumber> avoid) {
+BulkVoter::Line& BulkVoter::pick_line(Time now, const Parcel& parcel) {
+  const size_t each = lines_.size() / platform_.regions();
+  const Region region = recorder_.vantage_of(parcel.cast, parcel.standing).sides.viewer;
+  const auto lines = std::span(lines_).subspan(platform_.serving(region) * each, each);
   const auto merit = [&](const Line& line) {
-    return std::tuple(line.connected(), line.edge() != avoid, line.prompt(now));
+    return std::tuple(line.connected(), line.edge() != parcel.avoid, line.prompt(now));
   };
-  Line* best = lines_[turn_ % lines_.size()].get();
-  for (size_t i = turn_; i < turn_ + lines_.size(); ++i) {
-    Line& line = *lines_[i % lines_.size()];
+  Line* best = lines[turn_ % each].get();
+  for (size_t i = turn_; i < turn_ + each; ++i) {
+    Line& line = *lines[i % each];
     if (merit(line) > merit(*best)) best = &line;
   }
   return *best;

@@ -1,5 +1,5 @@
 // The platform's own vote connections. They carry gifts, resends through another edge, and the open votes of
-// viewers who have left.
+// viewers who have left. A gift enters in its battle's region, and a viewer's vote in the viewer's.
 #pragma once
 
 #include "check/recorder.h"
@@ -33,11 +33,13 @@ class BulkVoter {
 
   void queue(Parcel parcel);
   void flush(Time now);
-  Line& pick_line(Time now, std::optional<client::EdgeNumber> avoid);
+  Line& pick_line(Time now, const Parcel& parcel);
 
+  const Platform& platform_;
   check::Recorder& recorder_;
   Duration timeout_;
   Answered answered_;
+  // Region after region, with as many for each.
   std::vector<std::unique_ptr<Line>> lines_;
   std::vector<Parcel> unsent_;
   client::Alarm alarm_;

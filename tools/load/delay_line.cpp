@@ -13,11 +13,15 @@ namespace {
 constexpr int kPacketBytes = 65'535;
 constexpr int kPacketsAtOnce = 256;
 constexpr Duration kCarryEvery = 1ms;
+constexpr Duration kLate = 50ms;
 constexpr int kIdleMs = 100;
 
 }  // namespace
 
-DelayLine::DelayLine() : device_(open_tun(kDevice, kPacketBytes)), buffer_(kPacketBytes, 0) {}
+DelayLine::DelayLine() : DelayLine(open_tun(kDevice, kPacketBytes)) {}
+
+// A device may put a header before the largest packet.
+DelayLine::DelayLine(Descriptor device) : device_(std::move(device)), buffer_(2UL * kPacketBytes, 0) {}
 
 void DelayLine::carry(Duration delay) {
   pollfd input{device_.get(), POLLIN};
@@ -27,12 +31,13 @@ void DelayLine::carry(Duration delay) {
   for (; taken < kPacketsAtOnce; ++taken) {
     const ssize_t size = read(device_.get(), buffer_.data(), buffer_.size());
     if (size <= 0) break;
-    // The kernel's own IPv6 chatter is no packet of the run.
-    if (buffer_.front() >> 4 == 4) held_.emplace_back(now + delay, buffer_.substr(0, size));
+    if (const std::string_view packet(buffer_.data(), size); passes(packet))
+      held_.emplace_back(now + delay, packet);
   }
   for (; !held_.empty() && held_.front().first <= now; held_.pop_front()) {
     const std::string& packet = held_.front().second;
     if (write(device_.get(), packet.data(), packet.size()) > 0) ++carried_;
+    if (now - held_.front().first > kLate) ++late_;
   }
   if (taken < kPacketsAtOnce) std::this_thread::sleep_for(kCarryEvery);
 }

@@ -4,7 +4,7 @@ namespace duelcast::load {
 
 Detour::Detour(Context& context, const Phone& phone, const std::string& token, uint64_t seed,
                Answered answered)
-    : all_edges_(context.platform.all_edges()),
+    : all_edges_(context.platform.all_edges(context.platform.serving(phone.region()))),
       random_(seed),
       socket_(context.network, "/v1/watch", token),
       voter_(socket_, all_edges_, random_.next(), *this),

@@ -49,14 +49,13 @@ check::Scope shards_of(const std::vector<Rank>& ranks, Duration at, const std::v
   return scope;
 }
 
-}  // namespace
-
-std::set<Loss> outages_from(const FleetFile& fleet, const std::set<std::string>& failed,
-                            const std::vector<Cut>& cuts) {
+std::set<Loss> outages_in(const std::string& region, const FleetFile& fleet,
+                          const std::set<std::string>& failed, const std::vector<Cut>& cuts) {
   // Each group's size, and its nodes that work.
   std::map<std::pair<Role, CellNumber>, std::pair<size_t, Names>> groups;
   std::map<Role, Names> roles;
   for (const NodeEntry& node : fleet.nodes) {
+    if (node.member.region != region) continue;
     auto& [size, working] = groups[{node.member.role, node.member.cell}];
     ++size;
     if (failed.contains(node.member.name)) continue;
@@ -96,7 +95,28 @@ std::set<Loss> outages_from(const FleetFile& fleet, const std::set<std::string>&
   return outages;
 }
 
+}  // namespace
+
+// What a region lacks is an outage of its own battles.
+std::set<Loss> outages_from(const FleetFile& fleet, const std::set<std::string>& failed,
+                            const std::vector<Cut>& cuts) {
+  std::map<std::string, std::set<CellNumber>> stage_cells;
+  for (const NodeEntry& node : fleet.nodes) {
+    if (node.member.role == Role::stage && !node.member.region.empty())
+      stage_cells[node.member.region].insert(node.member.cell);
+  }
+  if (stage_cells.empty()) return outages_in("", fleet, failed, cuts);
+  std::set<Loss> outages;
+  for (const auto& [region, cells] : stage_cells) {
+    for (const auto& [kind, cell] : outages_in(region, fleet, failed, cuts)) {
+      for (const CellNumber each : cell == 0 ? cells : std::set{cell}) outages.emplace(kind, each);
+    }
+  }
+  return outages;
+}
+
 bool asks_for_outage(const Event& event) {
+  if (event.role >= Event::Role::twin) return event.role == Event::Role::region;
   // The edges, relays or mixers that serve some battles are all of their role only by chance.
   const bool of_cells = event.hits(Role::stage) || event.hits(Role::tally);
   return event.pick >= Event::Pick::majority && (of_cells || !event.battles);
@@ -131,13 +151,18 @@ void add_faults(const std::vector<Notice>& notices, WallMs start_ms,
     }
     if (fault->slow) {
       record.faults.push_back({FaultKind::slow, from, until(from),
-                               scope_of(fault->ranks, fault->stage_cells, plan, nonces), edges});
+                               scope_of(fault->ranks, fault->stage_cells, plan, nonces), edges,
+                               fault->region});
       continue;
     }
     // The work of a node that stays down has gone to others, so it touches no battle for long.
     if (edges.size() < fault->nodes.size()) {
-      record.faults.push_back(
-          {FaultKind::minority, from, until(from), scope_of(fault->ranks, fault->stage_cells, plan, nonces)});
+      record.faults.push_back({FaultKind::minority,
+                               from,
+                               until(from),
+                               scope_of(fault->ranks, fault->stage_cells, plan, nonces),
+                               {},
+                               fault->region});
     }
     record.faults.push_back({FaultKind::minority, from, until(check::kStillOpen), {.all = false}, edges});
     if (!fault->watched.empty()) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "contracts/placement/homes.h"
+
 namespace duelcast::load {
 namespace {
 
@@ -87,6 +89,17 @@ std::vector<CellNumber> stage_cells_of(const FleetFile& fleet, const std::vector
   return cells;
 }
 
+// Among these, or else among all.
+std::vector<Rank> ranks_in(Region region, const std::optional<std::vector<Rank>>& among,
+                           const Scenario& scenario) {
+  std::vector<Rank> ranks;
+  for (Rank rank = 1; rank <= scenario.battles.count; ++rank) {
+    if (scenario.regions.of_rank(rank) == region && (!among || std::ranges::binary_search(*among, rank)))
+      ranks.push_back(rank);
+  }
+  return ranks;
+}
+
 }  // namespace
 
 Faults::Faults(const Scenario& scenario, const FleetFile& fleet, Crew& crew)
@@ -94,6 +107,14 @@ Faults::Faults(const Scenario& scenario, const FleetFile& fleet, Crew& crew)
   const Duration ahead = kShortestSurvey + kSurveyPerRank * scenario.battles.count;
   std::map<Duration, std::vector<const Event*>> by_time;
   for (const Event& event : scenario.events) {
+    if (event.isolates_a_region()) {
+      const Region region = scenario.regions.of_rank(scenario.ranks_of(event).first);
+      plan(event.at, Turn::strike, [this, region, until = event.at + event.outage] {
+        isolate(region, true);
+        plan(until, Turn::mend, [this, region] { isolate(region, false); });
+      });
+      continue;
+    }
     if (event.is_fault()) by_time[event.at].push_back(&event);
     if (event.kind != Kind::slow) continue;
     const order::Weigh weigh{static_cast<uint32_t>(&event - scenario.events.data())};
@@ -180,16 +201,41 @@ void Faults::strike(const std::vector<const Event*>& events, const Loads& loads)
     }
     fault.stage_cells = stage_cells_of(fleet_, names);
     if (asks_for_outage(*event)) asking_[event] = names;
+    fault.region = region_of(names);
     notices_.emplace_back(fault);
-    if (event->role != Event::Role::zone) continue;
-    OutageChange blackout = blackout_from(fault, loads);
-    announce(blackout);
-    blackout.at = std::min(began + check::kZoneInterrupts, fault.until.value_or(Duration::max()));
-    blackout.begins = false;
-    announce(blackout);
+    if (event->loses_a_region()) lose_region(*event, fault);
+    if (event->role == Event::Role::zone)
+      announce_briefly(blackout_from(fault, loads), check::kZoneInterrupts, fault);
   }
   announce_outages(clock_(), loads);
   for (const auto& [at, mended] : mends) plan(at, Turn::mend, [this, mended = mended] { mend(mended); });
+}
+
+void Faults::isolate(Region region, bool begins) {
+  begins ? isolated_.push_back(region) : void(isolated_.erase(std::ranges::find(isolated_, region)));
+  crew_.ask(order::Isolate{isolated_});
+  announce(
+      OutageChange{.at = clock_(), .kind = check::Fault::Kind::parted, .begins = begins, .region = region});
+}
+
+// Its own battles' outage follows from the loss of their cells.
+void Faults::lose_region(const Event& event, const Fault& fault) {
+  const Region region = scenario_.regions.of_rank(scenario_.ranks_of(event).first);
+  region_was_lost_ = true;
+  announce_briefly({.at = fault.at, .kind = check::Fault::Kind::parted, .region = region},
+                   check::kRegionInterrupts, fault);
+  announce(RegionHealth{fault.at, region, true});
+  if (!fault.until) return;
+  plan(*fault.until + check::kAfterFault, Turn::mend, [this, region] {
+    announce(RegionHealth{clock_(), region, false});
+  });
+}
+
+std::optional<Region> Faults::region_of(const std::vector<std::string>& nodes) const {
+  if (!scenario_.has_regions() || region_was_lost_) return std::nullopt;
+  std::set<Region> regions;
+  for (const std::string& name : nodes) regions.insert(placed_->homes().region_of(node_id(name)));
+  return regions.size() == 1 ? std::optional(*regions.begin()) : std::nullopt;
 }
 
 void Faults::slow_down(const Event& event, const Loads& loads) {
@@ -204,7 +250,8 @@ void Faults::slow_down(const Event& event, const Loads& loads) {
                               .ranks = ranks_served(fleet_, victims, loads),
                               .stage_cells = stage_cells_of(fleet_, victims),
                               .until = until,
-                              .slow = true});
+                              .slow = true,
+                              .region = region_of(victims)});
   slowed_.insert(victims.begin(), victims.end());
   plan(until, Turn::mend, [this, number, victims, until, loads] {
     crew_.ask(order::Slow{number}, victims);
@@ -283,9 +330,16 @@ void Faults::order_change(order::Change change) {
   crew_.ask(change);
 }
 
-void Faults::announce(const OutageChange& change) {
-  notices_.emplace_back(change);
-  crew_.ask(order::Tell{line_of(change)});
+void Faults::announce(const Notice& notice) {
+  notices_.push_back(notice);
+  crew_.ask(order::Tell{line_of(notice)});
+}
+
+void Faults::announce_briefly(OutageChange outage, Duration longest, const Fault& cause) {
+  announce(outage);
+  outage.at = std::min(outage.at + longest, cause.until.value_or(Duration::max()));
+  outage.begins = false;
+  announce(outage);
 }
 
 void Faults::announce_outages(Duration at, const Loads& loads) {
@@ -313,6 +367,8 @@ void Faults::announce_outages(Duration at, const Loads& loads) {
     if (cell != 0) change.ranks = ranks_served(fleet_, members, loads);
     // The survey of an `apart` covers only its victims' role.
     if (!members.empty() && change.ranks->empty()) change.ranks.reset();
+    if (!members.empty() && scenario_.has_regions())
+      change.ranks = ranks_in(placed_->homes().region_of(cell), change.ranks, scenario_);
     if (cell != 0 && members.empty()) change.stage_cells = {cell};
     if (outages_.try_emplace({kind, cell}, change).second) announce(change);
   }

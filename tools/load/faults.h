@@ -32,6 +32,10 @@ class Faults {
   void plan(Duration at, Turn turn, std::function<void()> step);
   Loads survey(const std::vector<const Event*>& events, std::vector<std::string> nodes = {});
   void strike(const std::vector<const Event*>& events, const Loads& loads);
+  void isolate(Region region, bool begins);
+  void lose_region(const Event& event, const Fault& fault);
+  // Empty unless they can touch only the viewers and battles of one region.
+  std::optional<Region> region_of(const std::vector<std::string>& nodes) const;
   void slow_down(const Event& event, const Loads& loads);
   // Fails the run unless these nodes take new work by the deadline. `before` is what they had at the last
   // look.
@@ -40,16 +44,22 @@ class Faults {
   void mend(const std::vector<Blow>& blows);
   std::vector<Cut> all_cuts() const;
   void order_change(order::Change change);
-  void announce(const OutageChange& change);
+  void announce(const Notice& notice);
+  // The outage ends after that time, or with its cause.
+  void announce_briefly(OutageChange outage, Duration longest, const Fault& cause);
   void announce_outages(Duration at, const Loads& loads);
 
   const Scenario& scenario_;
   const FleetFile& fleet_;
+  FleetPtr placed_ = fleet_.fleet();
   Crew& crew_;
   std::multimap<std::pair<Duration, Turn>, std::function<void()>> steps_;
   std::function<Duration()> clock_;
   std::set<std::string> failed_;
   std::set<std::string> slowed_;
+  std::vector<Region> isolated_;
+  // Some viewers have had to leave theirs.
+  bool region_was_lost_ = false;
   // The faults in force that ask for an outage, with their victims.
   std::map<const Event*, std::vector<std::string>> asking_;
   // Those of `failed_` that count towards an outage.

@@ -5,6 +5,7 @@
 
 #include "client/net/network.h"
 #include "load/interfaces.h"
+#include "load/ocean.h"
 
 namespace duelcast::load {
 namespace {
@@ -39,7 +40,7 @@ std::string port_set(const std::string& name, const FleetFile& fleet, bool clien
 
 // Each event has two sets as its timers, which hold TCP until it begins and until it ends.
 std::string table_for(Event::Kind kind, const std::vector<Event>& events, const FleetFile& fleet,
-                      const std::string& interface) {
+                      const std::string& interface, bool ocean) {
   const bool lag = kind == Event::Kind::lag;
   const bool local = interface == "lo";
   std::string sets = port_set("links", fleet, false) + port_set("clients", fleet, true);
@@ -60,9 +61,12 @@ std::string table_for(Event::Kind kind, const std::vector<Event>& events, const 
   };
   strike(lag || local ? "" : "iif != lo", "links");
   if (!lag || !local) strike("", "clients");
+  const std::string ingress =
+      ocean ? fmt::format(R"(ingress devices = {{ "{}", "{}" }})", interface, Ocean::kDevice)
+            : fmt::format("ingress device \"{}\"", interface);
   return fmt::format(
       "table {} {{\n{}chain strike {{\n{}}}\nchain gate {{ type filter hook {} priority 0;\n{}}}\n}}\n",
-      table_of(kind), sets, rules, lag ? fmt::format("ingress device \"{}\"", interface) : "input", gates);
+      table_of(kind), sets, rules, lag ? ingress : "input", gates);
 }
 
 }  // namespace
@@ -73,7 +77,7 @@ Hiccups::Hiccups(const Scenario& scenario, const FleetFile& fleet, const std::st
   for (const Event::Kind kind : {Event::Kind::blackout, Event::Kind::lag}) {
     if (std::ranges::count(events_, kind, &Event::kind) == 0) continue;
     if (kind == Event::Kind::lag) delay_line_.emplace();
-    script += removal_of(kind) + table_for(kind, events_, fleet, interface);
+    script += removal_of(kind) + table_for(kind, events_, fleet, interface, scenario.has_regions());
   }
   run_nft(script);
 }

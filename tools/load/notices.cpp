@@ -18,6 +18,7 @@ constexpr auto kOutageNames = std::to_array<std::string_view>(
 void put_battles(const auto& notice, json::object& line) {
   if (notice.ranks) line["ranks"] = json::value_from(*notice.ranks);
   if (!notice.stage_cells.empty()) line["stage_cells"] = json::value_from(notice.stage_cells);
+  if (notice.region) line["region"] = *notice.region;
 }
 
 Notice with_battles(auto notice, const json::object& line) {
@@ -26,6 +27,7 @@ Notice with_battles(auto notice, const json::object& line) {
     notice.ranks.emplace();
   }
   if (line.contains("ranks")) notice.ranks = json::value_to<std::vector<Rank>>(line.at("ranks"));
+  if (line.contains("region")) notice.region = line.at("region").to_number<Region>();
   return notice;
 }
 
@@ -49,10 +51,16 @@ json::object to_json(const OutageChange& change) {
   return line;
 }
 
+json::object to_json(const RegionHealth& health) {
+  return {{"at_s", to_seconds(health.at)}, {"region", health.region}, {"lost", health.lost}};
+}
+
 Notice from_json(const json::object& line) {
   if (line.contains("start_ms")) return Start{line.at("start_ms").to_number<WallMs>()};
   if (!line.contains("at_s")) throw std::invalid_argument("it needs start_ms or at_s");
   const Duration at = from_seconds(line.at("at_s").to_number<double>());
+  if (line.contains("lost"))
+    return RegionHealth{at, line.at("region").to_number<Region>(), line.at("lost").as_bool()};
   if (line.contains("failed")) {
     Fault fault{at, json::value_to<std::vector<std::string>>(line.at("failed"))};
     if (line.contains("until_s")) fault.until = from_seconds(line.at("until_s").to_number<double>());

@@ -30,6 +30,8 @@ struct Fault {
   std::vector<Rank> watched;
   // They were only short of CPU.
   bool slow = false;
+  // They can touch only the viewers and battles of this one.
+  std::optional<Region> region{};
 };
 
 struct OutageChange {
@@ -39,9 +41,18 @@ struct OutageChange {
   // The battles that it touches, as for a fault. Its end names the same ones.
   std::optional<std::vector<Rank>> ranks;
   std::vector<CellNumber> stage_cells;
+  // The one that is parted from the others.
+  std::optional<Region> region{};
 };
 
-using Notice = std::variant<Start, Fault, OutageChange>;
+// What a platform's health checks find.
+struct RegionHealth {
+  Duration at{};
+  Region region = 0;
+  bool lost = true;
+};
+
+using Notice = std::variant<Start, Fault, OutageChange, RegionHealth>;
 
 // The starts and ends of the scenario's blackouts and lags, which keep to their times.
 std::vector<OutageChange> hiccups_of(const Scenario& scenario);

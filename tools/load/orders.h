@@ -65,6 +65,10 @@ struct Change {
   std::vector<std::string> resume;
   std::map<std::string, Event::Disk> start;
 };
+// These regions reach no other. It replaces the earlier one.
+struct Isolate {
+  std::vector<Region> regions;
+};
 struct Finish {};
 // Ends the parts and the nodes of a run that has broken down.
 struct Abandon {};
@@ -74,7 +78,7 @@ struct Abandon {};
 using Order =
     std::variant<order::Clear, order::StartNodes, order::AwaitNodes, order::StartParts, order::Look,
                  order::SetZero, order::CopyDisks, order::Tell, order::Sample, order::Meter, order::Survey,
-                 order::Weigh, order::Slow, order::Change, order::Finish, order::Abandon>;
+                 order::Weigh, order::Slow, order::Change, order::Isolate, order::Finish, order::Abandon>;
 
 struct Answer {
   // Why the order could not be carried out, or empty.

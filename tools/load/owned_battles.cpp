@@ -19,15 +19,14 @@ Duration OwnedBattles::wait_for(BattleNumber timed) const {
 void OwnedBattles::start(BattleNumber first) {
   hosts_[first];
   const Duration wait = context_.plan[first].timed ? wait_for(first) % context_.scenario.media.segment() : 0s;
-  context_.platform.api().after(wait, [this, first] { open(first); });
+  context_.platform.after(wait, [this, first] { open(first); });
 }
 
 void OwnedBattles::plan_timed(BattleNumber first) {
   Platform& platform = context_.platform;
   for (auto next = context_.plan[first].next; next; next = context_.plan[*next].next) {
     if (!context_.plan[*next].timed) continue;
-    platform.api().after(wait_for(*next),
-                         [&platform, battle = *next] { platform.when_created(battle, [] {}); });
+    platform.after(wait_for(*next), [&platform, battle = *next] { platform.when_created(battle, [] {}); });
   }
 }
 
@@ -52,10 +51,10 @@ void OwnedBattles::close(BattleNumber battle) {
   if (planned.next) open(*planned.next);
   platform.when_created(battle, [this, battle, &platform] {
     const auto read = [this, battle, &platform] {
-      platform.api().after(kReadEvery, [this, battle] { read_final(battle); });
+      platform.after(kReadEvery, [this, battle] { read_final(battle); });
     };
     if (context_.plan[battle].timed) return read();
-    platform.api().call(platform.request("POST", battle, "/end"), [this, read](auto answer) {
+    platform.api(battle).call(platform.request("POST", battle, "/end"), [this, read](auto answer) {
       if (!answer) context_.note("end refused: " + answer.error().message);
       read();
     });
@@ -64,14 +63,14 @@ void OwnedBattles::close(BattleNumber battle) {
 
 void OwnedBattles::read_final(BattleNumber battle) {
   Platform& platform = context_.platform;
-  platform.api().call(platform.request("GET", battle), [this, battle, &platform](auto answer) {
+  platform.api(battle).call(platform.request("GET", battle), [this, battle, &platform](auto answer) {
     const Battle read =
         answer ? battle_from_json(parse_json(answer->body)) : Battle{.outcome = Outcome::lost};
     if (read.outcome == Outcome::pending) {
-      return platform.api().after(kReadEvery, [this, battle] { read_final(battle); });
+      return platform.after(kReadEvery, [this, battle] { read_final(battle); });
     }
     reading_.erase(battle);
-    platform.api().after(kFinalPatience, [this, battle] { hosts_.erase(battle); });
+    platform.after(kFinalPatience, [this, battle] { hosts_.erase(battle); });
     if (read.outcome == Outcome::lost) return context_.recorder.miss_final(platform.id(battle));
     std::vector<uint64_t> points;
     points.reserve(read.points.size());

@@ -53,6 +53,7 @@ RunIdentity identity_of(const Scenario& scenario, const FleetFile& fleet, Share 
   for (const NodeEntry& node : fleet.nodes) {
     ++run.nodes[node.member.role];
     if (node.member.role != Role::edge) continue;
+    if (scenario.has_regions()) run.edge_regions.push_back(share.territory.region_of(run.edge_names.size()));
     run.edge_names.push_back(node.member.name);
     run.edge_machines.push_back(node.machine);
   }
@@ -65,6 +66,14 @@ std::vector<bool> edges_away_from(const FleetFile& fleet, const std::string& mac
     if (node.member.role == Role::edge) away.push_back(!machine.empty() && node.machine != machine);
   }
   return away;
+}
+
+check::Regions regions_of(const Scenario& scenario, const std::vector<PlannedBattle>& plan,
+                          const BattleIds& ids) {
+  check::Regions regions{.round_trip_ms = static_cast<uint16_t>(scenario.regions.round_trip / 1ms)};
+  for (BattleNumber battle = 0; battle < plan.size(); ++battle)
+    regions.of_cells[ids.of(battle).shard.cell] = plan[battle].region;
+  return regions;
 }
 
 class Part {
@@ -90,12 +99,13 @@ class Part {
         pool_(context_, options.share, key_),
         notices_(options.notices),
         random_(key_, options.share.part) {
+    if (scenario.has_regions()) recorder_.record().regions = regions_of(scenario, context_.plan, options.ids);
     platform_.has_ferry = !options.docks.empty();
     platform_.on_create = [this](const BattleId& id, const BattleSpec& spec) {
       recorder_.create(id, spec, steady_now());
     };
     platform_.on_created = [this](const BattleId& id) { recorder_.confirm(id, steady_now()); };
-    platform_.api().on_trouble = [this](const Error& error) {
+    platform_.on_trouble = [this](const Error& error) {
       context_.note(fmt::format("calls repeated after {}", name_of(error.code)));
     };
     recorder_.unread_for = [this](Time now) {
@@ -250,15 +260,19 @@ class Part {
   void await_start() {
     run_until(kTick, [&](Time now) { return now >= context_.zero; });
     // The promises hold during the setup too, but its waits are not the scenario's.
-    recorder_.record().timings = {.broken_runs = recorder_.record().timings.broken_runs};
-    recorder_.record().scores.left_out = {};
+    check::Record& record = recorder_.record();
+    record.timings = {.broken_runs = record.timings.broken_runs};
+    for (auto& [region, timings] : record.abroad) timings = {.broken_runs = timings.broken_runs};
+    for (auto& [id, battle] : record.battles) battle.camera_to_screen = {};
+    record.scores.left_out = {};
   }
 
   void take(const OutageChange& change) {
     const check::Scope battles =
         scope_of(change.ranks, change.stage_cells, context_.plan, nonces_of(options_.ids.all()));
-    if (change.begins) return recorder_.begin_outage(change.kind, context_.zero + change.at, battles);
-    recorder_.end_outage(change.kind, context_.zero + change.at, battles);
+    if (change.begins)
+      return recorder_.begin_outage(change.kind, context_.zero + change.at, battles, change.region);
+    recorder_.end_outage(change.kind, context_.zero + change.at, battles, change.region);
   }
 
   void read_notices(Time now) {
@@ -266,6 +280,8 @@ class Part {
     next_notices_ = now + kReviewEvery;
     for (const Notice& notice : notices_.read()) {
       if (const auto* change = std::get_if<OutageChange>(&notice)) take(*change);
+      if (const auto* health = std::get_if<RegionHealth>(&notice))
+        platform_.set_lost(health->region, health->lost);
     }
   }
 
@@ -320,10 +336,12 @@ class Part {
     const Layout layout = chained ? seen->layout.chain() : seen->layout;
     for (const size_t rank : {0U, options_.machine.empty() ? 1 + random_.below(mixers - 1) : 1}) {
       const std::string rest = fmt::format("/segments/{}/{}?mixer={}", to_string(layout), seen->index, rank);
-      platform_.api().call_once(platform_.request("GET", seen->battle, rest), [this, seen](auto answer) {
-        if (!answer) return context_.note(fmt::format("samples refused as {}", name_of(answer.error().code)));
-        recorder_.sample(platform_.id(seen->battle), answer->body, answer->headers["duelcast-mixer"]);
-      });
+      platform_.api(seen->battle)
+          .call_once(platform_.request("GET", seen->battle, rest), [this, seen](auto answer) {
+            if (!answer)
+              return context_.note(fmt::format("samples refused as {}", name_of(answer.error().code)));
+            recorder_.sample(platform_.id(seen->battle), answer->body, answer->headers["duelcast-mixer"]);
+          });
     }
   }
 

@@ -9,7 +9,7 @@
 namespace duelcast::load {
 namespace {
 
-constexpr std::string_view kFormat = "duelcast load record 4\n";
+constexpr std::string_view kFormat = "duelcast load record 5\n";
 // No deflate stream grows by more.
 constexpr uint64_t kMostExpansion = 1032;
 
@@ -30,8 +30,9 @@ std::string expand(std::string_view bytes) {
 }  // namespace
 
 std::string PartRecord::pack() const {
-  return std::string(kFormat) + compress(wire::encode(run, part, check::encode_record(record), taps, lateness,
-                                                      incidents, cpu_s, starved_s, segments_across));
+  return std::string(kFormat) +
+         compress(wire::encode(run, part, check::encode_record(record), taps, lateness, incidents, cpu_s,
+                               starved_s, segments_across, watched_abroad));
 }
 
 PartRecord PartRecord::unpack(std::string_view bytes) {
@@ -39,7 +40,7 @@ PartRecord PartRecord::unpack(std::string_view bytes) {
   PartRecord loaded;
   std::string_view record;
   auto fields = std::tie(loaded.run, loaded.part, record, loaded.taps, loaded.lateness, loaded.incidents,
-                         loaded.cpu_s, loaded.starved_s, loaded.segments_across);
+                         loaded.cpu_s, loaded.starved_s, loaded.segments_across, loaded.watched_abroad);
   const std::string plain = expand(bytes.substr(kFormat.size()));
   wire::Reader(std::string_view(plain)).get(fields);
   loaded.record = check::decode_record(record);

@@ -4,6 +4,7 @@
 #include "check/record.h"
 #include "contracts/placement/fleet.h"
 #include "load/tap_log.h"
+#include "load/usage.h"
 
 namespace duelcast::load {
 
@@ -18,6 +19,8 @@ struct RunIdentity {
   std::vector<std::string> edge_names;
   std::map<Role, uint64_t> nodes;
   std::vector<std::string> edge_machines;
+  // Empty without regions.
+  std::vector<Region> edge_regions{};
 
   bool operator==(const RunIdentity&) const = default;
 };
@@ -39,6 +42,8 @@ struct PartRecord {
   double starved_s = 0;
   // Of the segments that its viewers received, those from the edges of other machines.
   uint64_t segments_across = 0;
+  // What its viewers abroad received, and how often that came straight from another region's edge.
+  std::map<Entry, uint64_t> watched_abroad{};
 
   std::string pack() const;
   // Throws Refusal.

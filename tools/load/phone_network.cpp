@@ -3,14 +3,15 @@
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
 
+#include "load/ocean.h"
 #include "load/private_network.h"
 
 namespace duelcast::load {
 namespace {
 
-// Each part has a /16 of the reserved range 240.0.0.0/4.
-constexpr uint32_t kFirstBlock = 0xf0000000;
+// Each part has a /16 among each region's phones.
 constexpr uint32_t kBlockAddresses = 1U << 16U;
+constexpr uint32_t kRegionAddresses = phone_block_of(1) - phone_block_of(0);
 constexpr size_t kSlots = kBlockAddresses - 2;
 constexpr Duration kCarryEvery = 500us;
 constexpr Duration kLatePacket = 50ms;
@@ -22,13 +23,27 @@ Header header_at(std::string_view bytes, size_t offset) {
   return header;
 }
 
+std::string block_text(uint32_t part, Region region) {
+  return boost::asio::ip::address_v4(phone_block_of(region) + part * kBlockAddresses).to_string() + "/16";
+}
+
+Descriptor open_device(uint32_t part, Region regions) {
+  if (regions > 1 && part >= kRegionAddresses / kBlockAddresses)
+    throw std::runtime_error("phones in regions allow 256 parts at most");
+  Descriptor device = PrivateNetwork::divert(block_text(part, 0), part, PhoneNetwork::kPacketBytes);
+  for (Region region = 0; regions > 1 && region < regions; ++region) {
+    if (region > 0) PrivateNetwork::divert_too(block_text(part, region), part);
+    PrivateNetwork::divert_after(Ocean::kDevice, block_text(part, region), part);
+  }
+  return device;
+}
+
 }  // namespace
 
-PhoneNetwork::PhoneNetwork(const Scenario::Viewers& path, uint32_t part)
+PhoneNetwork::PhoneNetwork(const Scenario::Viewers& path, uint32_t part, Region regions)
     : path_(path),
-      first_address_(kFirstBlock + part * kBlockAddresses + 1),
-      device_(PrivateNetwork::divert(boost::asio::ip::address_v4(first_address_ - 1).to_string() + "/16",
-                                     part, kPacketBytes)),
+      first_address_(phone_block_of(0) + part * kBlockAddresses + 1),
+      device_(open_device(part, regions)),
       slots_(kSlots),
       taker_([this](const std::stop_token& stop) { take_packets(stop); }),
       hander_([this](const std::stop_token& stop) { hand_on_packets(stop); }) {}
@@ -49,8 +64,8 @@ void PhoneNetwork::take_packet(std::string_view bytes) {
   const auto ip = header_at<iphdr>(bytes, 0);
   if (ip.version != 4 || ip.protocol != IPPROTO_TCP) return;
   const auto tcp = header_at<tcphdr>(bytes, ip.ihl * 4UL);
-  const bool up = ntohl(ip.saddr) - first_address_ < kBlockAddresses;
-  const uint32_t address = ntohl(up ? ip.saddr : ip.daddr) - first_address_;
+  const bool up = ntohl(ip.saddr) >= phone_block_of(0);
+  const uint32_t address = (ntohl(up ? ip.saddr : ip.daddr) - first_address_) % kRegionAddresses;
   const PhoneLink::Packet packet{.up = up,
                                  .bytes = bytes.size(),
                                  .port = ntohs(up ? tcp.source : tcp.dest),
@@ -103,8 +118,8 @@ void PhoneNetwork::hand_on_packets(const std::stop_token& stop) {
   }
 }
 
-Phone::Phone(PhoneNetwork& network, client::WebSocket& socket, uint64_t seed)
-    : network_(network), socket_(socket), slot_(network.take_slot(seed)) {
+Phone::Phone(PhoneNetwork& network, client::WebSocket& socket, uint64_t seed, Region region)
+    : network_(network), socket_(socket), slot_(network.take_slot(seed)), region_(region) {
   socket.set_source(address());
 }
 
@@ -112,6 +127,8 @@ Phone::~Phone() {
   const std::scoped_lock lock(network_.mutex_);
   network_.slots_[slot_].taken = false;
 }
+
+uint32_t Phone::address() const { return network_.first_address_ + region_ * kRegionAddresses + slot_; }
 
 void Phone::share_with(client::WebSocket& socket) const { socket.set_source(address()); }
 

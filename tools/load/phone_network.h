@@ -18,7 +18,7 @@ class PhoneNetwork {
   static constexpr int kPacketBytes = 1400;
 
   // Only inside a PrivateNetwork. Throws if the system refuses.
-  PhoneNetwork(const Scenario::Viewers& path, uint32_t part);
+  PhoneNetwork(const Scenario::Viewers& path, uint32_t part, Region regions = 1);
 
   // Packets that were passed on more than 50 ms after their time.
   uint64_t late_packets() const { return late_packets_; }
@@ -43,6 +43,7 @@ class PhoneNetwork {
   void hand_on_packets(const std::stop_token& stop);
 
   const Scenario::Viewers& path_;
+  // In the first region.
   uint32_t first_address_;
   Descriptor device_;
   // Guards the slots, their links and the packets on the way.
@@ -60,11 +61,12 @@ class PhoneNetwork {
 class Phone final : public check::Path {
  public:
   // The socket's later connections take the link.
-  Phone(PhoneNetwork& network, client::WebSocket& socket, uint64_t seed);
+  Phone(PhoneNetwork& network, client::WebSocket& socket, uint64_t seed, Region region = 0);
   Phone(const Phone&) = delete;
   Phone& operator=(const Phone&) = delete;
   ~Phone() override;
 
+  Region region() const { return region_; }
   // Puts a second socket on the same link.
   void share_with(client::WebSocket& socket) const;
   // As in PhoneLink.
@@ -79,7 +81,7 @@ class Phone final : public check::Path {
   Time last_drop() const override;
 
  private:
-  uint32_t address() const { return network_.first_address_ + slot_; }
+  uint32_t address() const;
   PhoneLink& link() const { return *network_.slots_[slot_].link; }
   PacketLog& received() const { return link().use(client::steady_now(), socket_.local_port()); }
   // As the link counts, where the SYN comes first.
@@ -88,6 +90,7 @@ class Phone final : public check::Path {
   PhoneNetwork& network_;
   const client::WebSocket& socket_;
   size_t slot_;
+  Region region_;
 };
 
 }  // namespace duelcast::load

@@ -48,7 +48,11 @@ std::vector<PlannedBattle> plan_battles(const Scenario& scenario) {
       }
       const bool fixed = rank <= kTopRanks && battles.top_hosts != 0;
       const auto hosts = static_cast<uint8_t>(fixed ? battles.top_hosts : 2 + host_odds.draw(random));
-      plan[number] = {.rank = rank, .hosts = hosts, .start = start, .close = close};
+      plan[number] = {.rank = rank,
+                      .hosts = hosts,
+                      .start = start,
+                      .close = close,
+                      .region = scenario.regions.of_rank(rank)};
       if (close == scenario.duration) break;
       plan[number].next = plan.size();
       number = plan.size();

@@ -17,6 +17,7 @@ struct PlannedBattle {
   bool timed = false;
   // The battle that takes the rank. None after a close at the end of the run.
   std::optional<BattleNumber> next;
+  Region region = 0;
 };
 
 std::vector<PlannedBattle> plan_battles(const Scenario& scenario);

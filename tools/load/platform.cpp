@@ -17,8 +17,8 @@ constexpr Duration kTokenSlack = 1h;
 std::string host_id(HostNumber host) { return fmt::format("host{}", host); }
 std::string room(Rank rank, HostNumber host) { return fmt::format("room{}-{}", rank, host); }
 
-client::Edges edges_near(Share share) {
-  const std::vector<uint16_t> numbers = share.territory.edges_near(share.part);
+client::Edges edges_near(Share share, Region region) {
+  const std::vector<uint16_t> numbers = share.territory.edges_near(share.part, region);
   return std::make_shared<const std::vector<client::EdgeNumber>>(numbers.begin(), numbers.end());
 }
 
@@ -39,17 +39,40 @@ Platform::Platform(client::Network& network, const FleetFile& fleet, const Scena
       plan_(plan),
       share_(share),
       all_edges_(network.edges_of(fleet.edge_urls())),
-      near_edges_(edges_near(share)),
-      api_(network, near_edges_),
-      viewers_api_(network, near_edges_),
       ids_(ids),
       created_(plan.size()) {
-  viewers_api_.on_trouble = [this](const Error& error) { api_.on_trouble(error); };
+  for (Region region = 0; region < regions(); ++region) {
+    Office& office = offices_.emplace_back(network, edges_near(share, region));
+    office.api.on_trouble = office.viewers_api.on_trouble = [this](const Error& error) { on_trouble(error); };
+  }
   std::vector<client::EdgeNumber> own;
-  for (const client::EdgeNumber edge : *near_edges_) {
+  for (const client::EdgeNumber edge : *near_edges(0)) {
     if (!far_edges[edge]) network.set_own(own.emplace_back(edge));
   }
   own_edges_ = std::make_shared<const std::vector<client::EdgeNumber>>(std::move(own));
+}
+
+client::Edges Platform::widen(const client::Edges& known, Region region) const {
+  if (!scenario_.has_regions()) return all_edges(region);
+  std::vector<client::EdgeNumber> edges = *near_edges(region);
+  std::ranges::copy_if(*known, std::back_inserter(edges),
+                       [&](auto edge) { return region_of(edge) != region; });
+  return std::make_shared<const std::vector<client::EdgeNumber>>(std::move(edges));
+}
+
+void Platform::set_lost(Region region, bool lost) {
+  offices_.at(region).lost = lost;
+  for (Region each = 0; each < regions(); ++each) {
+    offices_[each].viewers_api.hand_to(serving(each) == each ? nullptr : &offices_[serving(each)].viewers_api,
+                                       scenario_.regions.round_trip);
+  }
+}
+
+Region Platform::serving(Region region) const {
+  for (Region step = 0; step < regions(); ++step) {
+    if (const Region next = (region + step) % regions(); !offices_[next].lost) return next;
+  }
+  return region;
 }
 
 // A battle that a call will close must not close by itself first, however long the setup takes.
@@ -90,7 +113,7 @@ void Platform::when_created(BattleNumber battle, std::function<void()> then) {
     const auto waited = waiting_.extract(battle);
     for (const auto& waiter : waited.mapped()) waiter();
   };
-  api_.call(std::move(call), done, owns(battle) ? Code::ok : Code::unknown_battle);
+  api(battle).call(std::move(call), done, owns(battle) ? Code::ok : Code::unknown_battle);
 }
 
 std::string Platform::sign(TokenRole role, Grant grant) const {
@@ -106,11 +129,11 @@ std::string Platform::host_token(BattleNumber battle, HostNumber host) const {
   return sign(TokenRole::host, {.battle = id(battle), .host = host_id(host)});
 }
 
-void Platform::find_edges(BattleNumber battle, const std::string& token,
+void Platform::find_edges(BattleNumber battle, Region region, const std::string& token,
                           std::function<void(client::Edges)> then, std::optional<client::EdgeNumber> first) {
   client::HttpRequest call = request("GET", battle, "/edges");
   call.bearer = token;
-  viewers_api_.call(
+  offices_[region].viewers_api.call(
       std::move(call),
       [this, first, then = std::move(then)](auto answer) {
         const json::value found = parse_json(body_of(answer, "find an edge"));

@@ -23,6 +23,14 @@ void enter_namespace() {
   write_setting("/proc/self/gid_map", fmt::format("0 {} 1", group));
 }
 
+// `iif lo` matches what sockets send, and not what is written back.
+std::string rules_for(const std::string& block, uint32_t number) {
+  return fmt::format(
+      "route replace local {0} dev lo\n"
+      "rule add pref 10 iif lo from {0} lookup {1}\nrule add pref 10 iif lo to {0} lookup {1}\n",
+      block, 1000 + number);
+}
+
 // Set in the process that made the namespace, and so in those that it forks.
 bool in_private_network = false;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
@@ -38,19 +46,29 @@ PrivateNetwork::PrivateNetwork() {
   write_setting("/proc/sys/net/ipv4/conf/all/rp_filter", "0");
 }
 
+void PrivateNetwork::require() {
+  if (!in_private_network) throw std::logic_error("packets are diverted only in a private network");
+}
+
 Descriptor PrivateNetwork::divert(const std::string& block, uint32_t number, int packet_bytes,
                                   bool takes_bursts) {
-  if (!in_private_network) throw std::logic_error("packets are diverted only in a private network");
+  require();
   const std::string name = fmt::format("phones{}", number);
   Descriptor device = open_tun(name, packet_bytes, takes_bursts);
   // An earlier try at seating the viewers leaves its rules behind.
   run_ip(fmt::format("rule flush table {}\n", 1000 + number));
-  // `iif lo` matches what sockets send, and not what is written back.
-  run_ip(
-      fmt::format("route replace local {1} dev lo\nroute add default dev {0} table {2}\n"
-                  "rule add pref 10 iif lo from {1} lookup {2}\nrule add pref 10 iif lo to {1} lookup {2}\n",
-                  name, block, 1000 + number));
+  run_ip(fmt::format("route add default dev {} table {}\n", name, 1000 + number) + rules_for(block, number));
   return device;
+}
+
+void PrivateNetwork::divert_too(const std::string& block, uint32_t number) {
+  require();
+  run_ip(rules_for(block, number));
+}
+
+void PrivateNetwork::divert_after(const std::string& device, const std::string& block, uint32_t number) {
+  require();
+  run_ip(fmt::format("rule add pref 10 iif {} to {} lookup {}\n", device, block, 1000 + number));
 }
 
 }  // namespace duelcast::load

@@ -8,6 +8,7 @@
 #include "check/judge.h"
 #include "load/battle_ids.h"
 #include "load/excuses.h"
+#include "load/limits.h"
 #include "load/recovery.h"
 #include "load/whereabouts.h"
 
@@ -19,41 +20,9 @@ using check::Promise;
 
 constexpr double kOnTimeS = 0.05;
 constexpr double kLeastAutoShare = 0.9;
+constexpr double kMostUntraced = 0.1;
 // A scenario exercises what it expects to happen so often by chance.
 constexpr double kSureToHappen = 20;
-
-struct Limits {
-  double tap = 1.0;
-  double fault_hit_tap = 2.0;
-  double join = 1.0;
-  double camera = 2.5;
-  double stall_share = 0.001;
-  double vote = 0.25;
-  double final = 2.0;
-  double mixed = 1.1;
-};
-
-Limits limits_of(const Scenario& scenario, bool faults) {
-  const Scenario::Viewers& path = scenario.viewers;
-  const double r = to_seconds(path.round_trip);
-  Limits limits;
-  if (faults || path.lose_packets()) {
-    limits = {.join = 1.5, .camera = 3.0, .stall_share = 0.015, .vote = 1.5, .final = 3.0, .mixed = 1.15};
-  }
-  if (path.lose_packets()) {
-    limits.tap = 1.2 + 3 * r;
-    limits.join = 1.5 + 5 * r;
-    limits.vote = 0.75 + 2 * r;
-    limits.stall_share = 0.02;
-    return limits;
-  }
-  const double sending = path.link_ratio == 0 ? 0 : to_seconds(scenario.media.segment()) / path.link_ratio;
-  for (double* wait : {&limits.tap, &limits.fault_hit_tap, &limits.camera, &limits.vote, &limits.final}) {
-    *wait += r + sending;
-  }
-  limits.join += 5 * r + sending;
-  return limits;
-}
 
 double share(uint64_t part, uint64_t whole) {
   return whole == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
@@ -61,6 +30,21 @@ double share(uint64_t part, uint64_t whole) {
 
 json::value finite_or_null(double value) { return std::isfinite(value) ? json::value(value) : json::value(); }
 double p99(const check::Histogram& waits) { return waits.quantile(0.99); }
+
+double worst_tap(const check::Timings& timings) {
+  return std::max(
+      {p99(timings.storm.to_display), p99(timings.cold.to_display), p99(timings.small.to_display)});
+}
+
+double worst_hit_tap(const check::Timings& timings) {
+  double hit = 0;
+  for (const auto& [at, group] : timings.fault_hit) hit = std::max(hit, p99(group.to_display));
+  return hit;
+}
+
+double worst_join(const check::Timings& timings) {
+  return std::max(p99(timings.join), p99(timings.join_after_end));
+}
 
 json::object to_json(const check::Histogram& waits) {
   return {{"count", waits.count()},
@@ -118,6 +102,7 @@ PartRecord merge(std::vector<PartRecord> parts) {
     std::ranges::copy(part.taps.receptions, std::back_inserter(all.taps.receptions));
     all.lateness.merge(part.lateness);
     for (const auto& [incident, count] : part.incidents) all.incidents[incident] += count;
+    for (const auto& [entry, straight] : part.watched_abroad) all.watched_abroad[entry] += straight;
     all.segments_across += part.segments_across;
     all.cpu_s += part.cpu_s;
     all.starved_s += part.starved_s;
@@ -135,6 +120,7 @@ class Reporter {
         failures_(std::move(evidence.failures)) {
     for (const Notice& notice : evidence.notices) {
       if (const auto* fault = std::get_if<Fault>(&notice)) faults_.push_back(*fault);
+      if (const auto* health = std::get_if<RegionHealth>(&notice)) lost_regions_.insert(health->region);
     }
     struck_ = std::ranges::any_of(
         evidence.notices, [](const Notice& notice) { return !std::holds_alternative<Start>(notice); });
@@ -143,8 +129,8 @@ class Reporter {
     add_faults(evidence.notices, all_.run.start_ms, all_.run.edge_names, plan, nonces_of(evidence.ids),
                all_.record);
     findings_ = check::judge(all_.record);
-    group_taps(std::move(all_.taps), evidence.notices, all_.run.edge_names, plan, evidence.ids,
-               findings_.timings);
+    regional_ =
+        group_taps(std::move(all_.taps), evidence.notices, all_.run, plan, evidence.ids, findings_.timings);
     where_ = report_whereabouts(findings_.scores, all_.run, plan, evidence.ids);
   }
 
@@ -190,17 +176,15 @@ class Reporter {
 
   void add_service_bar() {
     const check::Timings& timings = findings_.timings;
-    double hit = 0;
-    for (const auto& [at, group] : timings.fault_hit) hit = std::max(hit, p99(group.to_display));
-    const double worst = std::max(
-        {p99(timings.storm.to_display), p99(timings.cold.to_display), p99(timings.small.to_display)});
     const double mixed = usage_.segments_mixed;
     if (mixed == 0) failures_.emplace_back("no mixer reported what it mixed");
 
-    const Limits limits = limits_of(scenario_, struck_);
-    add_limited("tap_to_display_p99_s", worst, limits.tap);
-    add_limited("fault_hit_tap_to_display_p99_s", hit, limits.fault_hit_tap);
-    add_limited("join_p99_s", std::max(p99(timings.join), p99(timings.join_after_end)), limits.join);
+    // All viewers together have the limits of those abroad, and each side is judged by itself as well.
+    const Limits at_home = limits_of(scenario_, struck_);
+    const Limits limits = scenario_.has_regions() ? limits_abroad(scenario_, at_home) : at_home;
+    add_limited("tap_to_display_p99_s", worst_tap(timings), limits.tap);
+    add_limited("fault_hit_tap_to_display_p99_s", worst_hit_tap(timings), limits.fault_hit_tap);
+    add_limited("join_p99_s", worst_join(timings), limits.join);
     // Looped footage does not tell when a frame was captured.
     if (scenario_.media.codec == CodecKind::synthetic)
       add_limited("camera_to_screen_p99_s", p99(timings.camera_to_screen), limits.camera);
@@ -214,6 +198,78 @@ class Reporter {
     add_excess("close_delay_excess_s", findings_.close_delay);
     report_["bridged_share"] = share(findings_.bridges_received, findings_.segments_received);
     report_["close_delay_s"] = timings.close_delay.maximum();
+    if (scenario_.has_regions()) add_regions(at_home, limits);
+  }
+
+  void add_regions(const Limits& at_home, const Limits& abroad) {
+    check::Timings all_abroad;
+    json::object stalls;
+    for (const auto& [region, timings] : findings_.abroad) {
+      all_abroad.merge(timings);
+      stalls[fmt::format("region{}", region)] = timings.stall_share();
+    }
+    json::object regions{{"count", scenario_.regions.count},
+                         {"round_trip_s", to_seconds(scenario_.regions.round_trip)},
+                         {"loss_share", scenario_.regions.loss_share},
+                         {"late_packets", usage_.late_packets},
+                         {"stall_share_abroad", stalls}};
+    regions["home"] = add_side("home", findings_.at_home, regional_.at_home, at_home, at_home.tap);
+    if (scenario_.media.codec == CodecKind::synthetic)
+      add_limited("home_camera_to_screen_p99_s", p99(findings_.camera_within_region), at_home.camera);
+    regions["abroad"] = add_side("abroad", all_abroad, regional_.abroad, abroad, at_home.tap);
+    regions["segments"] = add_crossings(abroad.crossings);
+    report_["regions"] = std::move(regions);
+    if (has_viewers_abroad() && all_abroad.watched_us == 0)
+      failures_.emplace_back("nothing measured the viewers abroad");
+  }
+
+  bool has_viewers_abroad() const {
+    return scenario_.viewers.count * scenario_.regions.abroad_share >= kSureToHappen;
+  }
+
+  // `near_tap` is the limit for a rendition that the region was receiving, or its chain.
+  json::object add_side(const std::string& side, const check::Timings& timings, const TapsByWarmth& by_warmth,
+                        const Limits& limits, double near_tap) {
+    check::Timings taps = by_warmth.warm;
+    taps.merge(by_warmth.chained);
+    add_limited(side + "_warm_tap_p99_s", worst_tap(taps), near_tap);
+    add_limited(side + "_cold_tap_p99_s", worst_tap(by_warmth.cold), limits.tap);
+    taps.merge(by_warmth.cold);
+    add_limited(side + "_fault_hit_tap_p99_s", worst_hit_tap(taps), limits.fault_hit_tap);
+    add_limited(side + "_join_p99_s", worst_join(timings), limits.join);
+    add_limited(side + "_stall_share", timings.stall_share(), limits.stall_share);
+    add_limited(side + "_vote_ack_p99_s", p99(timings.vote_ack), limits.vote);
+    add_limited(side + "_final_p99_s", p99(timings.final_on_screen), limits.final);
+    return {{"warm", to_json(by_warmth.warm.all)},   {"chained", to_json(by_warmth.chained.all)},
+            {"cold", to_json(by_warmth.cold.all)},   {"join", to_json(timings.join)},
+            {"vote_ack", to_json(timings.vote_ack)}, {"final", to_json(timings.final_on_screen)}};
+  }
+
+  // The viewers of a region that was lost have no way but straight across, so it is left out.
+  json::object add_crossings(double limit) {
+    std::map<Entry, uint64_t>& watched = all_.watched_abroad;
+    std::erase_if(watched, [this](const auto& entry) { return lost_regions_.contains(entry.first.first); });
+    uint64_t straight = 0;
+    for (const auto& [entry, times] : watched) straight += times;
+    uint64_t crossings = straight;
+    for (const Entry& entry : usage_.crossings) {
+      const auto found = watched.find(entry);
+      if (found == watched.end()) continue;
+      ++found->second;
+      ++crossings;
+    }
+    // A node that fails takes its last crossings with it.
+    const uint64_t traced =
+        std::ranges::count_if(watched, [](const auto& entry) { return entry.second > 0; });
+    add_limited("crossings_per_segment", share(crossings, traced), limit);
+    if (share(watched.size() - traced, watched.size()) > kMostUntraced)
+      failures_.push_back(
+          fmt::format("the nodes reported the crossing of only {} of {} segments", traced, watched.size()));
+    return {{"watched_abroad", watched.size()},
+            {"traced", traced},
+            {"crossings", crossings},
+            {"straight_to_viewers", straight},
+            {"unwatched_crossings", usage_.crossings.size() + straight - crossings}};
   }
 
   // An empty histogram gives a wait of 0, which would pass.
@@ -391,7 +447,9 @@ class Reporter {
   std::vector<Fault> faults_;
   // Whether any fault was carried out, a blackout or a lag included.
   bool struck_ = false;
+  std::set<Region> lost_regions_;
   check::Findings findings_;
+  RegionalTaps regional_;
   json::array where_;
   json::object report_;
   json::object limits_;

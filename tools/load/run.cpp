@@ -192,6 +192,7 @@ class Conductor {
       for (std::string& record : answer.records) {
         PartRecord& part = evidence.parts.emplace_back(PartRecord::unpack(std::exchange(record, {})));
         timings.merge(part.record.timings);
+        for (const auto& [region, abroad] : part.record.abroad) timings.merge(abroad);
         lateness.merge(part.lateness);
         // The parts have much in common, and a thousand whole ones would fill the memory.
         if (evidence.parts.size() > 1) evidence.parts.front().record.merge(std::exchange(part.record, {}));
@@ -223,7 +224,8 @@ std::set<std::string> RunOptions::machines() const {
 }
 
 std::optional<RunResult> play_run(const Scenario& scenario, const RunOptions& options) {
-  const bool shapes = scenario.has_phones() || std::ranges::any_of(scenario.events, &Event::needs_firewall);
+  const bool shapes = scenario.has_phones() || scenario.has_regions() ||
+                      std::ranges::any_of(scenario.events, &Event::needs_firewall);
   std::optional<PrivateNetwork> network;
   if (options.local() && shapes) network.emplace();
   Site site(scenario, options);

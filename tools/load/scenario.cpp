@@ -10,6 +10,7 @@
 #include "base/toml_reader.h"
 #include "common/media/codec.h"
 #include "contracts/model/deadlines.h"
+#include "load/random.h"
 
 namespace duelcast::load {
 namespace {
@@ -19,7 +20,8 @@ using Kind = Event::Kind;
 constexpr std::array kKinds = {"storm", "flip", "burst",      "end",      "join",    "drop_viewers",
                                "dip",   "hold", "drop_hosts", "kill",     "restart", "pause",
                                "slow",  "cut",  "apart",      "blackout", "lag"};
-constexpr std::array kEventRoles = {"edge", "relay", "mixer", "stage", "tally", "other", "machine", "zone"};
+constexpr std::array kEventRoles = {"edge",  "relay",   "mixer", "stage", "tally",
+                                    "other", "machine", "zone",  "twin",  "region"};
 constexpr double kLongestS = 86'000;
 constexpr double kShortestS = 0.001;
 constexpr int64_t kMostViewers = 1'000'000'000;
@@ -28,6 +30,7 @@ constexpr double kHighestRate = 1e9;
 constexpr double kHighestSkew = 20;
 constexpr uint32_t kUnscaledRanks = 8;
 constexpr int64_t kFewestViewers = 20;
+constexpr uint64_t kResidenceStream = 5;
 
 template <class Choice, size_t N>
 Choice choice(TomlReader& table, std::string_view key, const std::array<const char*, N>& names,
@@ -123,6 +126,14 @@ void read_votes(TomlReader& table, Scenario::Votes& votes) {
   read_share(table, "elsewhere_share", votes.elsewhere_share);
 }
 
+void read_regions(TomlReader& table, Scenario::Regions& regions) {
+  regions.count = table.integer("count", 1, Scenario::Regions::kMost, regions.count);
+  regions.round_trip =
+      from_seconds(table.number("round_trip_ms", 0, 60'000, 1000 * to_seconds(regions.round_trip)) / 1000);
+  read_share(table, "loss_share", regions.loss_share);
+  read_share(table, "abroad_share", regions.abroad_share);
+}
+
 std::vector<Role> roles_named(Event::Role role) {
   switch (role) {
     case Event::Role::edge:
@@ -189,6 +200,8 @@ Event read_event(TomlReader& table, const Scenario& scenario) {
   if (takes("delay_ms", {lag})) read_time(table, "delay_ms", event.delay);
   if (takes("role", {kill, restart, pause, slow, cut, apart}))
     event.role = choice<Event::Role>(table, "role", kEventRoles);
+  if (event.role >= Event::Role::twin && !scenario.has_regions())
+    table.refuse("role", "needs a regions.count of 2 or more");
   if (takes("from", {apart})) event.from = read_from(table);
   if (takes("pick", {kill, restart, pause, slow, cut, apart})) {
     event.pick = choice<Event::Pick>(table, "pick", std::array{"one", "minority", "majority", "all"});
@@ -225,6 +238,12 @@ bool Event::hits(duelcast::Role victim) const {
   return is_fault() && std::ranges::count(roles_named(role), victim) > 0;
 }
 
+Region Scenario::Regions::residence(Rank rank, uint64_t draw) const {
+  Random random(draw, kResidenceStream);
+  const bool abroad = count > 1 && random.chance(abroad_share);
+  return (of_rank(rank) + (abroad ? 1 + random.below(count - 1) : 0)) % count;
+}
+
 Duration Scenario::calm_from() const {
   Duration calm = duration;
   // A fault can stop a battle's clock, and a grace follows.
@@ -252,6 +271,7 @@ Scenario read_scenario(const std::filesystem::path& file, double scale) {
     root.table("hosts", [&](TomlReader& table) { read_hosts(table, scenario.hosts); });
     root.table("viewers", [&](TomlReader& table) { read_viewers(table, scenario.viewers); });
     root.table("votes", [&](TomlReader& table) { read_votes(table, scenario.votes); });
+    root.table("regions", [&](TomlReader& table) { read_regions(table, scenario.regions); });
     root.tables("event", [&](TomlReader& table) { scenario.events.push_back(read_event(table, scenario)); });
   });
   std::ranges::stable_sort(scenario.events, {}, &Event::at);

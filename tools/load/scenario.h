@@ -13,6 +13,9 @@ namespace duelcast::load {
 // A battle's place by audience, from 1.
 using Rank = uint32_t;
 
+// From 0, in the order of their names.
+using Region = uint8_t;
+
 struct Ranks {
   Rank first = 1;
   Rank last = 1;
@@ -42,7 +45,7 @@ struct Event {
     lag
   };
   enum class Target : uint8_t { leader, any };
-  enum class Role : uint8_t { edge, relay, mixer, stage, tally, other, machine, zone };
+  enum class Role : uint8_t { edge, relay, mixer, stage, tally, other, machine, zone, twin, region };
   enum class Pick : uint8_t { one, minority, majority, all };
   enum class Disk : uint8_t { intact, old, empty };
 
@@ -73,6 +76,9 @@ struct Event {
   bool needs_phones() const { return kind == Kind::dip || kind == Kind::hold; }
   // Whether whole machines fail.
   bool takes_machines() const { return is_fault() && kind != Kind::slow && role >= Role::machine; }
+  // Such a region keeps its own links and clients, so none of its nodes fails.
+  bool isolates_a_region() const { return kind == Kind::cut && role == Role::region; }
+  bool loses_a_region() const { return role == Role::region && kind >= Kind::kill && kind <= Kind::pause; }
   // A machine that crashes has lost its power, and so closes no connection.
   bool needs_firewall() const { return kind >= Kind::cut || (takes_machines() && kind != Kind::pause); }
   // Whether it is a fault that can hit nodes of this role.
@@ -125,6 +131,22 @@ struct Scenario {
     double duplicate_share = 0;
     double elsewhere_share = 0.5;
   };
+  struct Regions {
+    static constexpr Region kMost = 10;
+
+    Region count = 1;
+    Duration round_trip = 150ms;
+    double loss_share = 0;
+    double abroad_share = 0.2;
+
+    Region of_rank(Rank rank) const { return (rank - 1) % count; }
+    // Of the rank's viewers.
+    double share_in(Region region, Rank rank) const {
+      return count == 1 ? 1 : region == of_rank(rank) ? 1 - abroad_share : abroad_share / (count - 1);
+    }
+    // Where one of the rank's viewers or hosts lives. `draw` is its own random number.
+    Region residence(Rank rank, uint64_t draw) const;
+  };
 
   // Tells the records of this file and scale from others.
   uint64_t hash = 0;
@@ -141,9 +163,11 @@ struct Scenario {
   Hosts hosts;
   Viewers viewers;
   Votes votes;
+  Regions regions;
   // By time, and then in file order.
   std::vector<Event> events;
 
+  bool has_regions() const { return regions.count > 1; }
   bool has_faults() const { return std::ranges::any_of(events, &Event::is_fault); }
   bool loses_a_zone() const { return std::ranges::count(events, Event::Role::zone, &Event::role) > 0; }
   bool has_hiccups() const { return std::ranges::any_of(events, &Event::is_hiccup); }

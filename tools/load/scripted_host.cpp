@@ -2,34 +2,41 @@
 
 #include <fmt/format.h>
 
+#include "load/ocean.h"
+
 namespace duelcast::load {
 
 ScriptedHost::ScriptedHost(Context& context, BattleNumber battle, HostNumber number)
     : context_(context),
       battle_(battle),
       number_(number),
+      region_(context.scenario.regions.residence(context.plan[battle].rank,
+                                                 mix64(mix64(context.scenario.seed, battle), number))),
       random_(mix64(context.scenario.seed, battle), number),
       token_(context.platform.host_token(battle, number)),
       socket_(context.network, "/v1/feed", token_),
-      host_(socket_, context.platform.all_edges(), random_.next(), *this),
+      host_(socket_, context.platform.all_edges(region_), random_.next(), *this),
       alarm_(context.network, [this](Time now) { on_alarm(now); }),
       late_(random_.chance(context.scenario.hosts.late_share)),
       drops_(random_.chance(context.scenario.hosts.drop_share)) {
   socket_.drive(host_);
+  if (context.scenario.has_regions()) socket_.set_source(client_address(region_, battle));
+  context.recorder.place_host(context.platform.id(battle), region_);
 }
 
 void ScriptedHost::start() {
-  context_.platform.find_edges(battle_, token_, [this, alive = weak_from_this()](client::Edges edges) {
-    if (alive.expired()) return;
-    const Time now = client::steady_now();
-    host_.set_edges(std::move(edges));
-    host_.feed(now, context_.platform.id(battle_));
-    // The camera was running before, so hosts are not in step with each other.
-    const Duration segment = context_.scenario.media.segment();
-    captured_ = now - segment - Duration(random_.below(segment.count()));
-    plan_next_chunk();
-    alarm_.set(send_at_);
-  });
+  context_.platform.find_edges(battle_, region_, token_,
+                               [this, alive = weak_from_this()](client::Edges edges) {
+                                 if (alive.expired()) return;
+                                 const Time now = client::steady_now();
+                                 host_.set_edges(std::move(edges));
+                                 host_.feed(now, context_.platform.id(battle_));
+                                 // The camera was running before, so hosts are not in step with each other.
+                                 const Duration segment = context_.scenario.media.segment();
+                                 captured_ = now - segment - Duration(random_.below(segment.count()));
+                                 plan_next_chunk();
+                                 alarm_.set(send_at_);
+                               });
 }
 
 // A chunk leaves with the last of its frames to come.
@@ -68,7 +75,7 @@ void ScriptedHost::send_chunk(Time now) {
   const BattleId battle = context_.platform.id(battle_);
   if (std::exchange(stopped_, false)) host_.feed(now, battle);
   // Its own few edges may all be gone.
-  if (!host_.feeding()) host_.set_edges(context_.platform.all_edges());
+  if (!host_.feeding()) host_.set_edges(context_.platform.widen(host_.edges(), region_));
   // The delay that the scenario gives a late host is left out of the time from camera to screen.
   const Media& media = context_.scenario.media;
   host_.send_chunk(context_.recorder.capture(battle, number_, media, send_at_ - media.segment(), size_));

@@ -32,6 +32,7 @@ class ScriptedHost final : public client::HostListener, public std::enable_share
   Context& context_;
   BattleNumber battle_;
   HostNumber number_;
+  Region region_;
   Random random_;
   std::string token_;
   client::WebSocket socket_;

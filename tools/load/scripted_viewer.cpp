@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "common/delivery/crossings.h"
+#include "load/ocean.h"
+
 namespace duelcast::load {
 namespace {
 
@@ -17,11 +20,12 @@ constexpr size_t kTapsKept = 256;
 ScriptedViewer::ScriptedViewer(ViewerPool& pool, const Action& arrival)
     : pool_(pool),
       context_(pool.context_),
+      region_(context_.platform.region_of(arrival.edge)),
       random_(arrival.draw),
       socket_(context_.network, "/v1/watch",
               context_.platform.viewer_token(context_.plan[arrival.battle].rank, arrival.draw)),
       witness_(context_.recorder),
-      viewer_(socket_, context_.platform.all_edges(), random_.next(), *this, &witness_),
+      viewer_(socket_, context_.platform.all_edges(region_), random_.next(), *this, &witness_),
       alarm_(context_.network, [this](Time now) { on_alarm(now); }),
       battle_(arrival.battle),
       layout_(pool.tastes_.for_join(context_.plan[battle_].hosts, random_)) {
@@ -31,8 +35,10 @@ ScriptedViewer::ScriptedViewer(ViewerPool& pool, const Action& arrival)
   viewer_.take_chains(!scenario.plain);
   witness_.follow(viewer_);
   witness_.divert_taps([this](const check::TimedTap& timed) { log_tap(timed); });
+  witness_.set_region(region_);
+  if (scenario.has_regions()) socket_.set_source(client_address(region_, arrival.draw));
   if (context_.phones != nullptr)
-    phone_ = std::make_unique<Phone>(*context_.phones, socket_, arrival.draw + 1);
+    phone_ = std::make_unique<Phone>(*context_.phones, socket_, arrival.draw + 1, region_);
   witness_.set_path(phone_.get(), scenario.viewers.round_trip);
   automatic_ = Random(arrival.draw, 1).chance(scenario.viewers.auto_share);
   const uint32_t bitrate = scenario.media.rung_bits_per_s[layout_.rung()];
@@ -63,12 +69,11 @@ void ScriptedViewer::arrive(Time scheduled, client::EdgeNumber edge) {
     join();
   };
   const auto find = [this, found, edge, alive = weak_from_this()] {
-    if (!alive.expired()) context_.platform.find_edges(battle_, socket_.token(), found, edge);
+    if (!alive.expired()) context_.platform.find_edges(battle_, region_, socket_.token(), found, edge);
   };
   // The question costs a phone one round trip, on a connection that its app already has.
   context_.platform.when_created(battle_, [&context = context_, find] {
-    context.phones != nullptr ? context.platform.api().after(context.scenario.viewers.round_trip, find)
-                              : find();
+    context.phones != nullptr ? context.platform.after(context.scenario.viewers.round_trip, find) : find();
   });
 }
 
@@ -144,7 +149,8 @@ void ScriptedViewer::log_tap(const check::TimedTap& timed) {
   if (place != tapped_.end()) tapped_.erase(place);
   const auto us = [](Duration span) { return static_cast<uint64_t>(span.count()); };
   context_.record.taps.taps.push_back({outlet, us(context_.elapsed(tapped)), us(timed.arrived - tapped),
-                                       us(timed.displayed - tapped), timed.code, marks, lost_});
+                                       us(timed.displayed - tapped), timed.code, marks, lost_,
+                                       witness_.sides().abroad()});
 }
 
 // A clock that stands still may give a viewer's countdown some time back.
@@ -213,10 +219,11 @@ void ScriptedViewer::on_vote_answered(Time now, const client::Cast& cast, VoteAn
 void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
   if (!std::exchange(served_, true)) ++pool_.served_;
   if (context_.far_edges[viewer_.edge()]) ++context_.record.segments_across;
+  if (witness_.sides().abroad()) note_watched_abroad(segment);
   if (state_ == State::moving) return;
   wish_.reset();
   index_ = segment.index;
-  receive_from(now, Outlet{static_cast<uint16_t>(viewer_.edge()), battle_, segment.layout});
+  receive_from(now, Outlet{static_cast<uint16_t>(viewer_.edge()), battle_, segment.layout}, segment.chained);
   if (link_) link_->on_segment(now, segment.layout.is_bridge());
   if (segment.phase == Phase::counting) learn_of_close(now);
   if (segment.phase >= Phase::result) return move_on(now, check::kAfterEnd);
@@ -224,12 +231,17 @@ void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
   for (const Action& action : std::exchange(held_, {})) pool_.perform(now, action);
 }
 
-void ScriptedViewer::receive_from(Time now, std::optional<Outlet> outlet) {
-  if (outlet == outlet_) return;
+void ScriptedViewer::note_watched_abroad(const client::Arrival& segment) {
+  const Rendition rendition{viewer_.battle(), segment.chained ? segment.layout.chain() : segment.layout};
+  context_.record.watched_abroad[{region_, delivery::Crossings::key_of(rendition, segment.index)}] +=
+      context_.platform.region_of(viewer_.edge()) == region_ ? 0 : 1;
+}
+
+void ScriptedViewer::receive_from(Time now, std::optional<Outlet> outlet, bool chained) {
   const uint64_t at_us = context_.elapsed(now).count();
-  if (outlet_) pool_.receptions_.end(*outlet_, at_us);
-  if (outlet) pool_.receptions_.begin(*outlet, at_us);
-  outlet_ = outlet;
+  pool_.receptions_.move(outlet_, outlet, at_us);
+  if (context_.scenario.has_regions())
+    pool_.plain_receptions_.move(plain_outlet_, chained ? std::nullopt : outlet, at_us);
   had_picture_ |= outlet.has_value();
 }
 
@@ -288,7 +300,8 @@ void ScriptedViewer::on_alarm(Time now) {
   if (now >= dip_ends_) witness_.end_dip(std::exchange(dip_ends_, kNever));
   if (now >= widen_at_) {
     widen_at_ = kNever;
-    if (!viewer_.connected() || viewer_.racing()) viewer_.set_edges(context_.platform.all_edges());
+    if (!viewer_.connected() || viewer_.racing())
+      viewer_.set_edges(context_.platform.widen(viewer_.edges(), region_));
   }
   if (now >= move_on_at_) {
     const bool waited_in_vain = viewer_.watching();

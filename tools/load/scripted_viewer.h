@@ -59,12 +59,14 @@ class ScriptedViewer final : public client::ViewerListener,
   void learn_of_close(Time now);
   void move_on(Time now, uint8_t marks);
   void on_alarm(Time now);
-  void receive_from(Time now, std::optional<Outlet> outlet);
+  void receive_from(Time now, std::optional<Outlet> outlet, bool chained = false);
+  void note_watched_abroad(const client::Arrival& segment);
   void log_tap(const check::TimedTap& timed);
   BulkVoter::Parcel parcel_of(const client::Cast& cast) const;
 
   ViewerPool& pool_;
   Context& context_;
+  Region region_;
   Random random_;
   client::WebSocket socket_;
   std::unique_ptr<Phone> phone_;
@@ -85,6 +87,8 @@ class ScriptedViewer final : public client::ViewerListener,
   bool served_ = false;
   Index index_ = 0;
   std::optional<Outlet> outlet_;
+  // The same, while its segments are not chained.
+  std::optional<Outlet> plain_outlet_;
   bool had_picture_ = false;
   std::vector<Action> held_;
   // The edge in use at each recent tap, by the tap's scheduled time.

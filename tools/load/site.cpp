@@ -26,6 +26,7 @@ Site::Site(const Scenario& scenario, const RunOptions& options)
   for (const NodeEntry& node : options.fleet.nodes) {
     if (options.local() || node.machine == options.machine) nodes_.push_back(node.member.name);
   }
+  if (scenario.has_regions()) ocean_.emplace(scenario);
 }
 
 uint64_t Site::digest() const {
@@ -58,10 +59,12 @@ void Site::clear() {
   throttles_.clear();
   cluster_.reset();
   firewall_.reset();
+  if (ocean_) ocean_->stop();
 }
 
 void Site::take(const order::StartNodes& /*order*/, Answer& /*answer*/) {
   if (scenario_.has_hiccups()) hiccups_.emplace(scenario_, options_.fleet, interface());
+  if (ocean_) ocean_->start();
   remove(notices());
   if (options_.running || nodes_.empty()) return;
   if (std::ranges::any_of(scenario_.events,
@@ -103,6 +106,8 @@ void Site::take(const order::StartParts& order, Answer& /*answer*/) {
     }
     ++edge;
   }
+  // The parts are forked.
+  if (ocean_) ocean_->stop();
   for (uint32_t part = 0; part < roster.size(); ++part) {
     if (roster[part] != options_.machine) continue;
     parts_.emplace_back(scenario_, fleet,
@@ -115,6 +120,7 @@ void Site::take(const order::StartParts& order, Answer& /*answer*/) {
                                     .docks = far_docks},
                         options_.folder);
   }
+  if (ocean_) ocean_->start();
   if (!docked.empty()) dock_.emplace(own_dock, docked);
   machine_meter_.emplace(
       fleet, MachineMeter::Options{.interface = interface(),
@@ -165,6 +171,7 @@ std::string Site::interface() const {
 }
 
 void Site::take(const order::Look& /*order*/, Answer& answer) {
+  if (ocean_) meter_->keep_up_with_crossings(healthy());
   for (PartProcess& part : parts_) {
     answer.progress = std::min(answer.progress, part.progress(options_.patience()));
     answer.preparing_s = std::max<double>(answer.preparing_s, part.board().preparing_s);
@@ -269,6 +276,7 @@ void Site::take(const order::Change& order, Answer& /*answer*/) {
 void Site::take(const order::Finish& /*order*/, Answer& answer) {
   meter_->sample(healthy());
   answer.usage = meter_->usage();
+  if (ocean_) answer.usage.late_packets = ocean_->late_packets();
   for (const auto& [role, links] : answer.usage.links) answer.machine.links += links;
   for (const auto& [role, pings] : answer.usage.pings) answer.machine.pings += pings;
   note_dead_nodes(answer);

@@ -7,6 +7,7 @@
 #include "load/dock.h"
 #include "load/hiccups.h"
 #include "load/machine_meter.h"
+#include "load/ocean.h"
 #include "load/orders.h"
 #include "load/part_process.h"
 #include "load/run.h"
@@ -57,6 +58,7 @@ class Site {
   void take(const order::Weigh& order, Answer& answer);
   void take(const order::Slow& order, Answer& answer);
   void take(const order::Change& order, Answer& answer);
+  void take(const order::Isolate& order, Answer& /*answer*/) { ocean_.value().isolate(order.regions); }
   void take(const order::Finish& order, Answer& answer);
   void take(const order::Abandon& order, Answer& answer);
 
@@ -81,6 +83,7 @@ class Site {
   std::vector<std::string> nodes_;
   std::vector<std::string> failed_;
   StopSignals stop_;
+  std::optional<Ocean> ocean_;
   std::optional<Firewall> firewall_;
   std::optional<LocalCluster> cluster_;
   // Both by event.

@@ -1,5 +1,6 @@
 #include "load/sizing.h"
 
+#include "load/ocean.h"
 #include "load/plan.h"
 #include "load/random.h"
 
@@ -116,16 +117,16 @@ size_t count(double needed, double easy, double cores) {
   return std::ceil(std::max(needed, std::min(easy, std::floor(cores))));
 }
 
-}  // namespace
-
-Sizing size_for(const Scenario& scenario, size_t cores) {
+Sizing size_one_region(const Scenario& scenario, size_t cores) {
   const Demand demand = demand_of(scenario);
   const auto spares = [&](Role role) -> double {
     return std::max<size_t>(faults_on(scenario, role, Event::Kind::kill), faults_on(scenario, role) > 0);
   };
   // There are as many machines as a cell has members.
-  const bool by_machine = std::ranges::count(scenario.events, Event::Role::machine, &Event::role) > 0;
-  const double machines = by_machine ? static_cast<double>(cell_size(scenario)) : 0;
+  const bool by_machine = std::ranges::any_of(scenario.events, [](const Event& event) {
+    return event.role == Event::Role::machine || event.role == Event::Role::twin;
+  });
+  const double machines = by_machine || scenario.has_regions() ? static_cast<double>(cell_size(scenario)) : 0;
   // Two must be left after the faults, and each machine has every role.
   const auto fewest = [&](Role role) { return std::max(2 + spares(role), machines); };
   const double connections = demand.viewers + demand.hosts;
@@ -159,6 +160,47 @@ Sizing size_for(const Scenario& scenario, size_t cores) {
   return sizing;
 }
 
+}  // namespace
+
+// The first region has the top battle, and so the most viewers or the most mixing.
+Sizing size_for(const Scenario& scenario, size_t cores) {
+  const Sizing whole = size_one_region(scenario, cores);
+  if (!scenario.has_regions()) return whole;
+  const Scenario::Regions& regions = scenario.regions;
+  const Odds odds = Odds::skewed(scenario.battles.count, scenario.viewers.battle_skew);
+  double first = 0;
+  for (size_t place = 0; place < odds.size(); place += regions.count) first += odds.share(place);
+  Scenario busiest = scenario;
+  busiest.viewers.count = std::ceil(scenario.viewers.count * first);
+  busiest.battles.count = (scenario.battles.count + regions.count - 1) / regions.count;
+  std::erase_if(busiest.events, [](const Event& event) { return event.role == Event::Role::region; });
+  Sizing sizing = size_one_region(busiest, std::max<size_t>(cores / regions.count, 1));
+  sizing.parts = whole.parts;
+  return sizing;
+}
+
+void lay_out_regions(FleetFile& file, const Scenario& scenario, const FleetShape& shape) {
+  const size_t machines = std::max(kLocalZones, shape.cell_size);
+  for (Region region = 0; region < scenario.regions.count; ++region) {
+    FleetShape so_far = shape;
+    for (size_t* count :
+         {&so_far.edges, &so_far.relays, &so_far.mixers, &so_far.stage_cells, &so_far.tally_cells})
+      *count *= region + 1;
+    const size_t before = file.nodes.size();
+    grow(file, so_far);
+    place_on_loopback(file, block_of(region));
+    std::map<Role, size_t> dealt;
+    for (NodeEntry& node : std::span(file.nodes).subspan(before)) {
+      Member& member = node.member;
+      const size_t machine = dealt[member.role]++ % machines;
+      member.region = fmt::format("region{}", region);
+      node.machine = fmt::format("{}-machine{}", member.region, machine);
+      if (scenario.loses_a_zone())
+        member.zone = fmt::format("{}-zone{}", member.region, machine % kLocalZones);
+    }
+  }
+}
+
 std::optional<Duration> setup_time(const Scenario& scenario, size_t parts, bool local) {
   std::optional<Duration> earliest;
   for (const PlannedBattle& battle : plan_battles(scenario)) {
@@ -170,7 +212,8 @@ std::optional<Duration> setup_time(const Scenario& scenario, size_t parts, bool 
   const Duration seating = kShortestPhase +
                            from_seconds(2.0 * scenario.viewers.count / joins_per_second(local) / parts) +
                            kRoundTripsToJoin * scenario.viewers.round_trip;
-  return opening + std::max(seating, -*earliest);
+  const Duration abroad = scenario.has_regions() ? kRoundTripsToJoin * scenario.regions.round_trip : 0s;
+  return opening + abroad + std::max(seating, -*earliest);
 }
 
 }  // namespace duelcast::load

@@ -9,6 +9,7 @@ namespace duelcast::load {
 inline constexpr size_t kLocalZones = 3;
 
 struct Sizing {
+  // Of each region.
   FleetShape shape;
   uint32_t mixer_threads = 1;
   size_t parts = 1;
@@ -17,6 +18,8 @@ struct Sizing {
 // Enough nodes and parts for a scenario's connections and bytes, and more as far as the cores make them
 // useful.
 Sizing size_for(const Scenario& scenario, size_t cores);
+// Gives each region that shape, and deals each role's nodes there in turn to its machines.
+void lay_out_regions(FleetFile& file, const Scenario& scenario, const FleetShape& shape);
 
 // A part's pace in the setup. On a fleet, a join also takes a dozen packets of some machine's link.
 constexpr size_t joins_per_second(bool local) { return local ? 4000 : 1000; }

@@ -80,6 +80,11 @@ std::string summarize(const json::object& report) {
                  at("/scale"), at("/viewers"), at("/battles"), at("/votes_counted"), at("/media/profile"),
                  at("/media/codec"), at("/media/mix_cpu_ms"));
   fmt::format_to(out, "Nodes: {}.\n", show_all(report.at("nodes")));
+  if (report.contains("regions")) {
+    fmt::format_to(out, "Regions: {}, with a round trip of {} s. Stall share abroad: {}.\n",
+                   at("/regions/count"), at("/regions/round_trip_s"),
+                   show_all(root.at_pointer("/regions/stall_share_abroad")));
+  }
   fmt::format_to(out, "Share of the viewers' segments that crossed a network: {}.\n",
                  at("/across_network_share"));
   for (const json::value& fault : report.at("faults").as_array()) {
@@ -110,7 +115,13 @@ std::string summarize(const json::object& report) {
   constexpr std::string_view kRow = "{:<32}{:>10}{:>10}{:>10}{:>10}{:>10}\n";
   fmt::format_to(out, "\n");
   fmt::format_to(out, kRow, "Tap to display", "taps", "refused", "p50 s", "p99 s", "max s");
-  for (const auto& [key, group] : report.at("switches").as_object()) {
+  json::object groups = report.at("switches").as_object();
+  for (const std::string side : {"home", "abroad"}) {
+    for (const char* warmth : {"warm", "chained", "cold"}) {
+      if (report.contains("regions")) groups[side + ", " + warmth] = report.at("regions").at(side).at(warmth);
+    }
+  }
+  for (const auto& [key, group] : groups) {
     if (group.at("count").to_number<uint64_t>() == 0) continue;
     const json::value& waits = group.at("to_display");
     fmt::format_to(out, kRow, std::string(key), show(group.at("count")), show(group.at("refusals")),

@@ -5,6 +5,7 @@
 
 #include "load/battle_ids.h"
 #include "load/excuses.h"
+#include "load/part_record.h"
 
 namespace duelcast::load {
 namespace {
@@ -57,8 +58,8 @@ Damages damage_of(const std::vector<Notice>& notices, const std::vector<std::str
     Damage& damage = by_time[{fault.at, fault.slow ? fault.until.value_or(fault.at) : fault.at}];
     for (const Notice& other : notices) {
       const auto* change = std::get_if<OutageChange>(&other);
-      if (change != nullptr && change->begins && change->at >= fault.at &&
-          change->at < fault.at + kLongestStrike)
+      if (change != nullptr && change->begins && change->kind != check::Fault::Kind::parted &&
+          change->at >= fault.at && change->at < fault.at + kLongestStrike)
         damage.outages.push_back(scope_of(change->ranks, change->stage_cells, plan, nonces));
     }
     for (const std::string& node : fault.nodes) {
@@ -83,15 +84,24 @@ void ReceptionCounter::begin(const Outlet& outlet, uint64_t at_us) {
 void ReceptionCounter::end(const Outlet& outlet, uint64_t at_us) {
   const auto open = open_.find(outlet);
   if (--open->second.viewers > 0) return;
-  log_.receptions.push_back({outlet, open->second.from_us, at_us});
+  log_.push_back({outlet, open->second.from_us, at_us});
   open_.erase(open);
 }
 
-void group_taps(TapLog log, const std::vector<Notice>& notices, const std::vector<std::string>& edge_names,
-                const std::vector<PlannedBattle>& plan, const std::vector<BattleId>& ids,
-                check::Timings& timings) {
+RegionalTaps group_taps(TapLog log, const std::vector<Notice>& notices, const RunIdentity& run,
+                        const std::vector<PlannedBattle>& plan, const std::vector<BattleId>& ids,
+                        check::Timings& timings) {
+  // A region counts as one large edge.
+  const auto by_region = [&](const std::vector<Reception>& by_edge) {
+    std::vector<Reception> all = run.edge_regions.empty() ? std::vector<Reception>() : by_edge;
+    for (Reception& reception : all) reception.outlet.edge = run.edge_regions.at(reception.outlet.edge);
+    return Receptions(std::move(all));
+  };
+  const Receptions in_regions = by_region(log.receptions);
+  const Receptions plain_in_regions = by_region(log.plain_receptions);
+  RegionalTaps regional;
   const Receptions receptions(std::move(log.receptions));
-  const Damages damages = damage_of(notices, edge_names, plan, nonces_of(ids));
+  const Damages damages = damage_of(notices, run.edge_names, plan, nonces_of(ids));
   for (const LoggedTap& logged : log.taps) {
     const Time tapped{Duration(logged.tapped_us)};
     check::TimedTap tap{{.intent = {tapped, logged.marks}},
@@ -112,7 +122,15 @@ void group_taps(TapLog log, const std::vector<Notice>& notices, const std::vecto
       hits.push_back(at / 1ms);
     }
     in_outage ? timings.in_outage.add(tap) : timings.add_tap(tap, hits);
+    if (in_outage || run.edge_regions.empty()) continue;
+    const Outlet wanted{run.edge_regions.at(logged.outlet.edge), logged.outlet.battle, logged.outlet.layout};
+    TapsByWarmth& side = logged.abroad ? regional.abroad : regional.at_home;
+    (plain_in_regions.cover(wanted, logged.tapped_us) ? side.warm
+     : in_regions.cover(wanted, logged.tapped_us)     ? side.chained
+                                                      : side.cold)
+        .add_tap(tap, hits);
   }
+  return regional;
 }
 
 }  // namespace duelcast::load

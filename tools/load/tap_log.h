@@ -34,6 +34,7 @@ struct LoggedTap {
   uint8_t marks = 0;
   // The last edge that the viewer lost, and when.
   std::optional<std::pair<uint16_t, uint64_t>> lost;
+  bool abroad = false;
 };
 
 // A span in which some viewer was receiving from an outlet.
@@ -48,29 +49,54 @@ struct Reception {
 struct TapLog {
   std::vector<LoggedTap> taps;
   std::vector<Reception> receptions;
+  // With regions: those of segments that were not chained, which are what a tap needs.
+  std::vector<Reception> plain_receptions;
 };
 
 // Makes one reception of those that overlap.
 class ReceptionCounter {
  public:
-  explicit ReceptionCounter(TapLog& log) : log_(log) {}
+  explicit ReceptionCounter(std::vector<Reception>& log) : log_(log) {}
 
+  // One viewer's outlet changes.
+  void move(std::optional<Outlet>& present, const std::optional<Outlet>& next, uint64_t at_us) {
+    if (present == next) return;
+    if (present) end(*present, at_us);
+    if (next) begin(*next, at_us);
+    present = next;
+  }
+
+ private:
   void begin(const Outlet& outlet, uint64_t at_us);
   void end(const Outlet& outlet, uint64_t at_us);
 
- private:
   struct Open {
     uint64_t from_us = 0;
     uint32_t viewers = 0;
   };
 
-  TapLog& log_;
+  std::vector<Reception>& log_;
   absl::flat_hash_map<Outlet, Open> open_;
 };
 
-// Adds the taps of a whole run to `timings`. The fault groups are keyed by milliseconds from time 0.
-void group_taps(TapLog log, const std::vector<Notice>& notices, const std::vector<std::string>& edge_names,
-                const std::vector<PlannedBattle>& plan, const std::vector<BattleId>& ids,
-                check::Timings& timings);
+// Taps by what their edge's region was receiving: their rendition, only its chain, or neither.
+struct TapsByWarmth {
+  check::Timings warm;
+  check::Timings chained;
+  check::Timings cold;
+};
+
+struct RegionalTaps {
+  TapsByWarmth at_home;
+  TapsByWarmth abroad;
+};
+
+struct RunIdentity;
+
+// Adds the taps of a whole run to `timings`, and with regions to the result too. The fault groups are keyed
+// by milliseconds from time 0.
+RegionalTaps group_taps(TapLog log, const std::vector<Notice>& notices, const RunIdentity& run,
+                        const std::vector<PlannedBattle>& plan, const std::vector<BattleId>& ids,
+                        check::Timings& timings);
 
 }  // namespace duelcast::load

@@ -28,18 +28,22 @@ class Territory {
   uint32_t owner_of(Rank rank) const { return owners_[rank - 1]; }
   // Whether only that part can have viewers of the rank.
   bool unshared(Rank rank) const { return unshared_[rank - 1]; }
-  // The edges' numbers, the part's own first and then by distance.
-  std::vector<uint16_t> edges_near(uint32_t part) const;
+  // The numbers of the region's edges, the part's own first and then by distance.
+  std::vector<uint16_t> edges_near(uint32_t part, Region region = 0) const;
+  Region region_of(uint16_t edge) const;
 
  private:
   uint32_t part_at(uint16_t edge, double within) const;
 
   FleetPtr fleet_;
+  Scenario::Regions regions_;
   uint32_t parts_;
   std::vector<NodeId> edges_;
   absl::flat_hash_map<NodeId, uint16_t> numbers_;
-  // By battle.
+  // By battle, and within that by region.
   std::vector<std::vector<uint16_t>> spreads_;
+  // By battle.
+  std::vector<Rank> ranks_;
   // By rank.
   std::vector<uint32_t> owners_;
   std::vector<bool> unshared_;

@@ -6,6 +6,9 @@
 #include <fstream>
 #include <sstream>
 
+#include "client/net/network.h"
+#include "contracts/placement/homes.h"
+#include "contracts/protocol/battle_json.h"
 #include "fleet/admin_client.h"
 
 namespace duelcast::load {
@@ -13,6 +16,7 @@ namespace {
 
 constexpr const char* kCpu = "duelcast_cpu_seconds";
 constexpr const char* kMemory = "duelcast_resident_bytes";
+constexpr Duration kReadCrossingsEvery = 2s;
 
 double peak_rss_of(int pid) {
   std::ifstream status(fmt::format("/proc/{}/status", pid));
@@ -71,6 +75,31 @@ void UsageMeter::sample(const std::vector<std::string>& names) {
     }
     add(names[i], std::move(reading));
   }
+  if (placed_->homes().regions().size() > 1) read_crossings(names);
+}
+
+void UsageMeter::keep_up_with_crossings(const std::vector<std::string>& names) {
+  if (client::steady_now() >= crossings_read_ + kReadCrossingsEvery) read_crossings(names);
+}
+
+void UsageMeter::read_crossings(std::vector<std::string> names) {
+  crossings_read_ = client::steady_now();
+  std::erase_if(names,
+                [this](const std::string& name) { return fleet_.node(name).member.role > Role::relay; });
+  std::vector<HttpCall> calls;
+  calls.reserve(names.size());
+  for (const std::string& name : names)
+    calls.push_back(
+        {fmt::format("{}/crossings?after={}", fleet_.node(name).admin_url(), crossings_[name]), {}, {}, 1s});
+  const std::vector<Result<HttpAnswer>> answers = call_http(calls);
+  for (size_t i = 0; i < names.size(); ++i) {
+    if (!answers[i] || answers[i]->status != 200) continue;
+    const boost::json::value answer = parse_json(answers[i]->body);
+    crossings_[names[i]] = answer.at("total").to_number<uint64_t>();
+    const RegionNumber region = placed_->homes().region_of(node_id(names[i]));
+    for (const boost::json::value& key : answer.at("segments").as_array())
+      usage_.crossings.emplace_back(region, key.to_number<uint64_t>());
+  }
 }
 
 void UsageMeter::add(const std::string& name, Reading reading) {
@@ -101,6 +130,8 @@ void FleetUsage::add(const FleetUsage& other) {
        {&FleetUsage::cpu_s, &FleetUsage::pings, &FleetUsage::links, &FleetUsage::peak_rss_bytes}) {
     for (const auto& [role, value] : other.*by_role) (this->*by_role)[role] += value;
   }
+  std::ranges::copy(other.crossings, std::back_inserter(crossings));
+  late_packets += other.late_packets;
   link_bytes += other.link_bytes;
   client_bytes += other.client_bytes;
   segments_mixed += other.segments_mixed;

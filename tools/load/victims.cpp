@@ -108,6 +108,37 @@ std::vector<std::string> pick_machines(const Event& fault, Ranks ranks, const Fl
   return victims;
 }
 
+// That of the rank's battles.
+std::string region_of(Rank rank, const FleetFile& fleet) {
+  std::set<std::string> names;
+  for (const NodeEntry& node : fleet.nodes) names.insert(node.member.region);
+  return *std::next(names.begin(), Scenario::Regions{static_cast<Region>(names.size())}.of_rank(rank));
+}
+
+// The battles enter another region through the machine whose relays do the most for them there.
+std::string twin_of(Ranks ranks, const FleetFile& fleet, const Loads& loads) {
+  const std::string home = region_of(ranks.first, fleet);
+  std::map<std::string, uint64_t> machines;
+  for (const NodeEntry& node : fleet.nodes) {
+    if (node.member.role == Role::relay && node.member.region != home)
+      machines[node.machine] += load_on(loads, node.member.name, ranks);
+  }
+  return std::ranges::max_element(machines, {}, [](const auto& machine) { return machine.second; })->first;
+}
+
+std::vector<std::string> pick_in_regions(const Event& fault, Ranks ranks, const FleetFile& fleet,
+                                         const std::set<std::string>& failed, const Loads& loads) {
+  const bool whole = fault.role == Event::Role::region;
+  const std::string place = whole ? region_of(ranks.first, fleet) : twin_of(ranks, fleet, loads);
+  std::vector<std::string> victims;
+  for (const NodeEntry& node : fleet.nodes) {
+    if ((whole ? node.member.region : node.machine) == place && !failed.contains(node.member.name))
+      victims.push_back(node.member.name);
+  }
+  if (victims.empty()) throw std::runtime_error(place + " has no healthy node");
+  return victims;
+}
+
 }  // namespace
 
 Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
@@ -176,6 +207,7 @@ bool took_new_work(const Member& node, const Loads& before, const Loads& now) {
 
 std::vector<std::string> pick_victims(const Event& fault, Ranks ranks, const FleetFile& fleet,
                                       const std::set<std::string>& failed, const Loads& loads) {
+  if (fault.role >= Event::Role::twin) return pick_in_regions(fault, ranks, fleet, failed, loads);
   if (fault.role >= Event::Role::machine) return pick_machines(fault, ranks, fleet, failed, loads);
   std::vector<std::string> victims;
   for (const Role role : {Role::edge, Role::relay, Role::mixer, Role::stage, Role::tally}) {

@@ -9,7 +9,8 @@ ViewerPool::ViewerPool(Context& context, Share share, uint64_t key)
       key_(key),
       random_(context.scenario.seed, share.part),
       tastes_(context.scenario.viewers),
-      receptions_(context.record.taps),
+      receptions_(context.record.taps.receptions),
+      plain_receptions_(context.record.taps.plain_receptions),
       bulk_(context.network, context.platform, context.recorder, context.scenario.votes.timeout,
             [this](Time now, const BulkVoter::Parcel& parcel, VoteAnswer answer) {
               context_.recorder.vote_answered(now, parcel.cast, answer, parcel.standing);

@@ -56,6 +56,7 @@ class ViewerPool {
   Random random_;
   Tastes tastes_;
   ReceptionCounter receptions_;
+  ReceptionCounter plain_receptions_;
   BulkVoter bulk_;
   std::deque<Duplicate> duplicates_;
   client::Alarm duplicate_alarm_;

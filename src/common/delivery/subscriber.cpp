@@ -1,6 +1,7 @@
 #include "common/delivery/subscriber.h"
 
 #include "common/delivery/remote_stream.h"
+#include "contracts/placement/homes.h"
 #include "contracts/placement/placement.h"
 
 namespace duelcast::delivery {
@@ -8,6 +9,9 @@ namespace duelcast::delivery {
 template <class Message>
 void Subscriber::route() {
   node_.on<Message>([this](NodeId from, const Message& message) {
+    if constexpr (std::is_same_v<Message, Deliver>) {
+      if (node_.fleet().homes().is_abroad(node_.id(), from)) crossings_.add(message.rendition, message.index);
+    }
     if (Stream* stream = streams_.find(message.rendition))
       static_cast<RemoteStream*>(stream)->handle(from, message);
   });

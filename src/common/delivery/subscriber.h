@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/delivery/crossings.h"
 #include "common/delivery/stream.h"
 #include "common/delivery/upstreams.h"
 
@@ -23,6 +24,7 @@ class Subscriber : public Part {
 
   Upstreams upstreams_;
   Streams streams_;
+  Crossings crossings_{node_};
 };
 
 }  // namespace duelcast::delivery
