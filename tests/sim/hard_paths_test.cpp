@@ -106,7 +106,7 @@ TEST_F(HardPaths, ATapJustAfterAnOutageIsRefusedByItsEdgeInTime) {
     cluster.run_for(10s);
     viewer.close();
   }
-  EXPECT_KNOWN_BUG(EXPECT_EQ(late, 0), "late");
+  EXPECT_EQ(late, 0);
 }
 
 // Its streams move to a mixer that it began to dial in the outage.

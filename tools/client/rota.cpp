@@ -63,7 +63,8 @@ void Rota::opened(Time now, Duration handshake) {
 
 void Rota::failed(Time now, bool overloaded) {
   rest_ = std::max(rest_, std::clamp(2 * rest_, kFirstRest, overloaded ? kLongestWaitIfFull : kLongestRest));
-  wait(now, jittered(rest_), 0s);
+  set_due(now + jittered(rest_));
+  steady_due_ = std::min(due_, now + kSteadyTurn);
 }
 
 void Rota::lengthen_turns(bool it_opened) {

@@ -121,7 +121,8 @@ export class Dialer {
     this.prefer(named);
     const longest = code === "overloaded" ? LONGEST_WAIT_IF_FULL_MS : LONGEST_REST_MS;
     this.#restMs = Math.max(this.#restMs, FIRST_REST_MS, Math.min(2 * this.#restMs, longest));
-    this.#wait(jittered(this.#restMs));
+    this.hurry(jittered(this.#restMs));
+    this.#steadyDueAt = Math.min(this.#dueAt, performance.now() + STEADY_TURN_MS);
     this.resume();
   }
 

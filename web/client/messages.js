@@ -45,6 +45,8 @@ export const isTransient = (code) =>
 
 /** @param {number} ms */
 const age = (ms) => u16(Math.min(Math.floor(ms), NO_LAST_SEGMENT));
+/** @param {number} ms */
+const clock = (ms) => [...u16(Math.floor(ms) % 65536), ...u16(Math.floor(ms / 65536) % 65536)];
 
 /**
  * @param {number} request
@@ -65,8 +67,10 @@ export function encodeJoin(request, battle, { focus, size }, nextIndex, lastSegm
  * @param {number} tap
  * @param {Layout} layout
  * @param {number} ageMs
+ * @param {number} sentMs On the clock of the reports.
  */
-export const encodeSwitch = (tap, { focus, size }, ageMs) => Uint8Array.of(17, ...u16(tap), focus, size, ...age(ageMs));
+export const encodeSwitch = (tap, { focus, size }, ageMs, sentMs) =>
+  Uint8Array.of(17, ...u16(tap), focus, size, ...age(ageMs), ...clock(sentMs));
 
 /** @param {string} token */
 export function encodeToken(token) {
@@ -79,14 +83,7 @@ export function encodeToken(token) {
  * @param {number} atMs
  * @param {number} waitedMs
  */
-export const encodeReport = (count, atMs, waitedMs) =>
-  Uint8Array.of(
-    28,
-    count,
-    ...u16(Math.floor(atMs) % 65536),
-    ...u16(Math.floor(atMs / 65536) % 65536),
-    ...age(waitedMs),
-  );
+export const encodeReport = (count, atMs, waitedMs) => Uint8Array.of(28, count, ...clock(atMs), ...age(waitedMs));
 
 export const encodeLeave = () => Uint8Array.of(19);
 

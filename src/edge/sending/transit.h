@@ -61,6 +61,7 @@ class Transit {
   // How much longer than a plain picture it takes, or 0.
   Duration longer_way(size_t bytes, const Pacer& pacer) const;
 
+  const ViewerClock& clock() const { return clock_; }
   const PathPace& pace() const { return pace_; }
   // Of a picture like the last.
   Duration usual() const { return pace_.usual(pace_.last_bytes()); }

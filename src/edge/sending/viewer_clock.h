@@ -13,12 +13,17 @@ class ViewerClock {
  public:
   bool known() const { return offset_ms_.has_value(); }
 
+  // How much longer than the quickest report a message has taken.
+  Duration wait_of(Time now, uint32_t sent_ms) const {
+    const uint32_t offset_ms = now.time_since_epoch() / 1ms - sent_ms;
+    return (std::max(static_cast<int32_t>(offset_ms - offset_ms_.value_or(offset_ms)), 1) - 1) * 1ms;
+  }
+
   // When the quickest report so far would have come in this one's place. That leaks, as clocks drift.
   Time place(Time now, uint32_t sent_ms) {
-    const uint32_t offset_ms = now.time_since_epoch() / 1ms - sent_ms;
-    const int32_t wait_ms = std::max(static_cast<int32_t>(offset_ms - offset_ms_.value_or(offset_ms)), 1) - 1;
-    offset_ms_ = offset_ms - wait_ms;
-    return now - wait_ms * 1ms;
+    const Time placed = now - wait_of(now, sent_ms);
+    offset_ms_ = placed.time_since_epoch() / 1ms - sent_ms;
+    return placed;
   }
 
   // The clock has stood still, as when a phone sleeps.

@@ -145,11 +145,21 @@ Layout Run::choose(Occasion occasion, Layout asked) const {
 
 void Run::tap(const protocol::Switch& request) {
   answer_tap(Code::superseded);
-  const Time made = audience_.node().now() - request.age_ms * 1ms;
+  const Time now = audience_.node().now();
+  Duration held_up = request.sent_ms ? outlet_.transit().clock().wait_of(now, *request.sent_ms) : 0us;
+  // Its viewer would have given it up, so more likely its clock has stood still.
+  if (held_up > deadline::kTapAtClient) held_up = 0us;
+  const Time made = now - request.age_ms * 1ms - held_up;
   const Duration unread = outlet_.socket().flight().since_input;
   audience_.pressure().note_unread(unread);
+  tap_ = {request.tap, request.layout, made, kNever};
+  leave_time_to_refuse(unread - held_up);
+}
+
+// The path or this edge may turn slower while a tap is open.
+void Run::leave_time_to_refuse(Duration unread) {
   const Duration ways = outlet_.transit().round_trip() + audience_.pressure().own_delay(unread);
-  tap_ = {request.tap, request.layout, made, made + deadline::kTapAtEdge - ways};
+  tap_->refuse_at = std::min(tap_->refuse_at, tap_->made + deadline::kTapAtEdge - ways);
 }
 
 void Run::vouch_for_tap(uint16_t number, Code code) {
@@ -252,6 +262,8 @@ void Run::answer_tap(Code code) {
   if (!tap_) return;
   if (code != Code::superseded && code != Code::ended) ++audience_.counters.refused_switches;
   outlet_.queue(protocol::Switched{tap_->number, code});
+  // There is no time to wait for a timer, which on a slow edge is late again.
+  if (const Time now = audience_.node().now(); now >= refuse_at()) outlet_.flush(now);
   tap_.reset();
 }
 
@@ -342,6 +354,7 @@ void Run::prefetch_parts(Prefetching::Reach reach) const {
 
 Time Run::step(Time now) {
   next_send_ = kNever;
+  if (tap_) leave_time_to_refuse(0us);
   Time wake = kNever;
   if (battle_ && !over_) {
     if (!waits_out_trouble()) in_outage_ = audience_.starved_like_the_others();

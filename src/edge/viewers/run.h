@@ -45,6 +45,7 @@ class Run {
 
   const BattleId& battle_id() const { return join_.battle; }
   bool bans(const Grant& grant) const { return battle_ && grant.banned_in(battle()); }
+  bool has_tap() const { return tap_.has_value(); }
   bool over() const { return over_; }
   // Its viewer seemed gone, and others have taken its place.
   bool displaced() const { return displaced_; }
@@ -95,6 +96,7 @@ class Run {
   void mind_chain();
   Layout choose(SizeChoice::Occasion occasion, Layout asked) const;
   bool aim_at(Layout layout, delivery::Need need);
+  void leave_time_to_refuse(Duration unread);
   Time refuse_at() const;
   void settle_target(Time now);
   void heed_path(Time now);

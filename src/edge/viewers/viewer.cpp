@@ -411,8 +411,10 @@ void Viewer::step() {
   }
 
   if (leave_for_ == Code::draining && !audience_.draining()) leave_at_ = kNever;
-  // Just after a segment or a Hold, the viewer has the most time to resume.
-  if (now >= leave_at_ && (!run_ || outlet_.last_beat() == now))
+  // Just after a segment or a Hold, the viewer has the most time to resume. The move could outlast an open
+  // tap.
+  const bool awaits_tap = run_ && run_->has_tap() && now - deadline::kTapAtEdge < leave_at_;
+  if (now >= leave_at_ && (!run_ || outlet_.last_beat() == now) && !awaits_tap)
     return close(leave_for_, "go on at another edge");
   if (leave_at_ > now) wake = std::min(wake, leave_at_);
   if (!run_ && now >= alive_until) return close(Code::timeout, "the connection was idle");

@@ -1,0 +1,44 @@
+// Taps that no edge can serve in time, and that one must therefore refuse in time.
+#include "contracts/model/deadlines.h"
+#include "sim/delivery.h"
+
+namespace duelcast::test {
+namespace {
+
+class Taps : public Delivery {};
+
+TEST_F(Taps, OfAViewerWhomEveryEdgeTurnsAwayAreRefusedByOne) {
+  Shape shape = kSmallCluster;
+  shape.settings.edge_viewers = 1;
+  start(shape);
+  crowd(shape.edges);
+  SimViewer& viewer = cluster->add_viewer();
+  viewer.join(battle, {});
+  const double refusals = growth(Role::edge, R"(joins_total{outcome="refused"})", [&] {
+    for (int tap = 0; tap < 20; ++tap, cluster->run_for(cluster->sim().between(2s, 3s)))
+      viewer.switch_to({seat_focus(tap % 2), 0});
+  });
+  EXPECT_THAT(viewer.switches, testing::AllOf(testing::SizeIs(20), testing::Each(Code::not_watching)));
+  EXPECT_LE(refusals, 35);
+}
+
+// The other edges are slow to take that viewer in.
+TEST_F(Taps, AreAnsweredBeforeTheirViewerIsHandedOn) {
+  start();
+  SimViewer& viewer = cluster->join(battle, {}, 0);
+  cluster->run_for(10s);
+  cluster->lag(250ms);
+  for (const char* other : {"edge1", "edge2"}) cluster->sim().pause(node_id(other), true);
+  viewer.switch_to({seat_focus(3), 0});
+  cluster->run_for(10ms);
+  cluster->drain(node_id("edge0"));
+  cluster->run_for(deadline::kTapAtClient - 20ms);
+  EXPECT_THAT(viewer.switches, testing::ElementsAre(Code::ok));
+  EXPECT_EQ(viewer.lost_connections, 1);
+  for (const char* other : {"edge1", "edge2"}) cluster->sim().pause(node_id(other), false);
+  cluster->lag(0ms);
+  cluster->run_for(3s);
+}
+
+}  // namespace
+}  // namespace duelcast::test
