@@ -42,6 +42,8 @@ Descriptor open_device(Region regions, bool takes_bursts) {
   PrivateNetwork::require();
   Descriptor device = open_tun(Ocean::kDevice, kPacketBytes, takes_bursts);
   write_setting("/proc/sys/net/ipv4/ip_forward", "1");
+  // A packet that has been matched to its socket is not forwarded.
+  write_setting("/proc/sys/net/ipv4/ip_early_demux", "0");
   run_ip(routes_between(regions));
   return device;
 }
