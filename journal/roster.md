@@ -103,6 +103,39 @@ A model-made review then played 30 calm battles, in which voters vanished at eve
 
 So groups form over more than the 6.5 s that the guarantees name. `VotersWhoVanishOneByOne` is expected to fail for that. In the visits it found one hole, which came with [added time](matches.md#a-model-made-review).
 
+## The comparison again, traced
+
+The throwaway program was gone, so `RandomCloses` was written anew and kept. Its 3,600 battles are of the same kinds as above, but not the same battles. Eight lacked votes that 0.8.0 kept.
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 2129, 2330, 2618 | Voters moved from a lost edge and were cut off a moment later. 0.8.0 had no pong from them yet, so it still took them for that edge's | They count as that edge's, if they are missed within 9 s of its last report |
+| 2295, 2950 | Fewer than four fell silent, and then their edge was lost. Only a connected voter's lost edge was a sign of an outage | Theirs is one too |
+| 368 | A goodbye was measured against the first of a group, and in 0.8.0 against the last | Against the last |
+| 667 | Two were cut off, and nothing was a sign. 0.8.0 happened to be waiting for eight others, who had gone for good | Counted as unheard |
+| 1417 | One was cut off among 12 who said goodbye. 0.8.0 lost those goodbyes with their edge, and forced the close | Counted as unheard |
+
+In all 3,600, `unheard_voters` was at least the number of voters who lacked a vote.
+
+To win back the calm closes, each battle's roster was printed at its deadline, and other rules were tried on those. These rows leave out the mends above and seed 368, so seven is the least in the middle column.
+
+| A group is awaited | Battles that lack a vote | Worse than 0.8.0 | Of the 600, `forced` |
+|---|---|---|---|
+| In 0.8.0 | 1,002 | | 38 |
+| As before | 897 | 7 | 96 |
+| If its voters were last heard within 6.5 s | 1,113 | 132 | 19 |
+| If all can have gone at one moment | 996 | 58 | 37 |
+| That, or as before if it also outnumbers all recent goodbyes | 914 | 13 | 52 |
+| As before, if four can have gone at one moment | 912 | 16 | 46 |
+| **That, or if under half as many others said goodbye** | **898** | **7** | **48** |
+
+Narrower windows only trade votes for labels. The shape tells more: an audience drains one by one and with goodbyes among the silences, and an outage has a burst or no goodbyes.
+Built with the mends, the figures are **863, 2 and 59,** and 141 battles fare better than in 0.8.0. The step from 48 to 59 is the price of seed 368. Of the 3,000, in which groups also vanish for good, 464 are forced, against 440 before and 390 in 0.8.0.
+Discounting every goodbye by 13 s gave 831, 1 and 59, but awaited five who had vanished before a larger crowd came and went.
+
+A failure in CI came from the third mend of the last section. Voters whose sockets broke just before their edge restarted counted as that edge's, but only connected ones made the close call it.
+If no viewer happened to return to that edge, the close never saw it come back, and was forced.
+
 ## What stays
 
 - A cut-off minority's votes still miss an `exact` result, which now counts their voters. A majority that vanishes still forces the close.

@@ -101,6 +101,40 @@ TEST(CutOffVoters, CountAsTheirEdgesIfItIsLostJustAfterThem) {
   battle.expect_every_vote();
 }
 
+TEST(CutOffVoters, CountAsALostEdgesIfTheyVanishJustAfterMovingFromIt) {
+  QuietBattle battle;
+  battle.cut_off(battle.add(6, true), -3s, QuietBattle::Cut::silently);
+  battle.add(10, true, 1);
+  battle.at(-3500ms, [&] { battle.contest.cluster.crash(node_id("edge0")); });
+  battle.expect_every_vote();
+}
+
+TEST(CutOffVoters, AreAwaitedThoughFewIfTheirEdgeIsLostJustAfterThem) {
+  QuietBattle battle;
+  battle.cut_off(battle.add(3, true), -10s, QuietBattle::Cut::by_reset);
+  battle.at(-7s, [&] { battle.contest.cluster.crash(node_id("edge0")); });
+  battle.expect_every_vote();
+}
+
+TEST(CutOffVoters, AreNotOutnumberedByThoseWhoLeaveJustAfterTheirLast) {
+  QuietBattle battle;
+  for (Duration when = -11s; when <= -5s; when += 1s)
+    battle.cut_off(battle.add(1, true), when, QuietBattle::Cut::by_reset);
+  battle.leave(battle.add(10, true, 1), 1s);
+  battle.expect_every_vote();
+}
+
+TEST(VotersWhoVanishOneByOne, DoNotHoldTheCloseAmidOthersWhoSayGoodbye) {
+  QuietBattle battle;
+  for (Duration when = -20s; when <= -5s; when += 5s) {
+    const QuietBattle::Group one = battle.add(1, true);
+    battle.at(when - 500ms, [&, one] { battle.tap(*one[0]); });
+    battle.at(when, [=] { one[0]->line().offline = true; });
+    battle.leave(battle.add(2, true), when - 1s);
+  }
+  battle.expect_every_vote();
+}
+
 TEST(VotersWhoVanishOneByOne, DoNotHoldTheCloseIfTheirEdgeRestartsJustAfterThem) {
   QuietBattle battle;
   for (Duration when = -19s; when <= -15s; when += 1s) battle.vanish(battle.add(1, true), when);

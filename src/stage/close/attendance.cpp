@@ -31,35 +31,52 @@ struct Span {
 
 // What made it vanish may have begun at any time in the span.
 struct Missing : Span {
-  // Where it was last heard. Null for an HLS player.
+  // When it was last heard, if that was within the span, and where. Null for an HLS player.
+  Stamp heard = kNoStamp;
   const Roster::Life* life = nullptr;
   // It was connected there when that edge was lost.
   bool stranded = false;
+  // Its edge that was lost at about the time when it vanished, if any.
+  const Roster::Life* lost = nullptr;
   bool speaks_for_edge = false;
 };
 
 // If more went missing at one moment than have been heard at once since: the first such moment. A few may
 // have reasons of their own, so they count only if nobody is heard, and there is a `sign` of an outage.
+// Those who went one by one, amid half as many `goodbyes` or more, are just part of an audience that is
+// leaving.
 std::optional<Stamp> cut_off(std::span<const Missing> missing, std::span<const Span> heard,
-                             const auto& sign) {
+                             std::span<const Stamp> goodbyes, const auto& sign) {
   if (std::cmp_less_equal(missing.size(), std::ranges::count(heard, kStillHeard, &Span::to))) return {};
   // Time runs backwards here.
-  enum Kind : uint8_t { last_heard, vanishing_began, vanishing_ended, came };
+  enum Kind : uint8_t { last_heard, vanishing_began, fell_silent, vanishing_ended, came };
   std::vector<std::pair<Stamp, Kind>> events;
   for (const Span& span : heard) events.insert(events.end(), {{span.from, came}, {span.to, last_heard}});
-  for (const Span& span : missing)
-    events.insert(events.end(), {{span.from, vanishing_began}, {span.to, vanishing_ended}});
+  for (const Missing& voter : missing) {
+    events.insert(events.end(), {{voter.from, vanishing_began},
+                                 {std::clamp(voter.heard, voter.from, voter.to), fell_silent},
+                                 {voter.to, vanishing_ended}});
+  }
   std::ranges::sort(events, std::greater());
   std::optional<Stamp> first;
   int64_t present = 0;
   int64_t most = 0;
   int64_t group = 0;
+  size_t silent = 0;
+  // The next moment at which a few may have gone at once.
+  Stamp at_once = kStillHeard;
   for (const auto& [when, kind] : events) {
     if (kind == came) --present;
     if (kind == last_heard) most = std::max(most, ++present);
     if (kind == vanishing_began) --group;
+    if (kind == vanishing_ended) ++silent;
+    if (silent >= kFewVoters) at_once = when;
+    if (kind == fell_silent) --silent;
     if (kind != vanishing_ended || ++group <= most) continue;
-    if (std::cmp_greater_equal(group, kFewVoters) || (most == 0 && sign(when, group))) first = when;
+    const bool drains = at_once > when + kTogether &&
+                        2 * (goodbyes.end() - std::ranges::lower_bound(goodbyes, when - kTogether)) >= group;
+    if ((std::cmp_greater_equal(group, kFewVoters) && !drains) || (most == 0 && sign(when, group)))
+      first = when;
   }
   return first;
 }
@@ -104,6 +121,7 @@ size_t silent_players(const Roster& roster, Stamp polled, const Attendance::Mome
 struct Attendance::Audience {
   Audience(const Roster& roster, const Moment& moment) {
     roster.for_each_name([&](const auto& entries) { add(roster, entries, moment); });
+    add_leavers();
     for (const Span& span : heard) oldest = std::max(oldest, std::min(span.to, moment.zero));
     oldest -= stamp_of(roster::kRecent);
     std::erase_if(missing, [this](const Missing& voter) { return voter.to < oldest; });
@@ -113,6 +131,7 @@ struct Attendance::Audience {
   void add(const Roster& roster, const auto& entries, const Moment& moment) {
     const Entry* last = nullptr;
     const Roster::Life* last_life = nullptr;
+    const Roster::Life* last_lost = nullptr;
     Stamp last_heard = kNoStamp;
     Stamp came = kStillHeard;
     Stamp pictured = kStillHeard;
@@ -129,7 +148,10 @@ struct Attendance::Audience {
       const Roster::Life& life = roster.lives.at(key.second);
       const bool lost = moment.now > life.lapses();
       const Stamp when = !entry.connected() ? *entry.heard : lost ? *life.told : kStillHeard;
-      if (speaks(entry, life)) ++had[key.second];
+      if (speaks(entry, life)) {
+        ++had[key.second];
+        if (last_lost == nullptr || *life.told > *last_lost->told) last_lost = &life;
+      }
       if (last == nullptr || std::pair(when, entry.state) > std::pair(last_heard, last->state))
         std::tie(last, last_life, last_heard) = std::tuple(&entry, &life, when);
       came = std::min(came, *entry.came);
@@ -142,16 +164,38 @@ struct Attendance::Audience {
     if (last_heard == kStillHeard && last->state == Entry::State::here && !through)
       return pending.push_back(came);
     if (last_heard == kStillHeard) return heard.push_back({came, kStillHeard});
-    if (last->state == Entry::State::left || through) {
-      // One who left just after others vanished might have been the next.
-      const Stamp early = last->state == Entry::State::left ? kTogether : Stamp(0);
-      return heard.push_back({came - early, std::max(came, last_heard - kReportDelay) - early});
-    }
+    if (const bool left = last->state == Entry::State::left; left || through)
+      return (left ? leavers : heard).push_back({came, std::max(came, last_heard - kReportDelay)});
     const bool stranded = last->connected();
     const Stamp to = std::max(came, stranded ? last_life->lapses() : *last->missed);
-    const Stamp from = last_heard - stamp_of(stranded ? roster::kQuiet : 0us) - kTogether;
-    missing.push_back({{std::max(came, from), to}, last_life, stranded, speaks(*last, *last_life)});
+    last_heard -= stamp_of(stranded ? roster::kQuiet : 0us);
+    // One who vanished again just after its move has found no way that works.
+    const bool for_edge = last_lost != nullptr && to <= *last_lost->told + roster::kQuiet;
+    const Roster::Life* lost = for_edge ? last_lost : stranded ? last_life : nullptr;
+    missing.push_back({{std::clamp(last_heard - kTogether, came, to), to},
+                       last_heard,
+                       last_life,
+                       stranded,
+                       lost,
+                       for_edge});
     heard.push_back({came, missing.back().from});
+  }
+
+  // One who left just after a voter was missed might have been the next, so it says nothing of that one's
+  // group.
+  void add_leavers() {
+    std::ranges::sort(missing, std::greater(), &Missing::to);
+    std::ranges::sort(leavers, std::greater(), &Span::to);
+    auto next = missing.begin();
+    Stamp began = kStillHeard;
+    for (const Span& span : leavers) {
+      for (; next != missing.end() && next->to >= span.to - kTogether; ++next)
+        began = std::min(began, next->from);
+      const Stamp until = std::clamp(began, span.to - 2 * kTogether, span.to - kTogether);
+      heard.push_back({span.from - (span.to - until), until});
+      goodbyes.push_back(span.to);
+    }
+    std::ranges::reverse(goodbyes);
   }
 
   // A voter who renews its token as it moves comes as a *stranger*. So each of those stands for one who lost
@@ -172,6 +216,8 @@ struct Attendance::Audience {
 
   std::vector<Missing> missing;
   std::vector<Span> heard;
+  std::vector<Span> leavers;
+  std::vector<Stamp> goodbyes;
   // When those came who are connected, and have yet to answer the last ping.
   std::vector<Stamp> pending;
   std::vector<Stamp> strangers;
@@ -211,7 +257,7 @@ std::optional<Stamp> Attendance::stranded(const Roster& roster, const Audience& 
   // By edge, so that one edge's movers do not speak for another's voters, and of all under `none`.
   absl::btree_map<NodeId, Count> counts;
   absl::flat_hash_map<const Roster::Life*, size_t> missing;
-  for (const Missing& voter : audience.missing) missing[voter.life] += voter.speaks_for_edge ? 1 : 0;
+  for (const Missing& voter : audience.missing) missing[voter.lost] += voter.speaks_for_edge ? 1 : 0;
   Stamp first = kStillHeard;
   for (const auto& [number, had] : audience.had) {
     const Roster::Life& life = roster.lives.at(number);
@@ -231,16 +277,15 @@ std::optional<Stamp> Attendance::stranded(const Roster& roster, const Audience& 
 bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& moment) {
   const Audience audience(roster, moment);
   bool outage = false;
-  absl::flat_hash_set<std::pair<const Roster::Life*, bool>> seen;
+  absl::flat_hash_set<const Roster::Life*> seen;
   for (const Missing& voter : audience.missing) {
-    const NodeId edge = voter.life->edge;
-    if (voter.stranded || voter.speaks_for_edge) sought_.insert(edge);
-    if (!seen.emplace(voter.life, voter.stranded).second) continue;
+    outage |= !voter.stranded && voter.life->summary.deaf;
+    if (voter.lost == nullptr || !seen.insert(voter.lost).second) continue;
+    const NodeId edge = voter.lost->edge;
+    sought_.insert(edge);
     // An edge that no node reaches may be running yet, and hold their votes.
-    const auto unreached = [&] {
-      return fleet.find(edge) != nullptr && !returns_.contains(edge) && !is_back(roster, *voter.life);
-    };
-    outage = outage || (voter.stranded ? moment.due && unreached() : voter.life->summary.deaf);
+    outage |= moment.due && fleet.find(edge) != nullptr && !returns_.contains(edge) &&
+              !is_back(roster, *voter.lost);
   }
   const auto sign = [&](Stamp when, int64_t group) {
     const bool with_hosts =
@@ -251,7 +296,7 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
   std::vector<Missing> missing = audience.missing;
   std::vector<Span> heard = audience.heard;
   for (const Stamp came : audience.pending) heard.push_back({came, kStillHeard});
-  std::optional<Stamp> began = cut_off(missing, heard, sign);
+  std::optional<Stamp> began = cut_off(missing, heard, audience.goodbyes, sign);
   if (!began && moment.due) began = stranded(roster, audience, moment.zero);
 
   Stamp polled = kNoStamp;
@@ -261,7 +306,7 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
       polled + kPollEvery < moment.deadline - deadline::kLastTap) {
     missing.resize(missing.size() + silent_players(roster, polled, moment),
                    {{polled - kTogether, polled + kPollEvery}});
-    began = cut_off(missing, heard, sign);
+    began = cut_off(missing, heard, audience.goodbyes, sign);
     players_were_cut_off_ |= began.has_value();
   }
 
@@ -281,7 +326,7 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
   for (const Stamp came : audience.pending) {
     missing.push_back({{std::max(came, moment.zero - kTogether), std::max(came, moment.now)}});
   }
-  return !cut_off(missing, audience.heard, sign);
+  return !cut_off(missing, audience.heard, audience.goodbyes, sign);
 }
 
 }  // namespace duelcast::stage

@@ -1,0 +1,109 @@
+// Plays random battles and prints how each closed, to compare rules for the wait: see journal/roster.md.
+#include <fmt/format.h>
+
+#include <random>
+
+#include "sim/contest.h"
+
+namespace duelcast::test {
+namespace {
+
+// Its story follows from its seed alone, so other releases can play it too. Times count from zero.
+class RandomClose {
+ public:
+  explicit RandomClose(uint64_t seed) : seed_(seed), random_(seed) {}
+
+  // One group is cut off across the close, while others stay, leave or vanish.
+  void plan_outage() {
+    add_group(Fate::cut_off, draw(1, 12), -14s, -500ms);
+    for (int64_t groups = draw(0, 3); groups > 0; --groups)
+      add_group(static_cast<Fate>(draw(0, 2)), draw(1, 12), -20s, 4s);
+    if (draw(0, 2) != 0) return;
+    const int64_t edge = draw(0, 3);
+    const Duration when = between(-15s, 4s);
+    story_ +=
+        fmt::format(" {} dies at {};", edge < 3 ? fmt::format("edge{}", edge) : "the leader", when / 1ms);
+    at(when, [=, this] {
+      cluster_.crash(edge < 3 ? node_id(fmt::format("edge{}", edge))
+                              : cluster_.stage_leader(contest_.battle));
+    });
+  }
+
+  // Nothing fails, and everybody goes sooner or later.
+  void plan_drain() {
+    const Duration last = std::array<Duration, 3>{0s, 4s, 60s}[draw(0, 2)];
+    for (int64_t viewers = draw(3, 25); viewers > 0; --viewers)
+      add_group(draw(0, 9) < 3 ? Fate::vanishes : Fate::leaves, 1, -27s, last);
+  }
+
+  void play() {
+    BattlePtr final;
+    for (Duration age = kZero + 6s; !final || final->phase == Phase::voting; age += 2s) {
+      contest_.run_to(age);
+      final = *cluster_.command(contest_.battle, command::Read{});
+    }
+    const uint64_t lacking = taps_ - final->points.at(0).total();
+    EXPECT_GE(final->voter_count.value().unheard, lacking) << seed_;
+    fmt::print("seed {} lacking {} forced {} closed {}:{}\n", seed_, lacking,
+               final->outcome == Outcome::forced, final->closed_ms - final->created_ms - kZero / 1ms, story_);
+  }
+
+ private:
+  enum class Fate : uint8_t { stays, leaves, vanishes, cut_off };
+  static constexpr Duration kZero = 40s;
+
+  int64_t draw(int64_t least, int64_t most) {
+    return least + static_cast<int64_t>(random_() % (most - least + 1));
+  }
+  Duration between(Duration from, Duration to) { return 1ms * draw(from / 1ms, to / 1ms); }
+  void at(Duration when, std::function<void()> action) {
+    cluster_.sim().after(contest_.created + kZero + when - cluster_.now(), std::move(action));
+  }
+  void tap(SimViewer& viewer) { viewer.resend({.battle = contest_.battle, .vote = {{++taps_, 1}, 0}}); }
+
+  void add_group(Fate fate, int64_t count, Duration earliest, Duration latest) {
+    const bool watching = draw(0, 3) != 0;
+    const bool reset = draw(0, 1) != 0;
+    const int64_t edge = draw(0, 2);
+    const Duration first = between(earliest, latest);
+    const Duration last = count > 1 && draw(0, 1) != 0 ? std::min(latest, first + between(0s, 5s)) : first;
+    story_ += fmt::format(" {} {} at edge{} {}{} {}..{};", count, watching ? "watching" : "blind", edge,
+                          std::array{"stay", "leave", "vanish", "are cut off"}[static_cast<size_t>(fate)],
+                          reset && fate >= Fate::vanishes ? " by reset" : "", first / 1ms, last / 1ms);
+    for (; count > 0; --count) {
+      const Duration end = between(first, last);
+      at(between(-kZero + 1s, -kZero + 11s), [=, this] {
+        SimViewer* viewer = &cluster_.add_viewer(edge, {.battle = contest_.battle});
+        watching ? viewer->join(contest_.battle, {}) : tap(*viewer);
+        if (fate == Fate::leaves) at(end, [=] { viewer->close(); });
+        if (fate < Fate::vanishes) return;
+        at(end, [=] {
+          viewer->line().offline = true;
+          if (reset) viewer->line().reset_at_edges();
+        });
+        if (fate != Fate::cut_off) return;
+        at(-200ms, [=, this] { tap(*viewer); });
+        at(12s, [=] { viewer->go_offline(false); });
+      });
+    }
+  }
+
+  uint64_t seed_;
+  std::mt19937_64 random_;
+  Contest contest_{seed_, 0s, kSmallCluster, kZero, 0};
+  Cluster& cluster_ = contest_.cluster;
+  std::string story_;
+  uint64_t taps_ = 0;
+};
+
+// It takes six minutes.
+TEST(RandomCloses, DISABLED_CountEveryVoterWhoLacksAVote) {
+  for (uint64_t seed = 0; seed < 3600; ++seed) {
+    RandomClose battle(seed);
+    seed < 3000 ? battle.plan_outage() : battle.plan_drain();
+    battle.play();
+  }
+}
+
+}  // namespace
+}  // namespace duelcast::test
