@@ -13,7 +13,11 @@ export function checkVotes(world, battle) {
   // Viewers with a timely vote that is not in the final, whatever the excuse.
   const missed = new Set(),
     bans = bansIn(rec, b);
-  const isUnknown = (v) => v.sends[0]?.[0] <= closed + 100 && !v.answers.some((a) => a[1] !== "expired");
+  // A banned viewer cannot learn what became of an attempt that had no answer.
+  const shutOut = (v) => bans.has(v.sub) && v.sends.length > v.answers.length;
+  const isUnknown = (v) =>
+    v.sends[0]?.[0] <= closed + 100 &&
+    v.answers.every((a) => a[1] === "expired" || (a[1] === "forbidden" && shutOut(v)));
   let unknown = 0,
     firstFull = Infinity;
   for (const v of votes) for (const a of v.answers) if (a[1] === "full") firstFull = Math.min(firstFull, a[0]);
@@ -118,7 +122,7 @@ export function checkVotes(world, battle) {
       () =>
         `${B} ${last.outcome}: votes ${JSON.stringify(sums)}, final ${JSON.stringify(final.hosts.map((h) => [h.free_points, h.gift_points]))}${near(b.made, closed)}`,
       () =>
-        unknown > 0 &&
+        sums.reduce((sum, [free], i) => sum + final.hosts[i].free_points - free, 0) <= unknown &&
         sums.every(([free, gift], i) => free <= final.hosts[i].free_points && gift === final.hosts[i].gift_points),
     );
   if (final && !byCall) {
