@@ -53,6 +53,19 @@ TEST_F(Match, ALongLobbyUsesUpNoVotingTimeAndNoTimeForWaiting) {
   EXPECT_LE(final.closed_ms, started + 10'000);
 }
 
+TEST_F(Match, ALateCutAfterTheStartCostsNoVotingTime) {
+  for (Duration lobby = 2s; lobby < 3s; lobby += 100ms) {
+    play(kDuel, R"(, "start": "manual", "media": {"segment_ms": 1000})");
+    const NodeId slow = leader(id);
+    sim.run_for(lobby);
+    sim.pause(slow, true);
+    sim.after(250ms, [&] { sim.pause(slow, false); });
+    const WallMs started = must(id, command::Start{}).started_ms;
+    wait_for([this] { return newest(id).header.countdown == 0; });
+    EXPECT_GE(newest(id).header.cut_ms, started + 3900);
+  }
+}
+
 TEST_F(Match, NobodyWinsALobbyUnlessTheOtherSideGivesUp) {
   play(kDuel, R"(, "start": "manual")");
   must(id, command::Close{});

@@ -9,6 +9,7 @@ namespace duelcast::stage {
 namespace {
 
 constexpr Duration kBreak = 1s;
+constexpr Duration kLateCut = 80ms;
 // A lesser correction of the clocks is not worth a write.
 constexpr WallMs kClockErrorMs = 750;
 
@@ -61,7 +62,10 @@ VotingClock::VotingClock(Term& term, const Staged& staged, const Watchers& watch
 
 Step VotingClock::stamped(step::MakeCut cut) {
   date();
-  cut.stopped = look() && staged_.may_stop();
+  // The next cut is on time again, so a countdown that began with a late one would run short.
+  const bool begins_late =
+      *staged_.battle.newest + 1 == staged_.clock_start.cut && term_.node.now() > slot_ + kLateCut;
+  cut.stopped = (look() || begins_late) && staged_.may_stop();
   cut.age_ms = (term_.node.now() - created_) / 1ms;
   Roll roll = staged_.roll.value_or(Roll());
   roll.watchers = close_->staked();
