@@ -1,7 +1,7 @@
 #!/usr/bin/env node
 // A live host is muted and hidden. Her token expires, which leaves her feed on. The moderator then undoes both.
 // Her page must not go on saying that she is hidden or muted. CONTROL=1: the token lasts.
-import("./lab.mjs").then(({ main, sleep, happens, CONTROL }) =>
+import("./lab.mjs").then(({ main, sleep, happens, until, CONTROL }) =>
   main(async (lab) => {
     const id = await lab.create(["Ana", "Bo"]);
     const browser = await lab.browser();
@@ -22,8 +22,10 @@ import("./lab.mjs").then(({ main, sleep, happens, CONTROL }) =>
     await sleep(expires + 1000 - Date.now());
     await moderate("unmute", "unblank");
     const held = await happens(async () => !/moderator/.test((await page.words()).notice), 15_000);
-    const [{ feeding, hosts }, { status, notice }] = [await lab.read(id), await page.words()];
-    if (!feeding.includes("ana") || hosts[0].muted) throw new Error("she is not on the air");
+    // The cuts dropped her chunks while she was hidden, so she is `feeding` only from the cut after her next one.
+    const onAir = ({ feeding, hosts }) => feeding.includes("ana") && !hosts[0].muted;
+    await until("her to be on the air", async () => onAir(await lab.read(id)), 2000);
+    const { status, notice } = await page.words();
     return [held, `she is seen and heard, and her page says "${status}", "${notice}"`];
   }),
 );
