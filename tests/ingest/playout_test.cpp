@@ -241,6 +241,22 @@ TEST_F(PlayoutTest, NothingOfABreakIsAiredBehindASteadyLagNotEvenOfATrackThatBeg
   EXPECT_LT(std::ranges::max(take.sound), 100);
 }
 
+TEST_F(PlayoutTest, TimestampsThatRestWhileTheSoundFlowsDelayNoBattleAndHideNoLag) {
+  make_film("lt(t,4.9)*" + kTone);
+  for (Tag& tag : film) {
+    tag.restamp(tag.stamp() - std::clamp<Duration>(tag.sent - 1s, 0s, 3s));
+    tag.sent += tag.sent > 500ms ? 500ms : 0ms;
+  }
+  const auto stream = std::make_shared<LiveStream>(
+      std::make_unique<Demuxer>(std::make_shared<FilmPipe>(film), "flv"), LiveStream::Options{true});
+  const Time battle_begins = steady_now() + 5s;
+  Playout playout(stream, battle_begins);
+  stream->start();
+  const Take take = playout.take({{}, 15}, {}).value();
+  EXPECT_THAT(take.pictures[0].planes[0].row(8)[8] - 20, testing::AllOf(testing::Ge(145), testing::Lt(180)));
+  EXPECT_LT(std::ranges::max(take.sound), 100);
+}
+
 class Channels : public PlayoutTest, public testing::WithParamInterface<std::string> {};
 
 TEST_P(Channels, InAnyLayoutAreAsLoud) {

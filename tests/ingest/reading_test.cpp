@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "ingest/media/ages.h"
+#include "ingest/media/frame_queue.h"
 #include "ingest/media/source.h"
-#include "support/known_bug.h"
 #include "support/system.h"
 
 namespace duelcast::ingest {
@@ -45,7 +45,7 @@ TEST(Demuxer, RefusesAFrameThatNeverEnds) {
   EXPECT_LT(pipe->given, 20 << 20);
 }
 
-// Made-up packets, 40 ms apart, by a clock that lies far behind the demuxer's.
+// Made-up packets of sound and picture, 40 ms apart, by a clock that lies far behind the demuxer's.
 class ArrivalsTest : public testing::Test {
  protected:
   using Clock = std::function<Duration(Duration made)>;
@@ -54,16 +54,22 @@ class ArrivalsTest : public testing::Test {
   std::vector<Duration> errors(
       Duration from, const Clock& arrival, const Clock& stamp = [](Duration made) { return made; }) {
     const Time began = steady_now() - 1000s;
-    Arrivals arrivals;
+    Arrivals sound;
+    Arrivals frames;
     std::vector<Duration> errors;
     for (Duration made{}; made < 200s; made += 40ms) {
-      const Time sent = arrivals.note(demuxer_, stamp(made), began + arrival(made)).sent;
-      if (made >= from) errors.push_back(std::chrono::abs(sent - (began + made)));
+      const Time now = began + arrival(made);
+      const Time heard = sound.note_sound(demuxer_, stamp(made), 40ms, now).sent;
+      const Time seen = frames.note_frame(demuxer_, frames_keep_time ? made : stamp(made), sound, now).sent;
+      if (made < from) continue;
+      for (const Time sent : {heard, seen}) errors.push_back(std::chrono::abs(sent - (began + made)));
     }
     return errors;
   }
 
   void SetUp() override { ASSERT_TRUE(demuxer_.next()); }
+
+  bool frames_keep_time = false;
 
  private:
   Demuxer demuxer_{std::make_shared<EndlessFramePipe>(), "mpegts"};
@@ -102,13 +108,36 @@ TEST_F(ArrivalsTest, AClockThatIsSetMakesNoPacketOld) {
   }
 }
 
-// Both look just like a lag, and are taken for one so that no break is aired.
+Duration rests(Duration made) { return made - std::clamp<Duration>(made - 5s, 0s, 20s); }
+Duration drifts(Duration made) { return made - made / 200; }
+
 TEST_F(ArrivalsTest, AClockThatRestsOrDriftsMakesNoPacketOldForLong) {
   const auto at_once = [](Duration made) { return made; };
-  const auto rests = [](Duration made) { return made - std::clamp<Duration>(made - 5s, 0s, 20s); };
-  const auto drifts = [](Duration made) { return made - made / 200; };
-  EXPECT_KNOWN_BUG(EXPECT_LT(std::ranges::max(errors(30s, at_once, rests)), 100ms), "rests");
-  EXPECT_KNOWN_BUG(EXPECT_LT(std::ranges::max(errors(0s, at_once, drifts)), 100ms), "drifts");
+  EXPECT_LT(std::ranges::max(errors(30s, at_once, rests)), 100ms);
+  EXPECT_LT(std::ranges::max(errors(0s, at_once, drifts)), 100ms);
+}
+
+TEST_F(ArrivalsTest, AClockThatRestsDriftsOrJittersHidesNoLag) {
+  const auto lagging = [](Duration made) { return made < 2s ? made : made + 4s; };
+  const auto jitters = [](Duration made) { return made % 200ms == 40ms ? made + 35ms : made; };
+  for (const bool only_the_sounds : {false, true}) {
+    frames_keep_time = only_the_sounds;
+    for (const Clock& stamp : {Clock(rests), Clock(drifts), Clock(jitters)})
+      EXPECT_LT(std::ranges::max(errors(0s, lagging, stamp)), 100ms);
+  }
+}
+
+TEST(FrameQueue, OfHugeFramesKeepsToItsBytesAndThinsThemEvenly) {
+  const std::shared_ptr<AVFrame> huge = av::own(av_frame_alloc());
+  huge->format = AV_PIX_FMT_YUV444P10;
+  huge->width = 4096;
+  huge->height = 2304;
+  FrameQueue queue;
+  for (Duration place{}; place <= 4s; place += 40ms) add_frame(queue, {place, huge});
+  EXPECT_LE(queue.size() * 4096 * 2304 * 6, 512 << 20);
+  EXPECT_EQ(queue.front().place, 0s);
+  EXPECT_EQ(queue.back().place, 4s);
+  for (size_t k = 1; k < queue.size(); ++k) EXPECT_LT(queue[k].place - queue[k - 1].place, 1s);
 }
 
 }  // namespace

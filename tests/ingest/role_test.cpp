@@ -19,6 +19,7 @@ constexpr std::string_view kAsObs =
     "-s 1280x720 -c:v libx264 -preset veryfast -b:v 2500k -maxrate 2500k -bufsize 2500k -nal-hrd cbr -g 250 "
     "-colorspace bt709 -c:a aac -b:a 160k -ar 48000 -ac 2";
 constexpr std::string_view kSmall = "-c:v libx264 -preset ultrafast -g 30 -c:a aac";
+constexpr const char* kAna = R"("ana", "room": "r1")";
 // In the order of NodeEntry::sender_urls.
 using Protocol = size_t;
 constexpr Protocol kRtmp = 0;
@@ -89,11 +90,17 @@ class IngestRole : public ClusterTest {
 
   std::string mint() { return std::string(insist("POST", "/v1/battle-ids").at("id").as_string()); }
 
-  std::string create(const std::string& id, const std::string& first_host = R"("ana", "room": "r1")") {
+  std::string create(const std::string& id, const std::string& first_host = kAna,
+                     const std::string& more = "") {
     insist("PUT", "/v1/battles/" + id,
            R"({"hosts": [{"id": )" + first_host +
-               R"(}, {"id": "bo", "room": "r2"}], "result_s": 1, "media": {"codec": "h264", "fps": 10}})");
+               R"(}, {"id": "bo", "room": "r2"}], "result_s": 1, "media": {"codec": "h264", "fps": 10})" +
+               more + "}");
     return id;
+  }
+
+  std::string phase_of(const std::string& id) {
+    return std::string(insist("GET", "/v1/battles/" + id).at("phase").as_string());
   }
 
   // How long it takes until a cut has the host's picture.
@@ -146,7 +153,7 @@ class IngestRole : public ClusterTest {
 
 class Protocols : public IngestRole, public testing::WithParamInterface<Protocol> {};
 
-TEST_P(Protocols, CarryObsThroughABattleARematchAndItsNodesDeath) {
+TEST_P(Protocols, CarryObsThroughALobbyABattleRematchesAndItsNodesDeath) {
   options.own_tls = true;
   start();
   setenv("CURL_CA_BUNDLE", cluster->file().client_tls->cert.c_str(), 1);
@@ -156,10 +163,23 @@ TEST_P(Protocols, CarryObsThroughABattleARematchAndItsNodesDeath) {
   await_metric("ingest_senders 1");
   std::this_thread::sleep_for(1s);
 
-  const std::string first = create(mint());
+  const std::string with_lobby = R"(, "start": "manual")";
+  const std::string first = create(mint(), kAna, with_lobby);
   EXPECT_LT(until_on_air(first), 1s);
   expect_to_see_and_hear(first, 160);
-  insist("POST", "/v1/battles/" + first + "/end");
+  EXPECT_EQ(phase_of(first), "lobby");
+  insist("POST", "/v1/battles/" + first + "/start");
+  expect_to_see_and_hear(first, 160);
+  EXPECT_EQ(phase_of(first), "voting");
+
+  // One rematch follows at once, and another after a break.
+  const std::string next = create(mint(), kAna, with_lobby);
+  insist("POST", "/v1/battles/" + first + "/end", R"({"next": ")" + next + R"("})");
+  ASSERT_TRUE(eventually([&] { return phase_of(first) == "ended"; }));
+  EXPECT_LT(until_on_air(next), 1s);
+  insist("POST", "/v1/battles/" + next + "/start");
+  expect_to_see_and_hear(next, 160);
+  insist("POST", "/v1/battles/" + next + "/end");
   await_metric("ingest_senders_on_air 0");
 
   const std::string rematch = create(mint());

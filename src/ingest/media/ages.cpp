@@ -13,7 +13,7 @@ constexpr Duration kLongestSkip = 400ms;
 
 }  // namespace
 
-Time SenderClock::due(Duration place, Time now) {
+void SenderClock::note(Duration place, Time now) {
   const Duration late = now.time_since_epoch() - place;
   // A timestamp that is out of line with both its neighbours has strayed, and leaves no trace.
   if (before_ && before_->place <= place && (last_->place < before_->place || last_->place > place))
@@ -25,19 +25,43 @@ Time SenderClock::due(Duration place, Time now) {
     behind = held_up >= 0us ? held_up : std::min(behind, -held_up);
   }
   before_ = std::exchange(last_, Packet{place, late, behind});
-  return now - behind;
 }
 
-Arrivals::Arrival Arrivals::note(const Demuxer& demuxer, std::optional<Duration> place, Time now) {
+void Slip::note(Duration place, Duration length) {
+  if (place_ && place >= *place_) balance_ += length_ - (place - *place_);
+  // However often damaged timestamps leap, it does not overflow.
+  balance_ = std::max(balance_, Duration::min() / 2);
+  total_ = std::max(total_, balance_);
+  place_ = place;
+  length_ = length;
+}
+
+Arrivals::Arrival Arrivals::note_sound(const Demuxer& demuxer, Duration place, Duration length, Time now) {
+  slip_.note(place, length);
+  clock_.note(place + slip_.total(), now);
+  note(demuxer, place, lag(), now);
+  return last_;
+}
+
+Arrivals::Arrival Arrivals::note_frame(const Demuxer& demuxer, std::optional<Duration> place,
+                                       const Arrivals& sound, Time now) {
+  // A packet without a timestamp is as late as the last.
+  const Duration known = place.value_or(now.time_since_epoch() - last_.late);
+  clock_.note(known, now);
+  // Its timestamps may have slipped with the sound's. If they have not, it is still as far behind as the
+  // sound.
+  note(demuxer, known, std::max(lag() - sound.slip_.total(), std::min(lag(), sound.lag())), now);
+  return last_;
+}
+
+void Arrivals::note(const Demuxer& demuxer, Duration place, Duration lag, Time now) {
   if (came_out_.empty()) came_out_.assign(demuxer.held_packets(), demuxer.began());
   came_out_.push_back(demuxer.earliest_arrival());
   const Time arrived = came_out_.front();
   came_out_.pop_front();
-  // A packet without a timestamp is as late as the last.
-  last_.place = place.value_or(now.time_since_epoch() - last_.late);
+  last_.place = place;
   last_.late = std::min(now, arrived + kLongestHold).time_since_epoch() - last_.place;
-  last_.sent = std::max(last_.sent, std::min(arrived, clock_.due(last_.place, now)));
-  return last_;
+  last_.sent = std::max(last_.sent, std::min(arrived, now - lag));
 }
 
 Time FrameAges::oldest_in(AVPacket& packet, const Arrivals::Arrival& arrival, std::optional<bool> lost) {

@@ -11,13 +11,13 @@ namespace duelcast::ingest {
 // How a track's timestamps map to the times at which packets arrive when nothing holds them up.
 //
 // It goes by the connection's promptest packet, however long ago that came. A steady lag looks just like a
-// clock that has rested, and only taking both for a lag is safe.
+// sender that has paused with its clock, and only taking both for a lag is safe.
 class SenderClock {
  public:
   explicit SenderClock(Duration first_lag) : first_lag_(first_lag) {}
 
   // Takes each packet in order.
-  Time due(Duration place, Time now);
+  void note(Duration place, Time now);
   // Of the last packet.
   Duration lag() const { return last_ ? last_->lag : first_lag_; }
 
@@ -32,6 +32,22 @@ class SenderClock {
   Duration first_lag_;
   std::optional<Packet> before_;
   std::optional<Packet> last_;
+};
+
+// The time that a sound track's timestamps have left out, by resting or running slow. Its samples prove it,
+// since they took that long to record.
+class Slip {
+ public:
+  // Takes each packet in order, with the length of its sound.
+  void note(Duration place, Duration length);
+  Duration total() const { return total_; }
+
+ private:
+  std::optional<Duration> place_;
+  Duration length_{};
+  // The sound less the timestamps' steps. Jitter cancels out in it.
+  Duration balance_{};
+  Duration total_{};
 };
 
 // Of one track's packets.
@@ -49,14 +65,18 @@ class Arrivals {
   // A track that begins late is as far behind as the rest of its stream.
   explicit Arrivals(Duration first_lag = 0us) : clock_(first_lag) {}
 
-  // Takes each packet in order, straight from the demuxer.
-  Arrival note(const Demuxer& demuxer, std::optional<Duration> place, Time now);
+  // One of these takes each packet in order, straight from the demuxer.
+  Arrival note_sound(const Demuxer& demuxer, Duration place, Duration length, Time now);
+  Arrival note_frame(const Demuxer& demuxer, std::optional<Duration> place, const Arrivals& sound, Time now);
   Duration lag() const { return clock_.lag(); }
 
  private:
+  void note(const Demuxer& demuxer, Duration place, Duration lag, Time now);
+
   // Of the packets that FFmpeg can have held this one behind.
   std::deque<Time> came_out_;
   SenderClock clock_;
+  Slip slip_;
   Arrival last_{0us, 0us, kLongAgo};
 };
 

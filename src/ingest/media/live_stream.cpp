@@ -80,7 +80,7 @@ class LiveStream::Reader {
   void take_video(const AVStream& track, av::Ptr<AVPacket> packet, Time now) {
     if (!ages_) begin_video(track);
     const auto place = time_of(packet->dts != AV_NOPTS_VALUE ? packet->dts : packet->pts, track.time_base);
-    const Arrivals::Arrival arrival = video_arrivals_.note(demuxer_, place, now);
+    const Arrivals::Arrival arrival = video_arrivals_.note_frame(demuxer_, place, sound_arrivals_, now);
     const std::scoped_lock lock(stream_.mutex_);
     const bool behind = (packet->flags & AV_PKT_FLAG_KEY) != 0 &&
                         stream_.decoding_since_ < now - kLongestDecoding && !stream_.waiting_.empty();
@@ -114,7 +114,10 @@ class LiveStream::Reader {
     if ((packet.flags & AV_PKT_FLAG_CORRUPT) != 0) sound_->note_loss();
     const std::vector<SoundPiece> pieces = sound_->decode(packet);
     if (pieces.empty()) return;
-    const Arrivals::Arrival arrival = sound_arrivals_.note(demuxer_, time_of(pieces[0].place), now);
+    Duration length{};
+    for (const SoundPiece& piece : pieces) length += piece.length;
+    const Duration place = time_of(packet.pts, track.time_base).value_or(time_of(pieces[0].place));
+    const Arrivals::Arrival arrival = sound_arrivals_.note_sound(demuxer_, place, length, now);
     const std::scoped_lock lock(stream_.mutex_);
     for (Playout* playout : stream_.playouts_) playout->hear(pieces, arrival.sent, now);
     stream_.changed_.notify_all();

@@ -23,7 +23,6 @@ constexpr Duration kLongestRest = 2s;
 constexpr Duration kFirstPictureWait = 500ms;
 // If nobody takes them.
 constexpr Duration kFramesKept = 3500ms;
-constexpr size_t kMostFrames = 256;
 
 // Cubic interpolation, which is enough for so small a change.
 sound::Samples stretched(sound::Samples samples, int64_t length) {
@@ -72,15 +71,12 @@ void Playout::expect_frame(const Arrivals::Arrival& arrival, Time now) {
   if (arrival.sent >= since_) picture_lateness_.note(now, arrival.late);
 }
 
-void Playout::see(Frame frame, Time oldest) {
+void Playout::see(TimedFrame frame, Time oldest) {
   // A frame may have been waiting already when this playout began, and so cannot be timed.
   if (oldest < since_ || !picture_lateness_.known()) return;
-  // Those had stray timestamps, or a clock that has been set back.
-  while (!frames_.empty() && frames_.back().place > frame.place) frames_.pop_back();
-  frames_.push_back(std::move(frame));
+  add_frame(frames_, std::move(frame));
   const Duration outdated = steady_now().time_since_epoch() - picture_lateness_.worst() - kFramesKept;
-  while (frames_.size() > kMostFrames || (frames_.size() > 1 && frames_[1].place < outdated))
-    frames_.pop_front();
+  while (frames_.size() > 1 && frames_[1].place < outdated) frames_.pop_front();
 }
 
 Time Playout::wants_frame_by(Duration place) const {

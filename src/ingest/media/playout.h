@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ingest/media/frame_queue.h"
 #include "ingest/media/lateness.h"
 #include "ingest/media/live_stream.h"
 #include "ingest/media/source.h"
@@ -26,10 +27,6 @@ class Playout final : public Source {
  private:
   friend class LiveStream;
 
-  struct Frame {
-    Duration place;
-    std::shared_ptr<const AVFrame> decoded;
-  };
   struct Timing {
     Duration delay;
     // How far the picture's clock is behind the sound's, if they have nothing to do with each other.
@@ -41,7 +38,7 @@ class Playout final : public Source {
   Time since() const { return since_; }
   void hear(const std::vector<SoundPiece>& pieces, Time sent, Time now);
   void expect_frame(const Arrivals::Arrival& arrival, Time now);
-  void see(Frame frame, Time oldest);
+  void see(TimedFrame frame, Time oldest);
   Time wants_frame_by(Duration place) const;
 
   Timing timing() const;
@@ -62,7 +59,7 @@ class Playout final : public Source {
   Lateness sound_lateness_;
   Lateness picture_lateness_;
   Tape tape_;
-  std::deque<Frame> frames_;
+  FrameQueue frames_;
   Time first_heard_ = kNever;
 
   bool playing_ = false;

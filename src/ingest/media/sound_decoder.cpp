@@ -49,7 +49,7 @@ std::vector<SoundPiece> SoundDecoder::decode(const AVPacket& packet) {
                                 const_cast<const uint8_t**>(frame->extended_data), frame->nb_samples)));
     const int64_t place = place_.value_or(0);
     place_ = place + std::ssize(samples);
-    pieces.push_back({place, std::move(samples)});
+    pieces.push_back({place, std::move(samples), Duration(1s) * frame->nb_samples / frame->sample_rate});
   }
   return pieces;
 }

@@ -12,6 +12,8 @@ namespace duelcast::ingest {
 struct SoundPiece {
   int64_t place = 0;
   sound::Samples samples;
+  // How long they took to record.
+  Duration length{};
 };
 
 // Brings a track to mono at 48 kHz. Timestamps are rounded, jitter and drift, so each piece follows the last
