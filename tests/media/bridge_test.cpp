@@ -1,3 +1,5 @@
+#include "common/media/h264/bridge.h"
+
 #include "base/hash.h"
 #include "common/media/h264/geometry.h"
 #include "common/media/scoreboard.h"
@@ -23,8 +25,8 @@ Cut crowded_cut(const Media& media) {
 }
 
 // The most that a bridge takes of its rung's bitrate x duration, at any size.
-double largest_share(const Media& media) {
-  Cut cut = crowded_cut(media);
+double largest_share(Cut cut) {
+  const Media& media = cut.media;
   double largest = 0;
   for (const Phase phase : {Phase::voting, Phase::result}) {
     cut.header.phase = phase;
@@ -37,6 +39,8 @@ double largest_share(const Media& media) {
   }
   return largest;
 }
+
+double largest_share(const Media& media) { return largest_share(crowded_cut(media)); }
 
 Media shortest_segments(CodecKind codec, uint32_t bits_per_s) {
   Media media{.codec = codec, .segment_ms = 250, .fps = 4};
@@ -93,6 +97,49 @@ TEST(Bridge, ShowsEachHostsBarAndSaysWhenTheClockIsStopped) {
     const int end = bar_length(cut.header.counts[seat], picture.width());
     EXPECT_TRUE(looks_like(picture, end - 16, 40 + 32 * seat, kSeatColours[seat])) << +seat;
     EXPECT_FALSE(looks_like(picture, end + 16, 40 + 32 * seat, kSeatColours[seat])) << +seat;
+  }
+}
+
+Cut styled_cut(const Media& media) {
+  Cut cut = crowded_cut(media);
+  cut.style.top_percent = 20;
+  cut.style.colours = {0xff2d55, 0x20d5ec};
+  cut.style.background = 0xfff0c0;
+  cut.style.words = {{"Final", "结束"}};
+  cut.teams = {{.name = "Red", .hosts = 0b010101}, {.name = "Blue", .hosts = 0b101010}};
+  cut.bars = {51, 204, 51, 204, 51, 204};
+  return cut;
+}
+
+TEST(Bridge, HasTheStyleTheTeamsAndTheBarsOfThePanel) {
+  Cut cut = styled_cut(kVideo);
+  const Picture picture = play(cut, {kBridgeFocus, 1});
+  for (const int y : {40, 120, 232, 600}) EXPECT_TRUE(looks_like(picture, 24, y, rgb(255, 240, 192))) << y;
+  for (const auto& [end, y, colour] :
+       {std::tuple{72, 168, rgb(255, 45, 85)}, {288, 200, rgb(32, 213, 236)}}) {
+    EXPECT_TRUE(looks_like(picture, end - 16, y, colour)) << y;
+    EXPECT_FALSE(looks_like(picture, end + 16, y, colour)) << y;
+  }
+  cut.header.phase = Phase::result;
+  const std::string in_chinese = pixels_of(draw_bridge(cut, 1, {}));
+  cut.style.words = {{"Final", "Ende"}};
+  EXPECT_TRUE(pixels_of(draw_bridge(cut, 1, {})) != in_chinese);
+}
+
+// A thin rung passes between the two panels from one segment to the next.
+TEST(Bridge, ThePlainPanelsBarsAreAsLongAsTheCards) {
+  const Picture picture = Picture::allocate(360, 640);
+  draw_plain_panel(picture, styled_cut(kVideo), 1, {});
+  const Rect bar = plain_bar(1, 0);
+  EXPECT_TRUE(looks_like(picture, bar.x + bar.width / 5 - 4, 128 + bar.y + 8, rgb(255, 45, 85)));
+  EXPECT_FALSE(looks_like(picture, bar.x + bar.width / 5 + 4, 128 + bar.y + 8, rgb(255, 45, 85)));
+}
+
+TEST(Bridge, AStyleLeavesItWithinItsShare) {
+  for (const auto& [bits_per_s, share] : {std::pair{300'000, 0.08}, {100'000, 0.24}}) {
+    Cut cut = styled_cut(shortest_segments(CodecKind::h264, bits_per_s));
+    cut.teams.clear();
+    EXPECT_LE(largest_share(cut), share);
   }
 }
 

@@ -4,7 +4,6 @@
 #include "common/media/h264/geometry.h"
 #include "common/media/h264/scaler.h"
 #include "common/media/tracks.h"
-#include "support/known_bug.h"
 #include "video.h"
 
 namespace duelcast::h264 {
@@ -106,8 +105,7 @@ TEST_P(Efforts, KeepAChainUnderItsCapThroughSuddenNoise) {
   thin.rung_bits_per_s[0] = 200'000;
   std::vector<Bytes> segments;
   Chain chain;
-  // At this bitrate a keyframe's neighbours may hold only a still. With the room of the others, calm ones
-  // move.
+  // In these a keyframe's neighbours have less room than the others.
   std::vector<Bytes> real_segments;
   Chain real_chain;
   for (const int grain : {32, 32, 2, 32, 4, 2, 8, 32}) {
@@ -121,14 +119,8 @@ TEST_P(Efforts, KeepAChainUnderItsCapThroughSuddenNoise) {
     segments.emplace_back(wire::encode(Segment::kType, kBig.chain(), cut->header, tracks));
   }
   const auto only_mid_group = testing::Each(testing::AllOf(testing::Ge(15), testing::Lt(52)));
-  const std::vector<size_t> frozen = wrong_frames(real_segments);
-  EXPECT_THAT(frozen, testing::Each(testing::Ge(7)));
+  EXPECT_THAT(wrong_frames(real_segments), only_mid_group);
   EXPECT_THAT(wrong_frames(segments), only_mid_group);
-  if (GetParam() == Effort::high) {
-    EXPECT_THAT(frozen, only_mid_group);
-  } else {
-    EXPECT_KNOWN_BUG(EXPECT_THAT(frozen, only_mid_group), "frozen");
-  }
 }
 
 // At a coarse quantiser, a frame that goes on from her picture keeps its outlines.

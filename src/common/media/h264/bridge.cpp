@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "common/media/h264/cards.h"
 #include "common/media/h264/panel.h"
 #include "common/media/h264/text.h"
-#include "common/media/scoreboard.h"
 
 namespace duelcast::h264 {
 namespace {
@@ -13,53 +13,74 @@ Picture with_margins(const Picture& box, int margin) {
   return box.part({margin, 0, box.width() - 2 * margin, box.height()});
 }
 
+Paint plain_ground(const Cut& cut) {
+  return cut.style.background ? paint_of(*cut.style.background) : Paint{kBlack, kWhite};
+}
+
+// A platform gives its words only for the panel's phrases.
+std::string status_of(const Cut& cut) {
+  const Lead lead = lead_in(cut);
+  const Words& words = cut.style.words;
+  if (words.empty())
+    return status_text(cut.media, cut.header, lead, [&](HostNumber host) { return name_of(cut, host); });
+  std::string status = clock_text(cut.media, cut.header, words);
+  if (cut.header.phase >= Phase::result)
+    status += ": " + (lead.leader ? name_of(cut, *lead.leader) : "") + margin_text(cut.header, lead, words);
+  return status;
+}
+
 void draw_status(const Picture& box, const Cut& cut, int text) {
-  const std::string status =
-      status_text(cut.media, cut.header, lead_in(cut), [&](HostNumber host) { return name_of(cut, host); });
   const bool stale = held_up(cut.header);
   if (stale) box.fill(kAmber);
-  const Dots dots = typeset(status);
-  Pen pen{.height = box.height() / 8 * 8, .align = Align::centre, .colour = stale ? kBlack : kWhite};
+  const Dots dots = typeset(status_of(cut));
+  Pen pen{.height = box.height() / 8 * 8,
+          .align = Align::centre,
+          .colour = stale ? kBlack : plain_ground(cut).ink};
   while (pen.height > text && pen.width_of(dots) > box.width()) pen.height -= 8;
   draw_text(box, dots, pen);
 }
 
-Dots points_of(const CutHeader& header, Seat seat) {
-  return header.has(CutHeader::kLost) ? Dots() : typeset(points_text(points_of_seat(header, seat)));
+void draw_length(const Picture& box, const Cut& cut, const Card& card) {
+  box.fill(dimmed(card.paint.colour));
+  box.part({0, 0, bar_of(cut, card.hosts.value_or(0), box.width()), box.height()}).fill(card.paint.colour);
 }
 
-void draw_length(const Picture& box, const CutHeader& header, Seat seat) {
-  box.fill(dimmed(kSeatColours[seat]));
-  box.part({0, 0, even(bar_length(points_of_seat(header, seat), box.width())), box.height()})
-      .fill(kSeatColours[seat]);
-}
-
-void draw_caption(const Picture& line, const Cut& cut, Seat seat, BridgeText shown) {
+void draw_caption(const Picture& line, const Cut& cut, const Card& card, BridgeText shown, Colour ink) {
   const int text = line.height();
-  const Dots number = shown.points ? points_of(cut.header, seat) : Dots();
-  const Pen pen{.height = text, .align = Align::right};
+  const Dots number = shown.points ? typeset(number_of(cut.header, card.hosts.value_or(0))) : Dots();
+  const Pen pen{.height = text, .align = Align::right, .colour = ink};
   draw_text(line, number, pen);
   const int name_width =
       std::clamp(line.width() - pen.width_of(number) - text / 2, 0, shown.letters * text / 2);
-  draw_text(line.part({0, 0, name_width, text}), typeset(cut.tiles[seat].name), {.height = text});
+  draw_text(line.part({0, 0, name_width, text}), typeset(card.name), {.height = text, .colour = ink});
+}
+
+// Fills the picture, and gives what lies below the room for the app's header.
+Picture lay_ground(const Picture& whole, const Cut& cut, Size size) {
+  whole.fill(plain_ground(cut).colour);
+  const int top = panel_bounds(size, cut.style).y / 16 * 16;
+  return whole.part({0, top, whole.width(), whole.height() - top});
 }
 
 }  // namespace
 
-// Text on black and plain bars, each in whole macroblocks, stay legible in far fewer bytes than the panel.
+// Text on one colour and plain bars, each in whole macroblocks, stay legible in far fewer bytes than the
+// panel.
 Picture draw_bridge(const Cut& cut, Size size, BridgeText shown) {
   const Rect bounds = picture_bounds(size);
   const int text = (text_height(size) + 15) / 16 * 16;
-  Picture picture = Picture::allocate(bounds.width, bounds.height);
-  picture.fill(kBlack);
+  Picture whole = Picture::allocate(bounds.width, bounds.height);
+  const Picture picture = lay_ground(whole, cut, size);
   int rows = 0;
   const auto next_row = [&] { return picture.part({0, text * rows++, bounds.width, text}); };
   if (shown.status) draw_status(next_row(), cut, text);
-  for (const Seat seat : tile_seats(kBridgeFocus, cut.header.seating, cut.header.counts)) {
-    if (shown.letters > 0) draw_caption(with_margins(next_row(), text / 2), cut, seat, shown);
-    draw_length(next_row(), cut.header, seat);
+  for (const Card& card : cards_of(cut, lead_in(cut))) {
+    if (!card.hosts) continue;
+    if (shown.letters > 0)
+      draw_caption(with_margins(next_row(), text / 2), cut, card, shown, plain_ground(cut).ink);
+    draw_length(next_row(), cut, card);
   }
-  return picture;
+  return whole;
 }
 
 Rect plain_bar(Size size, Seat seat) {
@@ -69,15 +90,15 @@ Rect plain_bar(Size size, Seat seat) {
 }
 
 void draw_plain_panel(const Picture& whole, const Cut& cut, Size size, BridgeText shown) {
-  const int top = panel_bounds(size, cut.style).y / 16 * 16;
-  const Picture picture = whole.part({0, top, whole.width(), whole.height() - top});
+  const Picture picture = lay_ground(whole, cut, size);
   const int row = plain_bar(size, 0).height;
   if (shown.status) draw_status(picture.part({0, 0, picture.width(), row}), cut, 16);
-  for (Seat seat = 0; seat < kSeats; ++seat) {
-    if (cut.header.seating[seat] == kNoHost) continue;
-    const Picture bar = picture.part(plain_bar(size, seat));
-    draw_length(bar, cut.header, seat);
-    if (shown.points) draw_caption(bar, cut, seat, shown);
+  const std::array<Card, kSeats> cards = cards_of(cut, lead_in(cut));
+  for (Seat place = 0; place < kSeats; ++place) {
+    if (!cards[place].hosts) continue;
+    const Picture bar = picture.part(plain_bar(size, place));
+    draw_length(bar, cut, cards[place]);
+    if (shown.points) draw_caption(bar, cut, cards[place], shown, kWhite);
   }
 }
 

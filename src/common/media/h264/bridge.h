@@ -14,8 +14,9 @@ struct BridgeText {
 };
 Picture draw_bridge(const Cut& cut, Size size, BridgeText shown);
 
-// The panel in a bridge's style: the status line, and in each card's column a bar with its points.
-void draw_plain_panel(const Picture& picture, const Cut& cut, Size size, BridgeText shown);
+// Fills the picture, and draws the panel in a bridge's style: the status line, and in each card's column a
+// bar with its points.
+void draw_plain_panel(const Picture& whole, const Cut& cut, Size size, BridgeText shown);
 // Where that has a seat's bar.
 Rect plain_bar(Size size, Seat seat);
 

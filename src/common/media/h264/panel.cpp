@@ -2,17 +2,15 @@
 
 #include <algorithm>
 
+#include "common/media/h264/cards.h"
 #include "common/media/h264/logo.h"
-#include "common/media/h264/palette.h"
 #include "common/media/h264/typeface.h"
 #include "common/media/scoreboard.h"
 
 namespace duelcast::h264 {
 namespace {
 
-constexpr Colour kNight = rgb(12, 13, 20);
 constexpr Colour kSlate = rgb(48, 52, 66);
-constexpr Colour kSilver = rgb(200, 204, 216);
 constexpr Colour kUrgent = rgb(215, 25, 60);
 constexpr Duration kLastSeconds = 10s;
 
@@ -65,8 +63,8 @@ void draw_headline(const Picture& box, const Cut& cut, const Lead& lead, bool ce
   const Mask name =
       lead.leader ? set_line(name_of(cut, *lead.leader), margin.height / 2, room - margin.width) : Mask();
   const int left = (room - name.width - margin.width) / (centred ? 2 : 1);
-  paint(box, left, mark, kGold);
   const Colour ink = ground_of(cut).ink;
+  paint(box, left, mark, ink == kWhite ? kGold : ink);
   paint(box, left + mark.width + gap, name, ink);
   paint(box, left + mark.width + gap + name.width, margin,
         ink != kWhite    ? ink
@@ -80,41 +78,6 @@ void draw_banner(const Picture& box, const Cut& cut) {
   box.fill(kGold);
   round_corners(box, pad, ground_of(cut).colour);
   paint(box, (box.width() - words.width) / 2, words, kNight);
-}
-
-struct Card {
-  // Empty if the place has no card.
-  std::optional<HostSet> hosts;
-  std::string_view name;
-  Paint paint{kSilver, kNight};
-};
-
-int bar_of(const Cut& cut, HostSet hosts, int full) {
-  if (cut.bars.empty() || hosts == 0) return even(bar_length(total_of(cut.header.counts, hosts), full));
-  return even(full * cut.bars.at(std::countr_zero(hosts)) / 255);
-}
-
-std::string number_of(const CutHeader& header, HostSet hosts) {
-  return header.has(CutHeader::kLost) ? "" : points_text(total_of(header.counts, hosts));
-}
-
-// By team, or else by seat. A host in front who has left gets a grey one, in the place of an empty seat.
-std::array<Card, kSeats> cards_of(const Cut& cut, const Lead& lead) {
-  const bool anyone_in_front = lead.leader || lead.first > 0;
-  auto absent = shows_winners(cut.media) && anyone_in_front ? cut.absent.begin() : cut.absent.end();
-  std::array<Card, kSeats> cards;
-  for (size_t team = 0; team < cut.teams.size(); ++team)
-    cards.at(team) = {cut.teams[team].hosts, cut.teams[team].name, side_paint(cut.style, team)};
-  if (!cut.teams.empty()) return cards;
-  for (Seat seat = 0; seat < kSeats; ++seat) {
-    if (const HostNumber host = cut.header.seating[seat]; host != kNoHost) {
-      cards[seat] = {only_host(host), cut.tiles[seat].name, side_paint(cut.style, seat)};
-    } else if (absent != cut.absent.end()) {
-      cards[seat] = {only_host(absent->first), absent->second};
-      ++absent;
-    }
-  }
-  return cards;
 }
 
 // The leader's card is lit, and the others are dark.
@@ -204,8 +167,7 @@ void draw_panel(const Picture& picture, const Cut& cut, Size size) {
   const bool centred = is_centred(size, cut.style);
   const bool strip = cut.style.panel == Style::Panel::strip;
   const Lead lead = lead_in(cut);
-  std::array<Card, kSeats> cards = cards_of(cut, lead);
-  if (strip) std::fill(cards.begin() + 2, cards.end(), Card());
+  const std::array<Card, kSeats> cards = cards_of(cut, lead);
   Seating places{};
   std::ranges::transform(cards, places.begin(), [](const Card& card) { return card.hosts ? 0 : kNoHost; });
   PanelParts parts = panel_parts(size, places, cut.style);

@@ -15,7 +15,7 @@
 namespace duelcast::h264 {
 namespace {
 
-enum class Detail : uint8_t { moving, still, no_pictures, black };
+enum class Detail : uint8_t { moving, blurred, mosaic, still, no_pictures, black };
 
 struct Step {
   Detail detail;
@@ -28,6 +28,8 @@ struct Step {
 constexpr Step kLadderOfVersion4[] = {{Detail::moving, 26}, {Detail::moving, 40}};
 constexpr Step kLadder[] = {
     {Detail::moving, 25}, {Detail::moving, 25, 80}, {Detail::moving, 38, 80}, {Detail::moving, 51}};
+// No quantiser is coarser, so a chain that has been moving gives up the hosts' detail before it freezes.
+constexpr Step kLastStepsOfAChain[] = {{Detail::blurred, 51}, {Detail::mosaic, 51}};
 constexpr Step kLastStepsOfVersion3[] = {{Detail::still, 40}, {Detail::no_pictures, 26}, {Detail::black, 51}};
 // By effort, what a chain aims at after its keyframe, of a plain segment's room. It then looks about as good
 // as plain segments of 500 ms.
@@ -59,6 +61,19 @@ struct BridgeStep {
 constexpr BridgeStep kBridgeLadder[] = {{{16, true}, 100},     {{8, true}, 74},  {{8, false}, 55},
                                         {{4, false}, 42},      {{2, false}, 33}, {{0, false}, 23},
                                         {{.status = false}, 0}};
+
+Picture with_detail(const Picture& canvas, const std::vector<PlacedTile>& tiles, Detail detail) {
+  if (detail != Detail::blurred && detail != Detail::mosaic) return canvas;
+  Picture coarse = canvas.copy();
+  for (const PlacedTile& tile : tiles) {
+    if (detail == Detail::mosaic) {
+      make_mosaic(coarse, tile.picture, 32);
+    } else if (std::min(tile.picture.width, tile.picture.height) >= 8) {
+      stretch(halved(halved(canvas.part(tile.picture))), coarse.part(tile.picture));
+    }
+  }
+  return coarse;
+}
 
 // A plain segment is the first of a chain that goes no further.
 struct VideoChain final : ChainState {
@@ -130,8 +145,12 @@ class VideoScene final : public Scene {
 
   std::string make_video(VideoChain& chain, Layout named, size_t room) {
     const Layout layout = named.plain();
+    const bool has_moved = chain.has_begun();
     using Ladder = std::span<const Step>;
     for (const Step step : cut_->media.codec_version <= 4 ? Ladder(kLadderOfVersion4) : Ladder(kLadder)) {
+      if (auto fragment = make_fragment(chain, named, step, room)) return std::move(*fragment);
+    }
+    for (const Step step : has_moved ? Ladder(kLastStepsOfAChain) : Ladder()) {
       if (auto fragment = make_fragment(chain, named, step, room)) return std::move(*fragment);
     }
     if (cut_->media.codec_version <= 3) {
@@ -216,9 +235,9 @@ class VideoScene final : public Scene {
     const size_t bytes =
         chain.has_begun() ? chained_aim(named, chain.effort, room) : room * step.percent / 100;
     const FrameSource source = [&](size_t k) {
-      if (detail == Detail::moving || (detail == Detail::still && k == 0))
+      if (detail < Detail::still || (detail == Detail::still && k == 0))
         draw_pictures(canvas, tiles, under, k);
-      return canvas;
+      return with_detail(canvas, tiles, detail);
     };
     std::string fragment;
     if (chain.effort == Effort::lean && encoding.codec_version >= 5) {
