@@ -41,6 +41,11 @@ TEST(BattleJson, MediaThatIsTooSparseForShortSegmentsGetsLongOnes) {
   EXPECT_EQ(segment_ms(R"({"fps":3,"segment_ms":400})"), 400);
 }
 
+TEST(BattleJson, AnOvertimeThatWouldRoundToNoneIsRefused) {
+  EXPECT_THAT([] { spec_from_json(parse_json(R"({"hosts":[{"id":"a"},{"id":"b"}],"overtime_s":0.0001})")); },
+              testing::ThrowsMessage<Refusal>(HasSubstr("overtime_s must be 0 or at least 0.001")));
+}
+
 TEST(BattleJson, ASpecSurvivesTheRoundTrip) {
   EXPECT_EQ(spec_from_json(through_text(spec_to_json(unusual_spec()))), unusual_spec());
 }

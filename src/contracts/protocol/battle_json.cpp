@@ -154,7 +154,10 @@ BattleSpec read_settings(const JsonReader& reader) {
     spec.free_votes_per_viewer = limit->whole(0, BattleSpec::kMaxFreeVotes);
   if (const auto style = reader.find("style")) spec.style = read_style(*style);
   if (const auto start = reader.find("start")) spec.manual_start = read_name<bool>(*start, kStarts);
-  if (const auto overtime = reader.find("overtime_s")) spec.overtime_ms = overtime->thousandths();
+  if (const auto overtime = reader.find("overtime_s")) {
+    spec.overtime_ms = overtime->thousandths();
+    if (spec.overtime_ms == 0 && overtime->number() > 0) overtime->refuse("must be 0 or at least 0.001");
+  }
   if (const auto teams = reader.find("teams")) {
     for (const JsonReader& team : teams->items(2, kSeats))
       spec.teams.push_back({team.at("id").text(), team.find("name").value_or(team.at("id")).text()});
