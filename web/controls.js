@@ -13,7 +13,6 @@ export const element = (id) => /** @type {HTMLButtonElement} */ (document.getEle
 const COLOURS = ["#dc2828", "#2864e6", "#1e9632", "#c88c00", "#aa32d2", "#00a0aa"];
 // A result stays for so long, even if the next battle follows at once.
 const RESULT_SHOWN_MS = 4000;
-const lastResult = { text: "", at: -Infinity };
 
 /** @type {Map<string, string>} */
 const drawn = new Map();
@@ -136,15 +135,17 @@ function drawVotes(show) {
 /**
  * @param {Show} show
  * @param {import("./show.js").Result} result
+ * @param {import("./show.js").Battle} [battle] If it is not the one that is watched.
  */
-function resultOf(show, result) {
+function resultOf(show, result, battle) {
   if (result.lost) return "No result";
-  const winners = show.sides(result.counts).filter(({ won }) => won);
+  const sides = show.sides(result.counts, battle);
+  const winners = sides.filter(({ won }) => won);
   const doubt = result.inexact ? "Not all votes counted. " : "";
   if (winners.length === 0) return `${doubt}Voting has closed`;
   const points = winners[0].points.toLocaleString("en");
   if (winners.length > 1) return `${doubt}A tie at ${points}`;
-  if (show.forfeited && !result.inexact) return `${winners[0].name} wins after a forfeit`;
+  if (sides.some(({ gaveUp }) => gaveUp) && !result.inexact) return `${winners[0].name} wins after a forfeit`;
   return `${doubt}${winners[0].name} ${result.inexact ? "is ahead" : "wins"} with ${points}`;
 }
 
@@ -176,14 +177,20 @@ export function statusOf(show) {
   return phase === "counting" ? "Counting" : resultOf(show, show.newest);
 }
 
+/** @param {Show} show */
+function lastResultOf(show) {
+  const { previous, newest, final } = show;
+  const recalls = previous && newest && !final && performance.now() - previous.at < RESULT_SHOWN_MS;
+  return recalls ? `Last battle: ${resultOf(show, previous.result, previous.battle)}` : "";
+}
+
 /** @param {Show | undefined} show */
 export function draw(show) {
   if (show) say(show.trouble);
   write("status", show ? statusOf(show) : "");
-  const hasResult = show && (show.final || show.newest?.phase === "result");
-  if (hasResult) Object.assign(lastResult, { text: statusOf(show), at: performance.now() });
-  const recalls = show?.newest && !hasResult && performance.now() - lastResult.at < RESULT_SHOWN_MS;
-  write("notice", show?.notice || (recalls ? `Last battle: ${lastResult.text}` : ""));
+  const notices = show ? [show.notice, lastResultOf(show)] : [];
+  // One who cannot vote is told so all along.
+  write("notice", (show?.mayVote ? notices.find(Boolean) : notices.findLast(Boolean)) ?? "");
   element("play").hidden = !show?.screen?.needsTap;
   onTap("play", () => show?.screen?.play());
   const video = /** @type {HTMLVideoElement} */ (document.getElementById("picture"));

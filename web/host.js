@@ -3,6 +3,7 @@
 import { Ballots } from "./ballots.js";
 import { canHost } from "./client/camera.js";
 import { claimsOf } from "./client/claims.js";
+import { Edges } from "./client/edges.js";
 import { Host } from "./client/host.js";
 import { element, statusOf, write } from "./controls.js";
 import { Link } from "./link.js";
@@ -43,19 +44,53 @@ let live;
  */
 let show;
 let trouble = "";
+/**
+ * The camera before she goes live, which only she sees.
+ * @type {MediaStream | undefined}
+ */
+let preview;
+/** @type {Edges | undefined} */
+let linkCheck;
 /** @type {Promise<WakeLockSentinel | undefined> | undefined} */
 let wakeLock;
+
+async function openCamera() {
+  return navigator.mediaDevices.getUserMedia(WANTED).catch(({ name }) => {
+    trouble = name === "NotAllowedError" ? "Allow the camera and the microphone." : "No free camera and microphone.";
+    return undefined;
+  });
+}
+
+async function startPreview() {
+  const stream = await openCamera();
+  if (live || preview) return release(stream);
+  preview = stream;
+  video("mirror").srcObject = stream ?? null;
+}
+
+function endPreview() {
+  release(preview);
+  [preview, video("mirror").srcObject] = [undefined, null];
+}
+
+/** So that she learns of a bad link before she is asked for her camera. */
+function checkLink() {
+  const edges = new Edges([EDGE], link.token);
+  linkCheck = edges;
+  edges.get(`battles/${given("battle")}`).catch(({ code }) => {
+    if (linkCheck === edges) trouble = code === "unauthorized" ? link.trouble : (ENDINGS.get(code) ?? "");
+  });
+}
 
 async function goLive() {
   const chosen = seat();
   stop();
   element("live").disabled = true;
-  const stream = await navigator.mediaDevices.getUserMedia(WANTED).catch(({ name }) => {
-    trouble = name === "NotAllowedError" ? "Allow the camera and the microphone." : "No free camera and microphone.";
-  });
+  const stream = await openCamera();
   element("live").disabled = addressTrouble() !== "";
   if (!stream) return;
   if (seat() !== chosen) return release(stream);
+  endPreview();
   let token = link.token;
   const battle = given("battle");
   const host = new Host(EDGE, token, battle, stream, {
@@ -91,7 +126,9 @@ function release(stream) {
 function stop(why = "", keepsShow = false) {
   live?.host.close();
   release(live?.stream);
-  [live, trouble, video("mirror").srcObject] = [undefined, why, null];
+  endPreview();
+  linkCheck?.close();
+  [live, linkCheck, trouble] = [undefined, undefined, why];
   keepAwakeWhileLive();
   if (keepsShow) return;
   show?.retire();
@@ -113,6 +150,7 @@ async function followAddress() {
   live?.host.setToken(link.token);
   show?.update("portrait0");
   element("live").disabled = addressTrouble() !== "";
+  if (!live && !addressTrouble()) checkLink();
   const [own, chosen] = [live, seat()];
   if (!own || (await own.host.leadsTo(given("battle")))) return;
   if (live === own && seat() === chosen) stop(addressTrouble());
@@ -136,11 +174,15 @@ function draw() {
   else write("status", show?.final ? statusOf(show) : "");
   write("notice", trouble || (live ? noticeWhile(live) : ""));
   write("live", live ? "Stop" : "Go live");
+  write("look", preview ? "Camera off" : "Check my camera");
+  element("look").hidden = !!live || !isSecureContext;
+  video("mirror").className = preview ? "alone" : "";
   write("microphone", muted ? "Unmute me" : "Mute me");
   Object.assign(element("microphone"), { disabled: !live, className: muted ? "calling" : "" });
 }
 
 element("live").onclick = () => (live ? stop() : goLive());
+element("look").onclick = () => (preview ? endPreview() : startPreview());
 element("microphone").onclick = () => {
   for (const track of live?.stream.getAudioTracks() ?? []) track.enabled = !track.enabled;
 };

@@ -59,6 +59,24 @@ test("a link to another battle takes her off the air until she taps, and so does
   assert.equal(await page.textContent("#status"), "");
 });
 
+test("a bad link is named before the camera is on, and her preview goes to nobody", async () => {
+  const id = await create();
+  await visit(id, token({ exp: 1000 }));
+  await sees("This link has expired.");
+  await visit(id, token({ room: "another" }));
+  await sees("You have no seat in this battle.");
+  await visit(id);
+  let sockets = 0;
+  page.on("websocket", () => sockets++);
+  await page.tap("#look");
+  await page.waitForFunction(() => document.getElementById("mirror").currentTime > 0.5);
+  assert.deepEqual([sockets, await page.textContent("#notice")], [0, ""]);
+  await page.tap("#live");
+  await sees("You are live");
+  await page.tap("#microphone");
+  await sees("Unmute me");
+});
+
 test("an early link opens, a host of any name is told that she is hidden, and she sees the result", async () => {
   const id = await create();
   await cluster.call("PUT", `battles/${id}/hosts/zoë`, { name: "Zoë", room: "room2" });

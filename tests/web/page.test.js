@@ -4,7 +4,7 @@ import { randomUUID } from "node:crypto";
 import { after, afterEach, before, beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster, until } from "../support/cluster.js";
-import { newPage, openPhone } from "./browser.js";
+import { newPage, openPhone, suspend } from "./browser.js";
 
 const LIGHT = { media: { codec: "h264", fps: 4 }, sizes: ["portrait0", "landscape0"], result_s: 0.5 };
 const [JOIN, VOTE, RUN_ENDED, VOTES] = [16, 18, 24, 25];
@@ -306,6 +306,41 @@ test("a viewer who has been away for longer than the cuts are kept is not told t
   holds = false;
   await sees(/\d:\d\d left/);
   await cluster.call("POST", `battles/${id}/take-down`);
+});
+
+test("a viewer who has been away for long joins anew, and does not wait for the bridges", async () => {
+  const id = await cluster.create(["Ana", "Bo"], LIGHT);
+  await open(id);
+  await suspend(browser, 18_000);
+  await page.waitForFunction(() => document.querySelector("video").currentTime > 17);
+  assert.ok((await page.evaluate(() => document.querySelector("video").buffered.start(0))) > 17);
+  await cluster.call("POST", `battles/${id}/take-down`);
+});
+
+test("no vote button covers another control, even under an app's header on a small phone", async () => {
+  await page.setViewportSize({ width: 320, height: 520 });
+  const id = await cluster.create(SIX, { ...LIGHT, style: { top_percent: 20 } });
+  await open(id);
+  const { y, height } = await page.locator("nav").boundingBox();
+  assert.ok((await placeOf(0)).top >= y + height);
+  assert.ok((await placeOf(5)).bottom <= 520);
+  await cluster.call("POST", `battles/${id}/take-down`);
+});
+
+test("the winner is still named when the next battle follows at once", async () => {
+  for (const role of ["viewer", "spectator"]) {
+    const [id, next] = [
+      await cluster.create(["Ana", "Bo"], { ...LIGHT, result_s: 0 }),
+      await cluster.create(["Cy", "Di"], LIGHT),
+    ];
+    await open(id, viewer({ role }));
+    // Its final is read more slowly than the next battle.
+    await page.route(`**/battles/${id}?*`, (route) => sleep(300).then(() => route.continue()));
+    await cluster.call("POST", `battles/${id}/votes`, { id: randomUUID(), host: "host1", points: 7 });
+    await finish(id, next);
+    await page.getByText("Last battle: Bo wins with 7").waitFor({ timeout: 8000 });
+    await cluster.call("POST", `battles/${next}/take-down`);
+  }
 });
 
 test("after an outage over the end, no picture from before the result stays", async () => {
