@@ -26,10 +26,11 @@ export interface Battle {
   time_left_s: number;
   overtime?: boolean;
   forfeit?: string;
+  usage: { peak_viewers: number; viewer_s: number; bytes: number };
 }
 
 /** `sub` is the user's ID. Her renewed tokens then belong to one voter, and other viewers' limits are their own. */
-export type Claims = { role: "viewer" | "host"; room: string; sub: string };
+export type Claims = { role: "viewer" | "spectator" | "host"; room: string; sub: string };
 
 const ATTEMPTS_PER_WARNING = 40;
 const MAX_WEBHOOK_AGE_S = 300;
@@ -42,19 +43,23 @@ export class Duelcast {
     private readonly platformKey: string,
   ) {}
 
+  async call<Answer>(method: string, path: string, body?: object): Promise<Answer> {
+    return JSON.parse(String(await this.callForBytes(method, path, body)));
+  }
+
   /**
    * Every call is safe to repeat, so it outlasts an outage by going round the edges. Later calls keep the edge.
    *
    * A call that could undo another is refused until it shows the battle's ETag, which the refusal brings. An attempt
    * that was given up has an older one, and so cannot undo a later call. Await each change before you make the next.
    */
-  async call<Answer>(method: string, path: string, body?: object): Promise<Answer> {
+  async callForBytes(method: string, path: string, body?: object): Promise<Buffer> {
     const headers = new Headers({ Authorization: `Bearer ${this.platformKey}` });
     for (let attempt = 1; ; attempt++) {
       const edge = this.edge;
       // It outvotes an edge's clock that is far ahead.
       headers.set("Duelcast-Timestamp", String(Math.floor(Date.now() / 1000)));
-      const { status, text, tag } = await fetch(`${this.edges[edge]}/v1/${path}`, {
+      const { status, bytes, tag } = await fetch(`${this.edges[edge]}/v1/${path}`, {
         method,
         headers,
         body: JSON.stringify(body),
@@ -63,17 +68,17 @@ export class Duelcast {
       })
         .then(async (response) => ({
           status: response.status,
-          text: await response.text(),
+          bytes: Buffer.from(await response.arrayBuffer()),
           tag: response.headers.get("ETag"),
         }))
-        .catch((error) => ({ status: 503, text: String(error.cause ?? error), tag: null }));
-      if (status === 200) return JSON.parse(text);
+        .catch((error) => ({ status: 503, bytes: Buffer.from(String(error.cause ?? error)), tag: null }));
+      if (status === 200) return bytes;
       if (tag && (status === 412 || status === 428)) {
         headers.set("If-Match", tag);
         continue;
       }
-      if (status < 500 && status !== 429) throw new Error(`${method} ${path} failed: ${text}`);
-      if (attempt % ATTEMPTS_PER_WARNING === 0) console.error(`${method} ${path} still fails: ${text}`);
+      if (status < 500 && status !== 429) throw new Error(`${method} ${path} failed: ${bytes}`, { cause: status });
+      if (attempt % ATTEMPTS_PER_WARNING === 0) console.error(`${method} ${path} still fails: ${bytes}`);
       this.edge = (edge + 1) % this.edges.length;
       await sleep(250);
     }

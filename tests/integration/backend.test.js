@@ -1,5 +1,6 @@
 // The example back end against a real cluster.
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { cpSync } from "node:fs";
 import { createServer } from "node:http";
@@ -12,6 +13,8 @@ import WebSocket from "ws";
 import { Duelcast, signToken } from "../../examples/backend/duelcast.ts";
 import { OWN_ROOM, Viewer } from "../../web/client/index.js";
 import { binary, Cluster, until } from "../support/cluster.js";
+
+globalThis.WebSocket ??= WebSocket;
 
 /** Takes the cluster's webhooks and leaves them unanswered, for the test to pass on. */
 async function holdPosts(t) {
@@ -140,7 +143,6 @@ test("a result that comes twice, across a stage failover, starts one next round"
 });
 
 test("the audiences of both semi-finals, the losers' too, follow to the final and vote in it", async (t) => {
-  globalThis.WebSocket ??= WebSocket;
   const cluster = new Cluster();
   t.after(() => cluster.stop());
   await cluster.start("--cell-size", "1");
@@ -184,11 +186,30 @@ test("the evening goes from a lobby through overtime to a rematch that is given 
   const cluster = new Cluster();
   t.after(() => cluster.stop());
   await cluster.start();
-  const prints = startBackend(cluster, "evening.ts", { VOTING_S: "2", RESULT_S: "2" });
+  const prints = startBackend(cluster, "evening.ts", {
+    VOTING_S: "2",
+    RESULT_S: "2",
+    RECORDS: cluster.folder,
+    DUELCAST: binary,
+  });
   const [, battle, token] = await prints(/Ana hosts at .*battle=(\w+)&token=(.*)\n/);
   cluster.spawn(binary, ["host", battle, "--edge", cluster.edges[0], "--token", token]).stdout.resume();
+  const [, fan] = await prints(/A fan watches at .*token=(.*)\n/);
+  const viewer = new Viewer(cluster.edges, fan, {});
+  t.after(() => viewer.close());
+  viewer.join(battle, { focus: 0, size: 1 });
+  const [, still] = await prints(/The moderator sees (.*)\n/);
   await prints(/Overtime\n/);
   await prints(/Blue wins: Red 1000, Blue 1050\n/);
-  await prints(/Its events: banned, started, extended, overtime, banner, timed_close\n/);
+  await prints(/Its events: banned, unblanked, started, extended, overtime, banner, timed_close\n/);
+  await prints(/Its last gift counted at 20/);
   await prints(/Red wins: bo gave up\n/);
+  const [, recording] = await prints(/The recording is (.*)\n/);
+  const probe = (file, entries) =>
+    String(execFileSync("ffprobe", ["-v", "error", "-show_entries", entries, "-of", "csv=p=0", file]));
+  assert.equal(probe(still, "stream=codec_name"), "mjpeg\n");
+  assert.equal(probe(recording, "stream=codec_name"), "h264\naac\n");
+  // Both countdowns with their graces and the result take 18 s, and the rematch 3 s more.
+  assert.ok(Number(probe(recording, "format=duration")) > 19);
+  await prints(/The match had 1 viewers at its peak, [1-9]\d+ viewer-seconds and [1-9]\d+ bytes\n/);
 });
