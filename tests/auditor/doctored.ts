@@ -573,6 +573,8 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     "an extension that counts twice": each("match", ({ final }) => Object.assign(final, { added_s: 8 })),
     "a winner who gave up": each("match", ({ givenUp }) => givenUp.winners.push("host3")),
     "a call that is listed twice": each("match", ({ events }) => events.unshift("banned")),
+    "a banner that is lost": each("match", ({ events }) => events.shift()),
+    "a rematch without its host": set("match", { feedsRematch: [[], []] }),
   },
   free_votes: {
     "one vote over the limit": each("match", ({ votes }) => {

@@ -48,6 +48,7 @@ export type Battle = {
   overtime?: boolean;
   added_s?: number;
   banned_viewers?: number;
+  feeding?: string[];
   newest_index: number | null;
   hosts: {
     id: string;
@@ -119,6 +120,8 @@ type Fields = {
     final: Battle;
     events: string[];
     givenUp: Battle;
+    /** The rematch's `feeding` during the first battle's lobby, and during its result. */
+    feedsRematch: string[][];
   };
   content: Segment & { battle: string; hash: string; bytes: number };
   copy: { battle: string; layout: Layout; chained: boolean; index: number; hash: string; mixer: string };

@@ -7,7 +7,7 @@ export const matchChecks: Record<string, Check> = {
   match: {
     applies: playsMatch,
     run(history, expect) {
-      for (const { at, inLobby, votes, final, events, givenUp } of history.all("match")) {
+      for (const { at, inLobby, votes, final, events, givenUp, feedsRematch } of history.all("match")) {
         expect(same(inLobby, ["forbidden", "forbidden"]), at, { inLobby });
         expect(final.added_s === EXTENSION_S + MATCH.overtime_s, at, final);
         const counted = votes.filter(({ verdicts }) => verdicts.includes("counted"));
@@ -29,7 +29,12 @@ export const matchChecks: Record<string, Check> = {
         expect(same(final.winners, winners), at, { final, winners });
         expect(same(givenUp.winners, MATCH.teams[0].hosts), at, givenUp);
         const calls = events.filter((kind) => !kind.startsWith("clock_"));
-        expect(same(calls, ["banned", "extended", "started", "overtime", "timed_close"]), at, events);
+        expect(
+          same(calls, ["banner", "banned", "extended", "started", "overtime", "timed_close", "taken_down"]),
+          at,
+          events,
+        );
+        expect(same(feedsRematch, [[], [MATCH.hosts[0].id]]), at, { feedsRematch });
       }
     },
   },

@@ -1,10 +1,13 @@
-// Two teams go from a lobby into overtime, with a limit on free votes and a ban. One then gives the rematch up.
+// Two teams go from a lobby into overtime, with a limit on free votes, a ban and a banner. A host stays on air into the
+// rematch, which one team gives up.
+import { spawn } from "node:child_process";
+import { binary } from "../binary.ts";
 import type { Battle } from "../record.ts";
 import { hostId } from "./backend.ts";
 import { freshId, type Session, until } from "./session.ts";
 
 export const MATCH = {
-  hosts: [0, 1, 2, 3].map((number) => ({ id: hostId(number) })),
+  hosts: [0, 1, 2, 3].map((number) => ({ id: hostId(number), room: `match-${number}` })),
   teams: [
     { id: "red", hosts: [hostId(0), hostId(1)] },
     { id: "blue", hosts: [hostId(2), hostId(3)] },
@@ -26,8 +29,13 @@ export async function playMatch(session: Session) {
     session.demand(method, `battles/${battle}${path}`, body);
   const twice = (...request: Parameters<typeof call>) => Promise.all([call(...request), call(...request)]);
   const readWhen = async (id: string, holds: (read?: Battle) => unknown) => {
-    await until(async () => holds(await session.demand("GET", `battles/${id}`)), 2 * session.patienceMs, 250);
-    return (await session.demand("GET", `battles/${id}`)) as Battle;
+    let read: Battle | undefined;
+    const look = async () => {
+      read = await session.demand("GET", `battles/${id}`);
+      return holds(read);
+    };
+    await until(look, 2 * session.patienceMs, 250);
+    return read as Battle;
   };
   /** Through two edges at once. Without a `sub`, it is a gift. */
   const vote = async (host: number, sub: string, points = 1) => {
@@ -43,7 +51,15 @@ export async function playMatch(session: Session) {
   };
 
   await session.demand("PUT", `battles/${rematch}`, MATCH);
-  await twice("PUT", "", { ...MATCH, next: rematch });
+  await twice("PUT", "", { ...MATCH, result_s: 3600, next: rematch });
+  // Only the first token opens the rematch too.
+  const feeds = [{ room: MATCH.hosts[0].room }, { battle }].map((opens, number) => {
+    const token = session.token({ role: "host", sub: hostId(number), ...opens });
+    return spawn(binary, ["host", "--fleet", session.fleetPath, "--token", token, battle], { stdio: "ignore" });
+  });
+  await readWhen(battle, (read) => read?.feeding?.length === feeds.length);
+  const feedsRematch = [(await session.demand("GET", `battles/${rematch}`)).feeding];
+  await twice("PUT", "/banner", { text: "Gifts count double", seconds: 3600 });
   await twice("PUT", `/bans/${BANNED}`);
   await twice("PUT", "/extensions/glove", { seconds: EXTENSION_S });
   const inLobby = (await vote(0, "early")).verdicts;
@@ -51,9 +67,13 @@ export async function playMatch(session: Session) {
   await readWhen(battle, (read) => read?.overtime || read?.phase !== "voting");
   const taps = ["a", "b", BANNED].flatMap((sub) => Array.from({ length: 6 }, () => vote(3, sub)));
   const votes = await Promise.all([vote(0, "", 100), vote(2, "", 60), vote(3, "", 40), ...taps]);
+  await readWhen(battle, (read) => read?.phase === "result");
+  feedsRematch.push((await readWhen(rematch, (read) => read?.feeding?.length)).feeding);
+  await twice("POST", "/take-down");
   const final = await readWhen(battle, (read) => read?.phase === "ended");
   const events = (await call("GET", "/events")).events.map(({ kind }: { kind: string }) => kind);
   await session.demand("POST", `battles/${rematch}/close`, { forfeit: hostId(3) });
   const givenUp = await readWhen(rematch, (read) => read?.phase === "ended");
-  session.record.add("match", { inLobby, votes, final, events, givenUp });
+  for (const feed of feeds) feed.kill("SIGKILL");
+  session.record.add("match", { inLobby, votes, final, events, givenUp, feedsRematch });
 }
