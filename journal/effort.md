@@ -28,7 +28,20 @@ We tuned on ten layouts of seven sample clips, judged against the cameras. Bits 
 | Hosts' chunks in CAVLC | -0.48, for about a fifth less decoding | No |
 
 Later the two segments beside a keyframe were capped at 60% of a plain one. Aiming at a share of each segment's own room then cost high chains 0.6 dB. Aiming at a share of a plain segment's costs 0.1, and 0.4 at the standard effort.
-At 200 kbit/s those two can become stills where the others move.
+At 200 kbit/s those two became stills where the others moved. They had 3,370 bytes, and these are the bytes of the one after sudden noise:
+
+| Tried | Lean | Standard |
+|---|---|---|
+| Going on with the chain | 3,549 | 3,594 |
+| The same, with no limit on how fast the quantiser rises | | 3,594 |
+| A new keyframe, at the coarsest quantiser | 3,981 | 4,248 |
+| **With the hosts blurred to a quarter** | 3,165 | 3,797 |
+| Blurred to a 16th | 3,552 | 3,919 |
+| A moving mosaic of 16 pixels | 4,407 | 3,654 |
+| **Of 32** | 3,413 | 2,979 |
+| Of 64 | 2,720 | 2,242 |
+
+A chain now tries the two in bold before a still. One that was not moving skips them, so a rung that is always too thin keeps its sharper stills.
 
 Frames share their segment evenly, so at 250 ms they last 36 or 31 ms. A grid of 33 ms would have taken the segments off their boundaries. ffmpeg needs `-enc_time_base -1` to write every frame again without complaint.
 

@@ -54,7 +54,20 @@ A lag that arises and stays, and a clock that rests for as long, give the same t
 - Hanging up on a lagging sender would end that wait, but ffmpeg does not dial again.
 - A delay that the first packet already had cannot be known: a camera that was started that much later sends the same bytes at the same times.
 
+That was too quick a verdict on the clock. While sound flows, its samples prove how much time has passed, whatever the timestamps say. `Slip` adds up what they have left out.
+A rest of 20 s and a drift of 0.5% now cost under 0.1 s, where they cost 20 s and 1 s, and a lag of 4 s under either keeps its age. These lost on paper:
+
+- Taking the longer of each step and each packet's length. Jitter would then wear a real lag away, so the sum is signed.
+- Adding the slip to the frames' timestamps. If only the sound's have slipped, frames would pass for new. A frame now counts as at least as far behind as the sound.
+- Asking the transport, by RTMP's ping or SRT's send times. That shows an empty path, but not an empty encoder.
+
+A sender that stops its sound with its clock, or whose sound card's crystal is slow, still looks like a lag.
+
 With the decoder's replacement taken out, `srt-slow-refresh-airs-the-break.mjs` shows 5 s of the break.
+
+## Memory
+
+Decoded frames were bounded at 256, which is 14 GB of 4K in 10-bit 4:4:4. They are now bounded at 512 MB too. Dropping the oldest would drop just those that are due, so a full queue loses the frame that leaves the shortest gap.
 
 ## Channels
 

@@ -20,3 +20,17 @@ A seat that changes hands takes no vote for 1.5 s.
 ## One link for an evening
 
 A room's battles lie in any shards, so a look-up by room needs a directory or a question to them all. Results keep `next`, so the page follows that chain, with no change to the server. It cannot find a battle that no `next` names.
+
+## A review of the styles
+
+A model that had not written them tried 28 odd styles in six layouts each, and looked at pictures and screenshots. Nothing crashed, and each refusal named its cause. These were mended:
+
+- Bridges and the plain panel showed hosts in place of teams, and logarithmic bars. So a bar could fall when the cards came back.
+- A long word for `muted` pushed out the host's name, and the gold crown vanished on a light background.
+- With `top_percent` 20 at 320x520, vote buttons lay over "Unmute", so a tap there was a vote.
+- With `result_s` 0, the player could move on before it had read the winners, and spectators never saw them.
+
+## Back from the background
+
+After 110 s with the browser stopped, six hosts' picture took 6.1 s on a busy machine, since the player took 440 bridges and passed over them. Joining anew takes 0.7 s. Each is one run.
+The client's own runs stay gapless. Only the player skips, once its first bridge is 15 s old.
