@@ -1,5 +1,7 @@
 #include "load/sizing.h"
 
+#include <fmt/format.h>
+
 #include "load/ocean.h"
 #include "load/plan.h"
 #include "load/random.h"
@@ -12,14 +14,14 @@ constexpr double kMostConnections = 14'000;
 constexpr double kMostEdgeBitsPerS = 400e6;
 // A viewer holds two sockets while it looks for another edge, and a process may have 20,000.
 constexpr double kMostPartConnections = 8'000;
-// In cores, for a client and for each of its actions a second.
-constexpr double kEdgeClientCores = 46e-6;
+// In cores, for each of a client's segments or chunks a second, and for each of its actions.
+constexpr double kEdgeSegmentCores = 23e-6;
 constexpr double kEdgeActionCores = 23e-6;
-constexpr double kPartClientCores = 30e-6;
+constexpr double kPartSegmentCores = 15e-6;
 constexpr double kPartActionCores = 27e-6;
 // A part needs the rest when all its viewers move at once.
 constexpr double kBusiestPart = 0.45;
-// How busy the other edges may be with all the work of slow ones.
+// How busy the other edges may be with all the work of those that a fault takes.
 constexpr double kBusiestHelper = 0.7;
 // What one process carries with ease.
 constexpr double kEasyConnections = 4'000;
@@ -133,8 +135,9 @@ Sizing size_one_region(const Scenario& scenario, size_t cores) {
   const double bits_per_s = demand.viewers * demand.mean_bits_per_s;
   const double feed_bits_per_s = demand.hosts * scenario.media.rung_bits_per_s.back();
   const double left = scenario.loses_a_zone() ? 1 - 1.0 / kLocalZones : by_machine ? 1 - 1 / machines : 1;
-  const double busy = connections * kEdgeClientCores + demand.actions_per_s * kEdgeActionCores;
-  const double helpers = faults_on(scenario, Role::edge, Event::Kind::slow) > 0 ? busy / kBusiestHelper : 0;
+  const double segments_per_s = connections / to_seconds(scenario.media.segment());
+  const double busy = segments_per_s * kEdgeSegmentCores + demand.actions_per_s * kEdgeActionCores;
+  const double helpers = faults_on(scenario, Role::edge) > 0 ? busy / kBusiestHelper : 0;
   const double full =
       std::max({connections / kMostConnections, bits_per_s / kMostEdgeBitsPerS, helpers}) / left;
   const double easy =
@@ -153,7 +156,7 @@ Sizing size_one_region(const Scenario& scenario, size_t cores) {
   shape.tally_cells = count(1, demand.actions_per_s / kEasyVotesPerS, cores / 8.0);
   shape.cell_size = cell_size(scenario);
   const double carrying = scenario.has_phones() ? bits_per_s / kEasyPhoneBitsPerS : 0;
-  const double playing = connections * kPartClientCores + demand.actions_per_s * kPartActionCores;
+  const double playing = segments_per_s * kPartSegmentCores + demand.actions_per_s * kPartActionCores;
   sizing.parts =
       count(std::max(connections / kMostPartConnections, std::min(playing / kBusiestPart, 1.0 * cores)),
             std::max(easy, carrying) + feed_bits_per_s / kMostEdgeBitsPerS / 2, cores / 3.0);
