@@ -121,3 +121,12 @@ Two questions need real links and real steal, but not the top battle, so they go
 
 4. Does a machine that loses half its cores now get lighter by handing on, with no promise broken?
 5. Does `peak-machines.toml` pass with TLS and full bitrates, with every viewer across the network and links half full?
+
+dfaf50a6, for 11 core-hours. Both failed.
+
+**4. No.** One machine of 14 lost 5.3 of its 8 cores from start to end, at scale 0.05. Its edges handed on 95% of their viewers, but playing them and the ferries' bytes took 2 of the 2.7 cores that were left.
+The generator fell 5 s behind there, and `gapless` broke 163,460 times. Sending a segment once saved only a fifth of the bytes, since those viewers were spread over about 50 ferries.
+So we built the option that we had avoided: a viewer that dials another machine **travels** to that edge's part, with its client, its witness and the rest of its schedule. It took about 350 lines, as both ends are the same build and share a clock.
+
+**5. No.** Joins took 2.6 s, and `bitrate` broke 116 times. Links carried 1.0 Gbit/s on average, but one carried 1.9 and at times 2.7, and all those violations were on its edges.
+We had left `edge_mbit_per_s` at its default, so nothing told the directions that four edges share 2 Gbit/s.

@@ -8,6 +8,7 @@
 
 #include "base/files.h"
 #include "fleet/local_cluster.h"
+#include "load/part_record.h"
 #include "scenarios.h"
 
 namespace duelcast::load {
@@ -332,8 +333,8 @@ TEST_F(FleetRun, ViewersWhomTheirMachineTurnsAwayLeaveIt) {
     votes = {per_s = 50}
     event = [{kind = "join", at_s = 0, count = 3500, over_s = 3}])";
   const json::value report = rehearse("--machines 5 --edges 2 --set edge_viewers=1400 --watch-packets");
-  EXPECT_GT(report.at("across_network_share").to_number<double>(), 0);
-  // They go by ferry. Dialling themselves, those 700 would show as 2,800 packets. A few other clients do
+  EXPECT_GT(report.at("incidents").at(kWelcomes).to_number<int>(), 400);
+  // They go on there. Dialling themselves, those 700 would show as 2,800 packets. A few other clients do
   // dial.
   const test::Ran dials = in_folder(
       R"(zcat m*-out/seconds.jsonl.gz | tr , '\n' | awk -F: '/ link /{seen = 1} /client syn/{sum += $NF} )"

@@ -7,6 +7,7 @@
 
 #include "contracts/placement/homes.h"
 #include "fleet/fleet_plan.h"
+#include "load/agenda.h"
 #include "load/roster.h"
 #include "load/tastes.h"
 #include "scenarios.h"
@@ -243,6 +244,54 @@ TEST(Tastes, ASwitchAlwaysChangesTheLayoutAndReachesAllOfThem) {
   EXPECT_EQ(scattered.size(), 295);
   EXPECT_NEAR(resized, 1000, 120);
   EXPECT_EQ(tastes.for_switch({.kind = Kind::switch_to_leader}, current, 2), (Layout{pair_focus(0, 1), 2}));
+}
+
+// Viewers go back and forth between two parts, while others take their slots.
+TEST(Agenda, AViewersActionsGoWithIt) {
+  const Scenario scenario = scenario_of(R"(
+    duration_s = 10
+    battles = {count = 20}
+    viewers = {count = 300, stay_s = 5, switches_per_s = 100}
+    votes = {per_s = 300})");
+  const Setting setting(scenario, 4, 2);
+  // What each viewer did, both by their draws. A leave is told by its time.
+  const auto play = [&](double travel_share) {
+    std::map<uint64_t, std::vector<uint64_t>> done;
+    std::array schedules{Schedule(scenario, {setting.territory, 0}),
+                         Schedule(scenario, {setting.territory, 1})};
+    std::array agendas{Agenda(schedules[0]), Agenda(schedules[1])};
+    std::array<std::map<Slot, uint64_t>, 2> seated;
+    for (const int part : {0, 1}) {
+      for (const Action& arrival : schedules[part].starting_viewers())
+        seated[part][arrival.slot] = arrival.draw;
+      agendas[part].read_ahead(true);
+    }
+    Random random(1);
+    for (Duration now{}; now <= scenario.duration; now += 100ms) {
+      for (const int part : {0, 1}) {
+        while (const std::optional<Action> action = agendas[part].next(now)) {
+          EXPECT_GT(action->at, now - 100ms);
+          if (action->kind == Kind::arrive || action->kind == Kind::leave) {
+            if (const auto left = seated[part].extract(action->slot))
+              done[left.mapped()].push_back(action->at.count());
+            if (action->kind == Kind::arrive) seated[part][action->slot] = action->draw;
+          } else if (action->kind != Kind::close) {
+            done[seated[part].at(action->slot)].push_back(action->draw);
+          }
+        }
+      }
+      for (const int part : {0, 1}) {
+        std::erase_if(seated[part], [&](const auto& viewer) {
+          if (!random.chance(travel_share)) return false;
+          seated[1 - part][agendas[1 - part].adopt(agendas[part].withdraw(viewer.first))] = viewer.second;
+          return true;
+        });
+      }
+    }
+    return done;
+  };
+  EXPECT_GT(play(0).size(), 600);
+  EXPECT_EQ(play(0.1), play(0));
 }
 
 }  // namespace

@@ -41,6 +41,9 @@ class Meter {
     prefetch(levels_.data(), levels_.size() * sizeof(Level));
   }
 
+  // See Luggage.
+  void carry(auto& luggage) { luggage(recent_, levels_, aged_); }
+
  private:
   struct Entry {
     Time at;

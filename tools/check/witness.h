@@ -67,6 +67,17 @@ class Witness final : public client::ViewerListener {
   }
   void on_connection_lost(Time now, const Error& error) override;
 
+  // See Luggage. It must have joined, and have no path.
+  void carry(auto& luggage) {
+    luggage(battle_, media_, link_, meter_, player_, connection_, former_, second_heard_, timely_, stalls_,
+            joining_, last_index_, chain_, switching_, answered_, last_segment_, last_picture_, last_live_,
+            resumed_, on_time_at_, countdown_ends_, last_wait_, voter_, age_, least_age_, read_at_, unread_,
+            rate_, metered_rate_, unmetered_bytes_, round_trip_ms_, newest_tap_, sides_, layout_,
+            top_rung_asked_, last_vote_timely_, screen_behind_, impaired_, bridging_, awaits_final_,
+            saw_last_);
+    battle_record_ = &recorder_.record().battles[battle_];
+  }
+
  private:
   struct Connection {
     client::EdgeNumber edge = 0;

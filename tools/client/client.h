@@ -61,6 +61,15 @@ class Client {
   // The edge in use, or the last one tried.
   EdgeNumber edge() const { return edge_; }
 
+  // See Luggage. It must not be connected. Its attempts begin again where it is unpacked.
+  void carry(auto& luggage) {
+    luggage(rota_, sockets_, heard_, patient_until_, second_kept_until_, stall_ended_, terms_, edge_,
+            first_slot_, state_, stalled_);
+    for (Slot slot = 0; slot < kSlots && luggage.unpacks(); ++slot) {
+      if (sockets_[slot].step == Step::opening) transport_.connect(slot, sockets_[slot].edge);
+    }
+  }
+
  protected:
   Client(Transport& transport, Edges edges, uint64_t seed);
 

@@ -40,6 +40,9 @@ class OpenVotes {
   Time next_send() const;
   void prefetch() const { __builtin_prefetch(entries_.data()); }
 
+  // See Luggage.
+  void carry(auto& luggage) { luggage(entries_, next_tag_); }
+
  private:
   std::vector<Entry> entries_;
   uint16_t next_tag_ = 0;

@@ -44,6 +44,11 @@ class Rota {
   void forget_failures();
   void forget_path() { handshake_.reset(); }
 
+  // See Luggage.
+  void carry(auto& luggage) {
+    luggage(edges_, round_, seed_, due_, steady_due_, rest_, turn_, handshake_, attempts_, draws_);
+  }
+
  private:
   void wait(Time now, Duration usual, Duration least);
   Duration jittered(Duration longest);

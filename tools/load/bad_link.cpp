@@ -63,10 +63,14 @@ void BadLink::on_alarm(Time now) {
 }
 
 void BadLink::apply(Time now) {
-  socket_.set_silent(dropped());
-  socket_.set_reading(!stalled_);
   viewer_.set_stalled(now, stalled_ || dropped());
   witness_.set_stalled(now, stalled_ || dropped());
+  steer_socket();
+}
+
+void BadLink::steer_socket() {
+  socket_.set_silent(dropped());
+  socket_.set_reading(!stalled_);
   alarm_.set(std::min(stall_turn_, back_at_));
 }
 

@@ -23,10 +23,18 @@ class BadLink {
   // A slow viewer asks for one rung less for every 2 s that it is behind or was bridged in this run.
   void forget_steps() { steps_down_ = bridges_ = 0; }
 
+  // See Luggage.
+  void carry(auto& luggage) {
+    luggage(stall_phase_, stall_turn_, back_at_, slow_bytes_per_s_, steps_down_, bridges_, begun_, stalled_);
+    if (begun_) socket_.limit_reading(slow_bytes_per_s_);
+    steer_socket();
+  }
+
  private:
   void on_alarm(Time now);
   void step_down(Time now);
   void apply(Time now);
+  void steer_socket();
 
   Context& context_;
   client::WebSocket& socket_;

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <ctime>
-#include <deque>
 
 #include "check/footage.h"
 #include "check/packing.h"
@@ -27,7 +26,6 @@ constexpr Duration kReviewEvery = 20ms;
 constexpr Duration kLongestTurn = 2ms;
 // The setup takes this long at least, which spreads the viewers' send phases evenly.
 constexpr Duration kShortestRamp = 1s;
-constexpr size_t kActionsAhead = 1'000'000;
 constexpr size_t kJoinsAtOnce = 500;
 constexpr size_t kBattlesAtOnce = 100;
 constexpr Duration kSetupPatience = 30s;
@@ -100,6 +98,7 @@ class Part {
         notices_(options.notices),
         random_(key_, options.share.part) {
     if (scenario.has_regions()) recorder_.record().regions = regions_of(scenario, context_.plan, options.ids);
+    if (!options.roads.empty()) pool_.open_roads(agenda_, options.roads, options.share.part);
     platform_.has_ferry = !options.docks.empty();
     platform_.on_create = [this](const BattleId& id, const BattleSpec& spec) {
       recorder_.create(id, spec, steady_now());
@@ -116,7 +115,7 @@ class Part {
   }
 
   PartRecord play() {
-    read_ahead();
+    agenda_.read_ahead(!options_.roads.empty());
     if (context_.scenario.media.codec == CodecKind::h264) check::Footage::of(context_.scenario.media);
     const Time began = steady_now();
     renew_board(began);
@@ -143,7 +142,7 @@ class Part {
     boost::asio::steady_timer timer(io_);
     const std::function<void(boost::system::error_code)> turn = [&](boost::system::error_code) {
       const Time now = steady_now();
-      if (now >= board_.alive.load() + kReviewEvery) renew_board(now);
+      if (now >= renewed_ + kReviewEvery) renew_board(now);
       if (step(now)) return io_.stop();
       timer.expires_after(now + every - client::steady_now());
       timer.async_wait(turn);
@@ -161,7 +160,8 @@ class Part {
 
   void renew_board(Time now) {
     platform_.stay_on_machine(over_loopback_ && !board_.own_edges_failed);
-    board_.alive = now;
+    renewed_ = now;
+    board_.alive = std::chrono::steady_clock::now();
     board_.lacked_descriptors = network_.lacked_descriptors();
     board_.cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
     board_.pictures = recorder_.record().segments_received - recorder_.record().bridges_received;
@@ -203,28 +203,11 @@ class Part {
     if (!arrivals.empty()) seat_viewers(arrivals);
   }
 
-  // Passing over the other parts' million taps would otherwise fall in the busiest second.
-  void read_ahead() {
-    while (ahead_.size() < kActionsAhead) {
-      const std::optional<Action> action = schedule_.next(Duration::max());
-      if (!action) return;
-      ahead_.push_back(*action);
-    }
-  }
-
-  std::optional<Action> next_action(Duration until) {
-    if (ahead_.empty()) return schedule_.next(until);
-    if (ahead_.front().at > until) return std::nullopt;
-    const Action action = ahead_.front();
-    ahead_.pop_front();
-    return action;
-  }
-
   // Says whether more may be due.
   bool perform_some(Duration until) {
     std::array<Action, 8> room;
     size_t count = 0;
-    for (std::optional<Action> action; count < room.size() && (action = next_action(until));)
+    for (std::optional<Action> action; count < room.size() && (action = agenda_.next(until));)
       room[count++] = *action;
     pool_.expect({room.data(), count});
     for (const Action& action : std::span(room).first(count)) perform(steady_now(), action);
@@ -362,7 +345,8 @@ class Part {
   void prune_record() {
     auto& battles = recorder_.record().battles;
     for (BattleNumber number = 0; number < context_.plan.size(); ++number) {
-      if (!options_.share.territory.unshared(context_.plan[number].rank)) continue;
+      const Rank rank = context_.plan[number].rank;
+      if (!options_.share.territory.unshared(rank) || pool_.has_shared(rank)) continue;
       const auto battle = battles.find(platform_.id(number));
       if (battle != battles.end()) check::prune_unshared(battle->second);
     }
@@ -374,7 +358,7 @@ class Part {
   uint64_t key_;
   Schedule schedule_;
   std::vector<Action> arrivals_ = schedule_.starting_viewers();
-  std::deque<Action> ahead_;
+  Agenda agenda_{schedule_};
   boost::asio::io_context io_{1};
   client::Network network_;
   Ferry ferry_{network_, options_.docks};
@@ -387,6 +371,7 @@ class Part {
   ViewerPool pool_;
   NoticeReader notices_;
   Time next_notices_;
+  Time renewed_;
   Random random_;
   bool over_loopback_ = plays_its_own_machine();
 };
@@ -395,6 +380,10 @@ class Part {
 
 PartRecord play_part(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options,
                      PartBoard& board) {
+  if (!options.roads.empty()) {
+    const auto wall = std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
+    client::shift_steady_clock(Time(wall + options.clock_offset) - steady_now());
+  }
   return Part(scenario, fleet, options, board).play();
 }
 

@@ -24,6 +24,8 @@ struct PartOptions {
   Duration clock_offset{};
   // See Ferry.
   std::vector<std::string> docks;
+  // See Roads. Empty if viewers stay in their parts.
+  std::vector<boost::asio::ip::tcp::endpoint> roads;
 };
 
 // What a part and the process that started it tell each other. A part is prepared once the viewers of all
@@ -35,7 +37,7 @@ struct PartBoard {
   // Faults have taken all the edges of the part's machine.
   std::atomic<bool> own_edges_failed = false;
   // The part renews these several times a second. Pictures are the segments received, bridges aside.
-  std::atomic<Time> alive = client::steady_now();
+  std::atomic<std::chrono::steady_clock::time_point> alive = std::chrono::steady_clock::now();
   std::atomic<double> cpu_s = 0;
   std::atomic<uint64_t> pictures = 0;
   std::atomic<bool> lacked_descriptors = false;

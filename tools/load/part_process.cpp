@@ -61,7 +61,7 @@ Progress PartProcess::progress(Duration patience) {
   if (WIFSIGNALED(status))
     throw std::runtime_error(fmt::format("part {} died of signal {}", number_, WTERMSIG(status)));
   if (status != 0) throw std::runtime_error(record());
-  if (pid_ != 0 && client::steady_now() > board_->alive.load() + patience)
+  if (pid_ != 0 && std::chrono::steady_clock::now() > board_->alive.load() + patience)
     throw std::runtime_error(fmt::format("part {} hangs", number_));
   return pid_ == 0 ? Progress::finished : board_->progress.load();
 }

@@ -26,6 +26,8 @@ struct RunIdentity {
 };
 
 inline constexpr const char* kHeldTaps = "taps held until there was a run";
+inline constexpr const char* kDepartures = "viewers who went to another part";
+inline constexpr const char* kWelcomes = "viewers who came from another part";
 
 struct PartRecord {
   RunIdentity run;

@@ -53,6 +53,11 @@ class Platform {
   void set_lost(Region region, bool lost);
   Region serving(Region region) const;
 
+  // Another part has seen that it exists.
+  void note_created(BattleNumber battle) {
+    if (!owns(battle)) created_[battle] = true;
+  }
+
   // A request with the platform's key, for the battle's address and then `rest`.
   client::HttpRequest request(std::string method, BattleNumber battle, std::string_view rest = {}) const;
   const std::string& key() const { return fleet_.secrets.keys.platform.front(); }

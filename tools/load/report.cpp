@@ -147,6 +147,7 @@ class Reporter {
                       "spoils every check of time",
                       p99(all_.lateness)));
     }
+    require_travellers();
     add_service_bar();
     require_samples();
     add_auto_share();
@@ -167,6 +168,12 @@ class Reporter {
     report_[key] = std::isfinite(value) ? json::value(value) : json::value();
     limits_[key] = limit;
     if (!(value <= limit)) failures_.push_back(fmt::format("{} is {:.4g}, over {}", key, 1.0 * value, limit));
+  }
+
+  void require_travellers() {
+    auto incidents = all_.incidents;
+    if (const auto lost = incidents[kDepartures] - incidents[kWelcomes])
+      failures_.push_back(fmt::format("the generator lost {} viewers between its parts", lost));
   }
 
   void add_excess(std::string_view key, const check::Excess& worst) {

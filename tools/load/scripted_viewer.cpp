@@ -25,10 +25,11 @@ ScriptedViewer::ScriptedViewer(ViewerPool& pool, const Action& arrival)
       socket_(context_.network, "/v1/watch",
               context_.platform.viewer_token(context_.plan[arrival.battle].rank, arrival.draw)),
       witness_(context_.recorder),
-      viewer_(socket_, context_.platform.all_edges(region_), random_.next(), *this, &witness_),
+      viewer_(*this, context_.platform.all_edges(region_), random_.next(), *this, &witness_),
       alarm_(context_.network, [this](Time now) { on_alarm(now); }),
       battle_(arrival.battle),
-      layout_(pool.tastes_.for_join(context_.plan[battle_].hosts, random_)) {
+      layout_(pool.tastes_.for_join(context_.plan[battle_].hosts, random_)),
+      arrival_(arrival) {
   const Scenario& scenario = context_.scenario;
   socket_.drive(viewer_, this);
   viewer_.set_vote_timeout(scenario.votes.timeout);
@@ -48,6 +49,46 @@ ScriptedViewer::ScriptedViewer(ViewerPool& pool, const Action& arrival)
   }
   // A bad link needs the kernel's buffers.
   if (!link_) socket_.use_carrier();
+}
+
+// One that is moving to another battle is awaited here.
+bool ScriptedViewer::can_travel() const {
+  return !viewer_.connected() && state_ != State::moving && !dropped();
+}
+
+void ScriptedViewer::connect(client::Slot slot, client::EdgeNumber edge) {
+  if (journey_ || !can_travel() || !pool_.book(weak_from_this(), edge))
+    return transport().connect(slot, edge);
+  journey_ = {slot, edge};
+}
+
+void ScriptedViewer::disconnect(client::Slot slot) {
+  if (journey_ && journey_->first == slot) return journey_.reset();
+  transport().disconnect(slot);
+}
+
+// An earlier attempt may have opened since it booked.
+std::optional<client::EdgeNumber> ScriptedViewer::set_out() {
+  const auto journey = std::exchange(journey_, {});
+  if (!journey) return std::nullopt;
+  if (can_travel()) return journey->second;
+  transport().connect(journey->first, journey->second);
+  return std::nullopt;
+}
+
+void ScriptedViewer::carry(client::Luggage& luggage) {
+  bool has_link = link_ != nullptr;
+  luggage(random_, wish_, move_on_at_, widen_at_, battle_, layout_, state_, served_, index_, had_picture_,
+          held_, tapped_, lost_, has_link, witness_);
+  if (has_link) luggage(link());
+  luggage(viewer_);
+  // It counts as seated where it began.
+  if (!luggage.unpacks() && !served_ && !is_guest_) ++pool_.served_;
+  if (!luggage.unpacks()) return;
+  is_guest_ = true;
+  for (Action& action : held_) action.slot = arrival_.slot;
+  context_.platform.note_created(battle_);
+  alarm_.set_by(std::min(widen_at_, move_on_at_));
 }
 
 BadLink& ScriptedViewer::link() {
@@ -217,7 +258,7 @@ void ScriptedViewer::on_vote_answered(Time now, const client::Cast& cast, VoteAn
 }
 
 void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
-  if (!std::exchange(served_, true)) ++pool_.served_;
+  if (!std::exchange(served_, true) && !is_guest_) ++pool_.served_;
   if (context_.far_edges[viewer_.edge()]) ++context_.record.segments_across;
   if (witness_.sides().abroad()) note_watched_abroad(segment);
   if (state_ == State::moving) return;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/luggage.h"
 #include "load/bad_link.h"
 #include "load/detour.h"
 #include "load/viewer_pool.h"
@@ -8,6 +9,7 @@ namespace duelcast::load {
 
 // A viewer who follows one rank from battle to battle, on one connection.
 class ScriptedViewer final : public client::ViewerListener,
+                             private client::Transport,
                              private Prefetching,
                              public std::enable_shared_from_this<ScriptedViewer> {
  public:
@@ -32,8 +34,22 @@ class ScriptedViewer final : public client::ViewerListener,
   std::optional<ViewerPool::Seen> newest() const;
   void load_ahead(int step) const { socket_.load_ahead(step); }
 
+  // The action that made it, with the slot that it has now.
+  const Action& arrival() const { return arrival_; }
+  // After it has booked: the edge to whose part it goes, unless it stays after all.
+  std::optional<client::EdgeNumber> set_out();
+  void carry(client::Luggage& luggage);
+
  private:
   enum class State : uint8_t { arriving, voting, awaiting_final, moving, finished };
+
+  void connect(client::Slot slot, client::EdgeNumber edge) override;
+  void send(client::Slot slot, std::string_view message) override { transport().send(slot, message); }
+  void disconnect(client::Slot slot) override;
+  std::optional<client::EdgeNumber> edge_at(const std::string& url) override {
+    return transport().edge_at(url);
+  }
+  client::Transport& transport() { return socket_; }
 
   void on_segment(Time now, const client::Arrival& segment) override;
   void on_run_ended(Time now, Code code, std::optional<BattleId> next) override;
@@ -48,6 +64,7 @@ class ScriptedViewer final : public client::ViewerListener,
     if (reach == Reach::near) viewer_.prefetch_votes();
   }
 
+  bool can_travel() const;
   BadLink& link();
   bool dropped() const { return link_ && link_->dropped(); }
   // Tells the phone's link of the bitrate, and gives the layout as the protocol names it.
@@ -94,6 +111,9 @@ class ScriptedViewer final : public client::ViewerListener,
   // The edge in use at each recent tap, by the tap's scheduled time.
   std::vector<std::pair<Time, Outlet>> tapped_;
   std::optional<std::pair<uint16_t, uint64_t>> lost_;
+  Action arrival_;
+  bool is_guest_ = false;
+  std::optional<std::pair<client::Slot, client::EdgeNumber>> journey_;
 };
 
 }  // namespace duelcast::load

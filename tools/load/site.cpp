@@ -117,7 +117,8 @@ void Site::take(const order::StartParts& order, Answer& /*answer*/) {
                                     .ca = options_.ca,
                                     .notices = notices(),
                                     .clock_offset = clock_offset_,
-                                    .docks = far_docks},
+                                    .docks = far_docks,
+                                    .roads = roads(roster)},
                         options_.folder);
   }
   if (ocean_) ocean_->start();
@@ -142,6 +143,24 @@ std::vector<std::string> Site::docks() const {
     urls.push_back(fmt::format("http://{}", fmt::streamed(dock)));
   }
   return urls;
+}
+
+// A player has no address in the fleet file. So nobody goes to its parts, and they listen nowhere.
+std::vector<boost::asio::ip::tcp::endpoint> Site::roads(const std::vector<std::string>& roster) const {
+  if (options_.local() || options_.roster.across || scenario_.has_hiccups() || scenario_.has_phones())
+    return {};
+  std::vector<boost::asio::ip::tcp::endpoint> parts;
+  std::map<std::string, uint16_t> ports_taken;
+  for (const NodeEntry& node : options_.fleet.nodes) {
+    if (node.member.role != Role::edge) continue;
+    if (roster[parts.size()] != node.machine) {
+      parts.emplace_back();
+      continue;
+    }
+    parts.emplace_back(boost::asio::ip::make_address(node.address),
+                       options_.port + 2 + ports_taken[node.address]++);
+  }
+  return parts;
 }
 
 // No phone waits for an edge's processor. So on a machine that is short of CPU, the parts go first.

@@ -65,6 +65,7 @@ class Site {
   // Leaves the process with one thread, and no child.
   void clear();
   std::vector<std::string> docks() const;
+  std::vector<boost::asio::ip::tcp::endpoint> roads(const std::vector<std::string>& roster) const;
   void lower_edges();
   void note_dead_nodes(Answer& answer);
   Reading parts_totals();

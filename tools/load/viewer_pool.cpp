@@ -3,6 +3,11 @@
 #include "load/scripted_viewer.h"
 
 namespace duelcast::load {
+namespace {
+
+constexpr Duration kLongestJourney = 1s;
+
+}  // namespace
 
 ViewerPool::ViewerPool(Context& context, Share share, uint64_t key)
     : context_(context),
@@ -93,6 +98,51 @@ void ViewerPool::send_duplicates(Time now) {
       bulk_.send(duplicate.parcel);
   }
   if (!duplicates_.empty()) duplicate_alarm_.set(duplicates_.front().due);
+}
+
+void ViewerPool::open_roads(Agenda& agenda, const std::vector<Roads::Endpoint>& parts,
+                            client::EdgeNumber own) {
+  agenda_ = &agenda;
+  roads_.emplace(context_.network.io(), parts, own, [this](std::string_view packed) { welcome(packed); });
+}
+
+// Other parts may finish as soon as the schedule has.
+bool ViewerPool::book(std::weak_ptr<ScriptedViewer> viewer, client::EdgeNumber edge) {
+  if (!roads_ || !roads_->lead_to(edge) || !agenda_->can_withdraw() ||
+      context_.elapsed(client::steady_now()) + kLongestJourney >= context_.scenario.duration)
+    return false;
+  booked_.push_back(std::move(viewer));
+  departure_.set_by(Time());
+  return true;
+}
+
+void ViewerPool::send_off() {
+  for (const auto& booked : std::exchange(booked_, {})) {
+    const auto viewer = booked.lock();
+    const auto edge = viewer ? viewer->set_out() : std::nullopt;
+    if (!edge) continue;
+    Action arrival = viewer->arrival();
+    std::vector<Action> actions = agenda_->withdraw(arrival.slot);
+    std::string packed;
+    client::Luggage luggage(packed);
+    luggage(arrival, actions, *viewer);
+    roads_->send(*edge, packed);
+    viewers_.erase(arrival.slot);
+    travelled_.insert(context_.plan[arrival.battle].rank);
+    context_.note(kDepartures);
+  }
+}
+
+void ViewerPool::welcome(std::string_view packed) {
+  wire::Reader reader(packed);
+  client::Luggage luggage(reader);
+  Action arrival;
+  std::vector<Action> actions;
+  luggage(arrival, actions);
+  arrival.slot = agenda_->adopt(actions);
+  luggage(*(viewers_[arrival.slot] = std::make_shared<ScriptedViewer>(*this, arrival)));
+  travelled_.insert(context_.plan[arrival.battle].rank);
+  context_.note(kWelcomes);
 }
 
 void ViewerPool::wind_down(Time now, bool overdue) {

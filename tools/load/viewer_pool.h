@@ -1,8 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
+#include "load/agenda.h"
 #include "load/context.h"
+#include "load/roads.h"
 
 namespace duelcast::load {
 
@@ -28,6 +31,11 @@ class ViewerPool {
   // After the last close. Viewers on bad links leave at once, and with `overdue` so do the others.
   void wind_down(Time now, bool overdue);
 
+  // From now on viewers travel. The arguments are as for Roads.
+  void open_roads(Agenda& agenda, const std::vector<Roads::Endpoint>& parts, client::EdgeNumber own);
+  // Whether a viewer of the rank has come or gone that way.
+  bool has_shared(Rank rank) const { return travelled_.contains(rank); }
+
   // How many have ever had a first segment.
   size_t served() const { return served_; }
   bool idle() const;
@@ -49,6 +57,10 @@ class ViewerPool {
   // Sends it once more later, if the scenario draws it so.
   void answered(Time now, BulkVoter::Parcel parcel, VoteAnswer answer, std::weak_ptr<ScriptedViewer> voter);
   void send_duplicates(Time now);
+  // False if the viewer must dial that edge from here.
+  bool book(std::weak_ptr<ScriptedViewer> viewer, client::EdgeNumber edge);
+  void send_off();
+  void welcome(std::string_view packed);
   bool goes_elsewhere() { return random_.chance(context_.scenario.votes.elsewhere_share); }
 
   Context& context_;
@@ -65,6 +77,11 @@ class ViewerPool {
   absl::flat_hash_map<BattleNumber, VoteId> last_free_ids_;
   Duration last_free_at_{};
   size_t served_ = 0;
+  Agenda* agenda_ = nullptr;
+  std::optional<Roads> roads_;
+  std::vector<std::weak_ptr<ScriptedViewer>> booked_;
+  client::Alarm departure_{context_.network, [this](Time) { send_off(); }, client::Alarm::at_once};
+  std::set<Rank> travelled_;
 };
 
 }  // namespace duelcast::load

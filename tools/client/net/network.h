@@ -26,6 +26,8 @@ class WebSocket;
 
 // It counts the time that the machine sleeps, as the countdown must.
 Time steady_now();
+// So that several machines' clocks agree. Call it before the process has threads or keeps any time.
+void shift_steady_clock(Duration by);
 inline WallMs wall_now() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 
 // Rings once for each setting, after the input that was waiting by then has been read.
