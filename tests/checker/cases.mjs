@@ -163,6 +163,32 @@ const behind = (proxy) => ({
   faults: random({ kinds: PLAIN, extra: ["links"] }),
 });
 
+// Three regions, of which one has that fault. Every battle has viewers and hosts in all.
+const inRegions = (kind, d) => {
+  const outage = Number(process.env.OUTAGE_S ?? d.pick([8, 20, 45]));
+  return {
+    cluster: {
+      settings: { log_snapshot_bytes: 65536 },
+      regions: ["eu", "us", "asia"],
+      machines: 9,
+      size: 3,
+      stages: 3,
+    },
+    seconds: outage + 35,
+    chains: [18, 9, 6, 3, 3, 0].map((viewers) => ({ viewers, votesPerS: 20, voting: [3, 14] })),
+    faults: async ({ cluster, dice }) => {
+      await sleep(dice.int(10000, 16000));
+      const region = dice.pick(cluster.regions),
+        nodes = cluster.nodes.filter((node) => node.region === region),
+        heal = await cluster.fail(kind, nodes, { region, whole: true });
+      await sleep(outage * 1000);
+      const span = await heal();
+      for (const node of nodes) await until(() => cluster.ready(node), 30000);
+      span.ready = now();
+    },
+  };
+};
+
 export const CASES = {
   calm: () => ({ cluster: { settings: QUICK }, chains: UNEVEN, seconds: 30 }),
   minority: () => ({
@@ -459,6 +485,9 @@ export const CASES = {
     chains: range(8).map((n) => ({ viewers: n % 4, votesPerS: 20, voting: [2, 9] })),
     faults: upgrade,
   }),
+  "region-isolated": (d) => inRegions("isolation", d),
+  "region-power": (d) => inRegions("power", d),
+  "region-nodes": (d) => ({ ...inRegions(null, d), seconds: 70, faults: random({ kinds: [...PLAIN, "split"] }) }),
   // One ordinary fault around each timed close.
   closes: () => ({
     cluster: { settings: QUICK },

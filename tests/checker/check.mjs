@@ -7,6 +7,7 @@ import { checkCalls } from "./checks/calls.mjs";
 import { checkClose } from "./checks/close.mjs";
 import { group, PARTIAL } from "./checks/common.mjs";
 import { checkMatch } from "./checks/match.mjs";
+import { checkRegions } from "./checks/regions.mjs";
 import { checkSegments } from "./checks/segments.mjs";
 import { checkViewers } from "./checks/viewers.mjs";
 import { checkVotes } from "./checks/votes.mjs";
@@ -161,6 +162,7 @@ export function check(rec, quiet = false) {
   }
 
   checkViewers(world);
+  checkRegions(world);
 
   const rows = [...results].sort(([a], [b]) =>
       a.replace("~", "").localeCompare(b.replace("~", ""), "en", { numeric: true }),

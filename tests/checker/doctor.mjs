@@ -1,4 +1,4 @@
-// node doctor.mjs RECORD: shows that the checks can fail. Each edit to a kept record of `calm` must trip the check named beside it.
+// node doctor.mjs RECORD: shows that the checks can fail. Each edit to a kept record of `calm`, or of `matches` without faults, must trip the check named beside it.
 import fs from "node:fs";
 import v8 from "node:v8";
 import { check } from "./check.mjs";
@@ -10,7 +10,7 @@ const free = (r) => r.votes.filter((v) => counted(v) && !v.sends[0][2]),
   gift = (r) => r.votes.find((v) => counted(v) && v.sends[0][2] > 1);
 const run = (r) => r.viewers.flatMap((v) => v.runs).find((run) => run.segments.length > 20),
   late = (r) => r.segments.find((s) => s.index > 8 && s.counts[0] > 5 && s.layout >> 8 === 1);
-const EDITS = [
+const OF_CALM = [
   [
     "a `closed`",
     (r) => {
@@ -123,6 +123,31 @@ const EDITS = [
     },
   ],
 ];
+const views = (edit) => (r) => [...r.views, ...r.posts.map((p) => p.body)].forEach(edit),
+  ops = (what, edit) => (r) => r.battles.flatMap((b) => b.ops.filter((o) => o.what === what)).forEach(edit),
+  limits = (more) => (r) =>
+    r.battles.filter((b) => b.spec?.free_votes_per_viewer).map((b) => (b.spec.free_votes_per_viewer += more));
+const OF_MATCHES = [
+  ["a team has", views((v) => v.teams && v.teams[0].points++)],
+  ["the winners have", views((v) => v.teams && v.winners.splice(1))],
+  ["a forfeit", views((v) => delete v.forfeit)],
+  ["a battle starts once", ops("start", (o) => (o.t0 += 500))],
+  ["the lobby shows", views((v) => v.started_ms && (v.started_ms += 1000))],
+  ["no vote counts in the lobby", views((v) => v.started_ms && (v.started_ms += 1000))],
+  ["an extension counts once", views((v) => v.extensions?.push(v.extensions[0]))],
+  ["an extension is refused only", ops("extend", (o) => (o.status = 409))],
+  ["`added_s`", views((v) => v.overtime && v.added_s++)],
+  ["a tie brings overtime", views((v) => (v.overtime &&= false))],
+  ["overtime only on a tie", (r) => r.segments.map((s) => (s.counts[0] += s.flags & 128 ? 0 : 1e9))],
+  ["no more free votes", limits(-1)],
+  ["`forbidden` only", limits(1)],
+  ["a ban holds", ops("ban", (o) => (o.t1 = 0))],
+  ["~a ban stops votes", ops("ban", (o) => (o.t1 -= 3000))],
+  ["an exact close has awaited", ops("sign-off", (o) => (o.t0 += 3000))],
+  ["no gift before the sign-off", ops("sign-off", (o) => (o.t0 += 3000))],
+  ["`unheard_voters`", views((v) => (v.unheard_voters &&= 0))],
+];
+const EDITS = v8.deserialize(bytes).name === "matches" ? OF_MATCHES : OF_CALM;
 const missed = EDITS.filter(([name, edit]) => {
   const record = v8.deserialize(bytes);
   edit(record);

@@ -99,8 +99,13 @@ export class Play {
   get far() {
     return this.cluster.roundTripMs !== undefined;
   }
-  get publicUrls() {
-    return this.cluster.all("edge").map((edge) => edge.url);
+  // The platform gives a client the edges of its own region, while that has power.
+  publicUrls(region) {
+    const dead = this.cluster.spans.some((span) => span.region === region && span.kind === "power" && span.to > now());
+    return this.cluster
+      .all("edge")
+      .filter((edge) => dead || edge.region === region)
+      .map((edge) => edge.url);
   }
   get over() {
     return now() > this.deadline;
@@ -343,13 +348,14 @@ export class Play {
   async host(b, number) {
     const log = { b: b.n, host: number, from: now(), answers: [] },
       token = this.cluster.token({ role: "host", battle: b.id, sub: b.names[number] });
-    Socket.owners.set(token, { address: this.far ? undefined : "127.6.0.1" });
+    const { region, address } = this.cluster.placeOfClient(b.n + number);
+    Socket.owners.set(token, { address: this.far ? undefined : region ? address : "127.6.0.1" });
     this.rec.feeds.push(log);
     const first = b.feeds.push(log) * 1000000,
       { segment_ms, fps } = b.spec.media,
       count = Math.round((segment_ms * fps) / 1000);
     const told = await this.insist(b, "GET", `battles/${b.id}/edges`, undefined, token),
-      edges = new Edges([...(told.json?.edges ?? []), ...this.publicUrls], token);
+      edges = new Edges([...((!region && told.json?.edges) || []), ...this.publicUrls(region)], token);
     const feed = new Feed(edges, {
       started: () => {},
       answered: ({ number, code }) => log.answers.push([now(), number, code]),
@@ -431,8 +437,8 @@ export class Play {
   async viewer(chain) {
     const { dice, rec } = this,
       n = rec.viewers.length,
-      address = `127.3.${n >> 7}.${(n & 127) + 1}`;
-    const log = { name: `v${n}`, address, chain: chain.n, conns: [], runs: [], taps: [], bytes: [] };
+      { region, address } = this.cluster.placeOfClient(n);
+    const log = { name: `v${n}`, address, region, chain: chain.n, conns: [], runs: [], taps: [], bytes: [] };
     rec.viewers.push(log);
     const token = this.cluster.token({ role: "viewer", room: `${chain.room}-${dice.int(0, 1)}`, sub: log.name });
     Socket.owners.set(token, { address: this.far ? undefined : address, open: (socket) => this.#tap(log, socket) });
@@ -447,7 +453,7 @@ export class Play {
       log.runs.push((run = { b: b.n, t: now(), segments: [] }));
       viewer.join(b.id, { focus: dice.pick([0, 1, 255, 37]), size: size + auto });
     };
-    const viewer = new Viewer(dice.some(this.publicUrls, 99), token, {
+    const viewer = new Viewer(dice.some(this.publicUrls(region), 99), token, {
       segment: (s) => run.segments.push([now(), this.segment(b, Buffer.from(s.video.buffer))]),
       ended: (code, next) => {
         run.end = [now(), code, next];
@@ -503,12 +509,18 @@ export class Play {
   }
 
   async mint(after) {
-    const id = (
-      await this.insist(null, "POST", "battle-ids", after && this.dice.chance(0.7) ? { after: after.id } : {})
-    ).json?.id;
+    const { regions } = this.cluster,
+      body = after && this.dice.chance(0.7) ? { after: after.id } : {};
+    let region, reply;
+    // A region that does not answer is passed over.
+    do {
+      region = regions.length ? this.dice.pick(regions) : undefined;
+      reply = await this.once(null, "POST", "battle-ids", { ...body, region });
+    } while (!lasting(reply) && !this.over && !(await sleep(100)));
+    const id = reply.json?.id;
     if (!id) return null;
     const b = { n: this.rec.battles.length, id, votes: [], sales: [], feeds: [], frames: new Map() };
-    this.rec.battles.push((b.log = { id, ops: [], giftReads: [], ledgers: [] }));
+    this.rec.battles.push((b.log = { id, region, ops: [], giftReads: [], ledgers: [] }));
     this.live.set(id, b);
     return b;
   }

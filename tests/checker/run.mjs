@@ -4,7 +4,7 @@ import fs from "node:fs";
 import v8 from "node:v8";
 import { CASES } from "./cases.mjs";
 import { check } from "./check.mjs";
-import { Cluster, isolate } from "./cluster.mjs";
+import { Cluster, isolate, REGIONS_APART_MS } from "./cluster.mjs";
 import { dice, now, sleep, until } from "./util.mjs";
 
 const [name, program = "build/duelcast"] = process.argv.slice(2),
@@ -68,8 +68,8 @@ const record = {
   unready,
   settings: cluster.settings,
   proxy: cluster.proxy,
-  roundTripMs: cluster.roundTripMs,
-  nodes: cluster.nodes.map(({ name, role, cell, url }) => ({ name, role, cell, url })),
+  roundTripMs: cluster.regions.length ? REGIONS_APART_MS : cluster.roundTripMs,
+  nodes: cluster.nodes.map(({ name, role, cell, url, region }) => ({ name, role, cell, url, region })),
   spills: await cluster.metric(cluster.all("stage"), "stage_spills_total"),
 };
 await cluster.down();
