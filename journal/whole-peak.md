@@ -130,3 +130,8 @@ So we built the option that we had avoided: a viewer that dials another machine 
 
 **5. No.** Joins took 2.6 s, and `bitrate` broke 116 times. Links carried 1.0 Gbit/s on average, but one carried 1.9 and at times 2.7, and all those violations were on its edges.
 We had left `edge_mbit_per_s` at its default, so nothing told the directions that four edges share 2 Gbit/s.
+
+61b0a33a had both changes, on 16 other machines, for 8 core-hours. **The thin run passed,** with 42,276 viewers travelling, though no machine lost over 3.1 cores.
+The TLS run failed again, with `edge_mbit_per_s = 200`. One machine lost 6 cores for some seconds, and its link with them: `gapless` broke 697 times and `bitrate` 106. Joins took 8 s, as full edges refused them.
+
+Question 2 now goes to 64 machines again, as it is and with every battle timed.
