@@ -21,14 +21,22 @@ class CallPost {
   // Either may be empty.
   CallPost(Node& node, OnCall on_call, OnMark on_mark);
 
-  void send(const Address& to, const calls::Call& call) { calls_.send(next_to(to), letter_to(to, call)); }
+  void send(const Address& to, const calls::Call& call) {
+    keep_time();
+    calls_.send(next_to(to), letter_to(to, call));
+  }
   // A mark goes back the way that its call came.
   void send(const Address& to, calls::Mark mark) {
     mark.life = life_;
+    mark.stood_ms = stood() / 1ms;
     marks_.send(next_to(to), letter_to(to, mark));
   }
+  // For how long in all this node has stood still while calls were going on.
+  Duration stood() const;
 
  private:
+  void keep_time();
+  void tick();
   static NodeId next_to(const Address& to) { return to.via != NodeId::none ? to.via : to.node; }
   template <class Body>
   calls::Letter<Body> letter_to(const Address& to, const Body& body) const {
@@ -41,6 +49,10 @@ class CallPost {
   uint64_t life_ = node_.world().random() | 1U;
   stage::Outbox<calls::Calls> calls_{node_};
   stage::Outbox<calls::Marks> marks_{node_};
+  Time last_call_ = kLongAgo;
+  Duration stood_{};
+  Time tick_due_ = kNever;
+  Timer tick_{node_, [this] { tick(); }};
 };
 
 }  // namespace duelcast

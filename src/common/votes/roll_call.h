@@ -10,7 +10,8 @@ namespace duelcast {
 //
 // A watcher with a stake is *lost* when it leaves calls unanswered or has restarted. One that moves to
 // another parent is called a while longer, and one whose link is silent is called through other nodes. So
-// neither a move nor a broken link loses anything.
+// neither a move nor a broken link loses anything. Nor does a stall at either end, since what clients have
+// sent lies in the sockets meanwhile. That shows only in the watcher's next mark, which takes the loss back.
 class RollCall {
  public:
   RollCall(Node& node, CallPost& post) : node_(node), post_(post) {}
@@ -42,6 +43,12 @@ class RollCall {
     Time listed{};
     // Of the first call since it was last heard.
     Time asked = kNever;
+    // How long this node had stood still by then.
+    Duration stood{};
+    // It has been silent with a stake since then.
+    Time missed = kLongAgo;
+    // After a stall, it has read its sockets once it answers a call of this time.
+    calls::Stamp caught_up = 0;
     // Its last mark first came through this node, if any.
     NodeId via = NodeId::none;
     bool called = true;
@@ -51,7 +58,7 @@ class RollCall {
     bool counts() const { return called && !silent; }
   };
 
-  void lose(NodeId watcher, Time when);
+  void lose(Time when, calls::Blame blame);
   void send(NodeId to, const Watcher& watcher);
   std::vector<NodeId> detours_to(NodeId watcher) const;
 
@@ -59,10 +66,13 @@ class RollCall {
   CallPost& post_;
   calls::Call call_;
   Time called_ = kLongAgo;
+  Duration stood_{};
   absl::btree_map<NodeId, Watcher> watchers_;
   // As this node and as those below it have found.
   Time lost_ = kLongAgo;
   calls::Stamp lost_below_ = 0;
+  calls::Blame blame_;
+  calls::Blame blame_below_;
   calls::Stamp full_ = 0;
 };
 

@@ -210,6 +210,9 @@ void Crowd::set_overtime(bool overtime) {
 Time Crowd::tend(Name name, Voter& voter, Seat& seat, Duration quiet) {
   const Time now = node_.now();
   Viewer& viewer = *seat.viewer;
+  // This round is late, so the pong may lie unread.
+  if (closing() && !seat.silent && now - 2 * kRoundGap > seat.overdue)
+    seat.overdue = now + deadline::kTransit;
   if (now >= seat.overdue && !std::exchange(seat.silent, true)) {
     voter.heard = std::max({voter.heard, seat.heard, viewer.last_heard()});
     restate(name, voter, seat.asked);

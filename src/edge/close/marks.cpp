@@ -20,15 +20,18 @@ calls::Mark Marks::mark_for(const calls::Call& call) {
   const bool well = !votes.stalled && !audience_.draining();
   // A full network may hold up too few voters for the close to miss them.
   const Time jammed = watched ? audience_.pressure().jams().links_jammed_at() : kLongAgo;
-  calls::Mark mark{.battle = call.battle,
-                   .leader = call.leader,
-                   .echo = call.stamp,
-                   .settled = call.stamp_of(std::min(votes.oldest, now), now),
-                   .lost = call.stamp_of(std::max(votes.returned, jammed), now),
-                   .full = call.stamp_of(turned_away_, now),
-                   .stake = votes.oldest != kNever || (has_voters && !call.overdue),
-                   .well = well,
-                   .well_for_ms = static_cast<uint32_t>(extend_streak(call.battle, well) / 1ms)};
+  calls::Mark mark{
+      .battle = call.battle,
+      .leader = call.leader,
+      .echo = call.stamp,
+      .settled = call.stamp_of(std::min(votes.oldest, now), now),
+      .lost = call.stamp_of(std::max(votes.returned, jammed), now),
+      .blame = {jammed > votes.returned ? calls::Blame::Cause::jam : calls::Blame::Cause::returned,
+                node_.id()},
+      .full = call.stamp_of(turned_away_, now),
+      .stake = votes.oldest != kNever || (has_voters && !call.overdue),
+      .well = well,
+      .well_for_ms = static_cast<uint32_t>(extend_streak(call.battle, well) / 1ms)};
   if (crowd != nullptr) crowd->answer(call, mark);
   return mark;
 }

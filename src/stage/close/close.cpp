@@ -24,6 +24,25 @@ constexpr Duration kLateClose = 1s;
 constexpr Duration kRestForEntry = 2us;
 
 using calls::stamp_of;
+using Cause = calls::Blame::Cause;
+
+std::string describe(const calls::Blame& blame, const Fleet& fleet) {
+  constexpr std::array kCauses{"",
+                               "voting stood still",
+                               "its leader changed",
+                               "a watcher's session ended",
+                               "fell silent",
+                               "restarted",
+                               "handed votes back",
+                               "lost packets",
+                               "a door was full",
+                               "no edge near its home worked"};
+  const auto cause = static_cast<size_t>(blame.cause);
+  if (cause == 0 || cause >= kCauses.size()) return {};
+  const Member* member = fleet.find(blame.node);
+  return fmt::format(". Its deadline last moved as {}{}", member != nullptr ? member->name + " " : "",
+                     kCauses[cause]);
+}
 
 Time time_of(calls::Stamp stamp) { return kLongAgo + Duration(std::min<uint64_t>(stamp, INT64_MAX / 2)); }
 
@@ -53,6 +72,10 @@ Index first_at_zero(const Staged& staged) {
 Close::Close(Term& term, const Staged& staged, const Watchers& watchers, const Time& created)
     : term_(term), staged_(staged), watchers_(watchers), created_(created) {}
 
+void Close::lose(Time when, calls::Blame blame) {
+  if (when > lost_) std::tie(lost_, blame_) = std::pair(when, blame);
+}
+
 roster::Stamp Close::age_at(Time time) const {
   return time == kLongAgo ? roster::kNoStamp : roster::stamp_of(time - created_);
 }
@@ -77,7 +100,7 @@ std::vector<NodeId> Close::watchers() {
   std::erase_if(inherited_, [&](NodeId id) { return std::ranges::count(all, id) > 0 || roll_.calls(id); });
   if (!inherited_.empty() && term_.node.now() > began_ + kWatchersReturn) {
     inherited_.clear();
-    lose(term_.node.now());
+    lose(term_.node.now(), {Cause::leader});
   }
   all.insert(all.end(), inherited_.begin(), inherited_.end());
   return all;
@@ -90,15 +113,15 @@ std::vector<NodeId> Close::staked() {
 }
 
 Time Close::lost() {
-  if (roll_.called() == kLongAgo) lose(watchers_.lost(staged_.battle.id));
+  if (roll_.called() == kLongAgo) lose(watchers_.lost(staged_.battle.id), {Cause::session});
   return lost_;
 }
 
-Time Close::unsettled() { return std::max<Time>(lost(), created_ + attendance_.stirred()); }
+Time Close::unsettled() { return std::max<Time>({lost(), missed_, created_ + attendance_.stirred()}); }
 
 void Close::inherit(std::vector<NodeId> watchers, Time unsettled) {
   inherited_ = std::move(watchers);
-  lose(unsettled);
+  lose(unsettled, {Cause::leader});
   attendance_.inherit(age_at(unsettled));
 }
 
@@ -132,25 +155,26 @@ Time Close::step(const Schedule& schedule) {
   if (now >= next_call()) call(schedule);
   const bool witnessed = move_deadline(schedule.due);
   hear_voters(schedule.due);
-  const bool settled = time_of(roll_.sum().settled) >= std::max(deadline_, attended_);
+  const bool settled = time_of(roll_.sum().settled) >= std::max(quiet_.deadline, attended_);
   const bool signed_off = staged_.battle.signed_off || !staged_.battle.spec.await_sign_off;
   const bool complete = witnessed && settled && signed_off && !awaits_clearings();
   const bool ripe = schedule.fixed && (complete || (now >= schedule.due && is_full(staged_)));
   // It waits beyond the longest stop only for a deadline that can still be met.
   const Time latest = schedule.on_time + deadline::kLatestClose;
-  const Time forced = deadline_ > latest ? schedule.on_time + deadline::kLongestStop : latest;
+  const Time forced = quiet_.deadline > latest ? schedule.on_time + deadline::kLongestStop : latest;
   if (!ripe && now < forced) {
-    awaited_ = (now < deadline_ && deadline_ > schedule.due) || !witnessed   ? "quiet after a loss"
-               : attended_ == kNever                                         ? "missing voters"
-               : !signed_off                                                 ? "the platform's sign-off"
-               : now > std::max(deadline_, attended_) + deadline::kCallEvery ? "the edges' last votes"
-                                                                             : awaited_;
+    awaited_ = (now < quiet_.deadline && quiet_.deadline > schedule.due) || !witnessed ? "quiet after a loss"
+               : attended_ == kNever                                                   ? "missing voters"
+               : !signed_off                                                       ? "the platform's sign-off"
+               : now > std::max(quiet_.deadline, attended_) + deadline::kCallEvery ? "the edges' last votes"
+                                                                                   : awaited_;
     return std::min(next_call(), forced);
   }
   if (now > schedule.on_time + kLateClose) {
-    spdlog::info("{} closes {} ms late. Its clock stood still for {} ms, and it last waited for {}",
+    spdlog::info("{} closes {} ms late. Its clock stood still for {} ms, and it last waited for {}{}",
                  to_string(staged_.battle.id), (now - schedule.on_time) / 1ms,
-                 (schedule.due - schedule.on_time) / 1ms, awaited_);
+                 (schedule.due - schedule.on_time) / 1ms, awaited_,
+                 describe(quiet_.blame, term_.node.fleet()));
   }
   proposed_ = true;
   const roster::Stamp zero = age_at(std::min(now, schedule.due) - deadline::kGrace);
@@ -162,11 +186,11 @@ Time Close::step(const Schedule& schedule) {
 // A node's battles call together, so that they share messages.
 Time Close::next_call() const {
   const Time last = roll_.called();
-  const bool eager = last >= deadline_ && last < deadline_ + kEagerFor;
+  const bool eager = last >= quiet_.deadline && last < quiet_.deadline + kEagerFor;
   const Duration slowness = term_.node.hearing().most_slowness(term_.node.now());
   const Duration gap = std::min(kEagerCallEvery * (1 + slowness / kEagerAhead), deadline::kCallEvery);
   const Time next = Term::tick_from(last + 1us, eager ? gap : deadline::kCallEvery);
-  return last < deadline_ ? std::min(next, deadline_) : next;
+  return last < quiet_.deadline ? std::min(next, quiet_.deadline) : next;
 }
 
 void Close::call(const Schedule& schedule) {
@@ -187,7 +211,7 @@ void Close::call(const Schedule& schedule) {
                        [this](NodeId edge) { return term_.node.fleet().find(edge) != nullptr; });
   roll_.call(call, watching, lost(), sought);
   move_deadline(schedule.due);
-  if (!troubled_) return;
+  if (!quiet_.troubled) return;
   for (const NodeId edge : witnesses()) {
     if (!roll_.calls(edge) && term_.node.healthy(edge)) term_.services.calls.send({edge}, call);
   }
@@ -196,13 +220,13 @@ void Close::call(const Schedule& schedule) {
 // The votes that came with a late pong must be settled too.
 void Close::hear_voters(Time due) {
   const Time now = term_.node.now();
-  const bool settled = time_of(roll_.sum().settled) >= deadline_;
+  const bool settled = time_of(roll_.sum().settled) >= quiet_.deadline;
   if (std::exchange(heard_settled_, settled) == settled && now < next_hearing_) return;
   next_hearing_ = now + kRestForEntry * static_cast<int64_t>(staged_.roster.entries.size());
   const bool heard = attendance_.heard(staged_.roster, term_.node.fleet(),
                                        {.now = age_at(now),
                                         .zero = age_at(due - deadline::kGrace),
-                                        .deadline = age_at(deadline_),
+                                        .deadline = age_at(quiet_.deadline),
                                         .due = settled,
                                         .fed = staged_.battle.on_air.feeding != 0,
                                         .last_fed = age_at(last_fed_)});
@@ -215,31 +239,44 @@ bool Close::awaits_clearings() const {
   const auto busy = [&](const Roster::Life& life) {
     return life.summary.busy && age_at(now) <= life.lapses();
   };
-  return now < deadline_ + kLastClearing &&
+  return now < quiet_.deadline + kLastClearing &&
          std::ranges::any_of(std::views::values(staged_.roster.lives), busy);
 }
 
 bool Close::move_deadline(Time due) {
   const Time now = term_.node.now();
   const calls::Mark sum = roll_.sum();
-  lose(time_of(sum.lost));
-  troubled_ |= lost_ > now - deadline::kLossRemembered;
-  deadline_ = std::max({deadline_, due, lost_ + deadline::kQuietAfterLoss});
-  if (!troubled_) return true;
-  if (const Time full = time_of(sum.full); full <= deadline_)
-    deadline_ = std::max(deadline_, full + deadline::kQuietAfterLoss);
-  if (witnessed_ >= deadline_) return true;
-
   absl::erase_if(streaks_,
                  [&](const auto& entry) { return now > entry.second.heard + deadline::kWatcherLost; });
+  const Time missed = time_of(sum.missed);
+  lose(time_of(sum.lost), sum.blame);
+  extend(if_they_return_, due, lost_, blame_, time_of(sum.full));
+  // A relay's stamps vary with each call's delay.
+  if (missed + deadline::kWatcherLost < std::exchange(missed_, missed)) quiet_ = if_they_return_;
+  return extend(quiet_, due, std::max(lost_, missed), missed > lost_ ? sum.blame : blame_, time_of(sum.full));
+}
+
+bool Close::extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, Time full) const {
+  const Time now = term_.node.now();
+  const auto begin = [&](Time from, calls::Blame why) {
+    if (from + deadline::kQuietAfterLoss > quiet.deadline)
+      std::tie(quiet.deadline, quiet.blame) = std::pair(from + deadline::kQuietAfterLoss, why);
+  };
+  quiet.troubled |= lost > now - deadline::kLossRemembered;
+  quiet.deadline = std::max(quiet.deadline, due);
+  begin(lost, blame);
+  if (!quiet.troubled) return true;
+  if (full <= quiet.deadline) begin(full, {Cause::door});
+  if (quiet.witnessed >= quiet.deadline) return true;
+
   Time from = now;
   for (const Streak& streak : std::views::values(streaks_)) from = std::min(from, streak.from);
-  if (!takes_over()) deadline_ = std::max(deadline_, from + deadline::kQuietAfterLoss);
+  if (!takes_over()) begin(from, {Cause::witness});
   for (const Streak& streak : std::views::values(streaks_)) {
-    if (streak.from + deadline::kQuietAfterLoss <= deadline_ && streak.to >= deadline_)
-      witnessed_ = deadline_;
+    if (streak.from + deadline::kQuietAfterLoss <= quiet.deadline && streak.to >= quiet.deadline)
+      quiet.witnessed = quiet.deadline;
   }
-  return witnessed_ >= deadline_;
+  return quiet.witnessed >= quiet.deadline;
 }
 
 }  // namespace duelcast::stage

@@ -27,7 +27,7 @@ class Close {
   // `created` is when the battle's age was 0. Its clock may correct that.
   Close(Term& term, const Staged& staged, const Watchers& watchers, const Time& created);
 
-  void lose(Time when) { lost_ = std::max(lost_, when); }
+  void lose(Time when, calls::Blame blame);
   // The last leader had these watchers. Each that does not come back to this one is lost.
   // `unsettled` is its word, or kLongAgo.
   void inherit(std::vector<NodeId> watchers, Time unsettled);
@@ -54,6 +54,15 @@ class Close {
     Time heard;
   };
 
+  struct Quiet {
+    Time deadline = kLongAgo;
+    // There has been a loss that still matters.
+    bool troubled = false;
+    Time witnessed = kLongAgo;
+    // For the deadline's last move.
+    calls::Blame blame;
+  };
+
   std::vector<NodeId> watchers();
   Time lost();
   void call(const Schedule& schedule);
@@ -61,6 +70,7 @@ class Close {
   bool takes_over() const;
   // Says whether no witness is needed for it, or one has been found.
   bool move_deadline(Time due);
+  bool extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, Time full) const;
   void hear_voters(Time due);
   bool awaits_clearings() const;
   roster::Stamp age_at(Time time) const;
@@ -74,10 +84,12 @@ class Close {
   Time began_ = term_.node.now();
   std::vector<NodeId> inherited_;
   Time lost_ = kLongAgo;
-  // There has been a loss that still matters.
-  bool troubled_ = false;
-  Time deadline_ = kLongAgo;
-  Time witnessed_ = kLongAgo;
+  calls::Blame blame_;
+  // As of the roll's last sum: see Mark::missed.
+  Time missed_ = kLongAgo;
+  // With the watchers that are still silent, and as it would be without them.
+  Quiet quiet_;
+  Quiet if_they_return_;
   Attendance attendance_;
   Time last_fed_ = kLongAgo;
   // See Call::hear_from. It is known from zero on.

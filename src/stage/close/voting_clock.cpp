@@ -55,7 +55,8 @@ VotingClock::VotingClock(Term& term, const Staged& staged, const Watchers& watch
     close_->inherit(staged.roll->watchers, lost == 0s ? kLongAgo : std::min(now, created_ + lost));
   }
   const bool missed_cuts = restarted || now > created_ + staged.age() + staged.period() + kBreak;
-  if (missed_cuts || (!staged.roll && staged.battle.newest > 0)) close_->lose(now);
+  if (missed_cuts || (!staged.roll && staged.battle.newest > 0))
+    close_->lose(now, {calls::Blame::Cause::leader});
   if (!missed_cuts && !newest_cut(staged).has(CutHeader::kClockStopped)) listens_from_ = now;
   step_.set_soon();
 }
@@ -137,7 +138,7 @@ bool VotingClock::look() {
   const bool broken = now > listens_from_ + kBreak &&
                       (awaits_tally_ || !term_.services.lanes.current_within(staged_.battle.ballot, kBreak) ||
                        term_.services.lanes.lacks_room(staged_.battle.ballot, kBreak) || no_edge_works());
-  if (broken || now > slot_ + kBreak) close_->lose(now);
+  if (broken || now > slot_ + kBreak) close_->lose(now, {calls::Blame::Cause::stop});
   return broken;
 }
 
