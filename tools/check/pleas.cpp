@@ -47,8 +47,11 @@ void PleaJudge::hear(const BattleId& battle, const Pleas& pleas) {
     }
     scores_.violate(
         promise,
-        fmt::format("a viewer of {} on edge {} {} at {} ms, and no fault had touched it", to_string(battle),
-                    plea.edge, bridge ? "was sent a bridge" : "had to refuse a tap itself", plea.until),
+        fmt::format("a viewer of {} on edge {} {} at {} ms, and no fault had touched it{} in {} ms",
+                    to_string(battle), plea.edge, bridge ? "was sent a bridge" : "had to refuse a tap itself",
+                    plea.until,
+                    plea.lost_edge == plea.edge ? "" : fmt::format(" there or on edge {}", plea.lost_edge),
+                    plea.until - plea.from),
         viewers, {battle, plea.until, plea.edge});
   }
 }
