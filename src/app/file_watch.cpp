@@ -10,7 +10,7 @@ namespace duelcast {
 namespace {
 
 constexpr Duration kFirstPause = 250ms;
-// Reading a large fleet's file holds up the event loop.
+// Reading a large fleet's file takes much CPU.
 constexpr Duration kLongestPause = 8s;
 
 }  // namespace
@@ -23,24 +23,26 @@ void FileWatch::include(std::vector<std::filesystem::path> others) {
   others_version_ = version_of_files(others_);
 }
 
-bool FileWatch::poll(const std::function<void()>& take_up) {
+bool FileWatch::poll() {
   const std::string version = version_of_files({fleet_});
   const std::string others = version_of_files(others_);
-  const bool edited = version != version_ || others != others_version_;
-  const auto now = std::chrono::steady_clock::now();
-  if (!edited && (trouble_.empty() || now < retry_)) return false;
+  edited_ = version != version_ || others != others_version_;
+  if (!edited_ && (trouble_.empty() || std::chrono::steady_clock::now() < retry_)) return false;
   version_ = version;
   others_version_ = others;
+  return true;
+}
+
+void FileWatch::attempt(const std::function<void()>& take_up) {
   try {
     take_up();
     trouble_.clear();
   } catch (const std::exception& error) {
-    if (std::exchange(trouble_, error.what()) != error.what() || edited)
+    if (std::exchange(trouble_, error.what()) != error.what() || edited_)
       spdlog::error("keeps its fleet as it was: {}", trouble_);
-    pause_ = edited ? kFirstPause : std::min(2 * pause_, kLongestPause);
-    retry_ = now + pause_;
+    pause_ = edited_ ? kFirstPause : std::min(2 * pause_, kLongestPause);
+    retry_ = std::chrono::steady_clock::now() + pause_;
   }
-  return true;
 }
 
 }  // namespace duelcast

@@ -17,9 +17,11 @@ class FileWatch {
   void include(std::vector<std::filesystem::path> others);
   // The next poll takes the files up, changed or not.
   void force() { version_.clear(); }
-  // Calls `take_up` after an edit, and gives whether it did. One that throws is called again after growing
-  // pauses, since the cause may pass with no further edit.
-  bool poll(const std::function<void()>& take_up);
+  // Whether an attempt is due, which must then be made. One is after an edit, and after a failed one and a
+  // growing pause, since the cause may pass with no further edit.
+  bool poll();
+  // It fails if `take_up` throws.
+  void attempt(const std::function<void()>& take_up);
   // Why the last attempt failed, or empty.
   const std::string& trouble() const { return trouble_; }
 
@@ -29,6 +31,7 @@ class FileWatch {
   std::vector<std::filesystem::path> others_;
   std::string others_version_;
   std::string trouble_;
+  bool edited_ = false;
   Duration pause_{};
   std::chrono::steady_clock::time_point retry_;
 };

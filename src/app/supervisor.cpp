@@ -34,7 +34,7 @@ class Supervisor {
       for (const std::string& name : children_.wanted()) children_.signal(name, SIGHUP);
     });
     do {
-      watch_.poll([this] { reload(); });
+      if (watch_.poll()) watch_.attempt([this] { reload(); });
       see_off_leavers();
       start_newcomers();
       children_.restart_dead();

@@ -69,9 +69,45 @@ void check_drained(bool draining, const std::string& name) {
   if (!draining) throw Refusal(Code::malformed, fmt::format("drain {} before removing it", name));
 }
 
+// The cells and the other nodes of the region that a name means. Empty if it means something else.
+std::vector<std::string> parts_of_region(const FleetFile& file, const std::string& name) {
+  if (!name.starts_with("region:")) return {};
+  const std::string region = name.substr(name.find(':') + 1);
+  if (region.empty() || !file.regions().contains(region))
+    throw Refusal(Code::malformed, fmt::format("the fleet has no region \"{}\"", region));
+  std::vector<std::string> parts;
+  for (const CellNumber cell : file.cells_in(region)) parts.push_back(fmt::format("cell:{}", cell));
+  for (const NodeEntry& node : file.nodes) {
+    if (node.member.region == region && node.member.cell == 0) parts.push_back("node:" + node.member.name);
+  }
+  return parts;
+}
+
+// In one region, or else in the whole fleet.
+std::vector<std::string> idle_roles(const FleetFile& file, const std::optional<std::string>& region) {
+  std::set<CellNumber> draining;
+  for (const Cell& cell : file.cells) {
+    if (cell.draining) draining.insert(cell.number);
+  }
+  std::set<Role> idle{Role::edge, Role::mixer, Role::stage, Role::tally};
+  for (const NodeEntry& node : file.nodes) {
+    const Member& member = node.member;
+    const bool serves = member.cell == 0 ? !member.draining : !draining.contains(member.cell);
+    if (serves && (!region || region == member.region)) idle.erase(member.role);
+  }
+  std::vector<std::string> roles;
+  roles.reserve(idle.size());
+  for (const Role role : idle)
+    roles.push_back(fmt::format("{}{}", name_of(role), role >= Role::stage ? " cell" : ""));
+  return roles;
+}
+
 }  // namespace
 
 void set_draining(FleetFile& file, const std::string& name, bool draining) {
+  const std::vector<std::string> parts = parts_of_region(file, name);
+  for (const std::string& part : parts) set_draining(file, part, draining);
+  if (!parts.empty()) return;
   const Target target(file, name);
   if (target.cell != nullptr) {
     target.cell->draining = draining;
@@ -84,7 +120,7 @@ void set_draining(FleetFile& file, const std::string& name, bool draining) {
   }
 }
 
-void put_behind_proxy(FleetFile& file, std::string url) {
+void put_behind_proxy(FleetFile& file, std::string url, const std::string& region) {
   const auto parts = parse_http_url(url);
   if (parts && parts->has_userinfo())
     throw Refusal(Code::malformed, "the proxy's address may have no user or password");
@@ -92,11 +128,15 @@ void put_behind_proxy(FleetFile& file, std::string url) {
     throw Refusal(Code::malformed, fmt::format("\"{}\" is not an address like https://live.example", url));
   if (!url.ends_with('/')) url += '/';
   for (NodeEntry& node : file.nodes) {
-    if (node.member.role == Role::edge) node.member.url = url + node.member.name;
+    if (node.member.role == Role::edge && node.member.region == region)
+      node.member.url = url + node.member.name;
   }
 }
 
 void remove_drained(FleetFile& file, const std::string& name) {
+  const std::vector<std::string> parts = parts_of_region(file, name);
+  for (const std::string& part : parts) remove_drained(file, part);
+  if (!parts.empty()) return;
   const Target target(file, name);
   if (const Cell* cell = target.cell) {
     check_drained(cell->draining, fmt::format("cell {}", cell->number));
@@ -162,16 +202,12 @@ std::string replace_machine(FleetFile& file, const std::string& old, const Fleet
 }
 
 std::vector<std::string> roles_out_of_service(const FleetFile& file) {
-  std::vector<std::string> roles;
-  for (const Role role : {Role::edge, Role::mixer}) {
-    const auto serves = [=](const NodeEntry& node) {
-      return node.member.role == role && !node.member.draining;
-    };
-    if (std::ranges::none_of(file.nodes, serves)) roles.emplace_back(name_of(role));
-  }
-  for (const Role role : {Role::stage, Role::tally}) {
-    const auto serves = [=](const Cell& cell) { return cell.role == role && !cell.draining; };
-    if (std::ranges::none_of(file.cells, serves)) roles.push_back(fmt::format("{} cell", name_of(role)));
+  std::vector<std::string> roles = idle_roles(file, std::nullopt);
+  if (!roles.empty()) return roles;
+  for (const std::string& region : file.regions()) {
+    const std::vector<std::string> idle = idle_roles(file, region);
+    if (std::ranges::count(idle, "stage cell") > 0) continue;
+    for (const std::string& role : idle) roles.push_back(fmt::format("{} in region {}", role, region));
   }
   return roles;
 }

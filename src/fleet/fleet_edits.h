@@ -1,5 +1,5 @@
-// Changes that a running fleet can follow. A `name` is a node's, a machine's, or a cell's number. Each throws
-// Refusal(malformed) if it cannot be done.
+// Changes that a running fleet can follow. A `name` is a node's, a machine's, a cell's number, or "region:"
+// and a region's. Each throws Refusal(malformed) if it cannot be done.
 #pragma once
 
 #include "fleet/fleet_plan.h"
@@ -8,15 +8,16 @@ namespace duelcast {
 
 // A machine's stage and tally nodes stay in their cells, but hand over the logs that they lead.
 void set_draining(FleetFile& file, const std::string& name, bool draining);
-// Gives each edge a path of its own, which is its name, under a proxy's address.
-void put_behind_proxy(FleetFile& file, std::string url);
+// Gives each of the region's edges a path of its own, which is its name, under a proxy's address.
+void put_behind_proxy(FleetFile& file, std::string url, const std::string& region);
 void remove_drained(FleetFile& file, const std::string& name);
 // The nodes keep their names and ports, which is how an empty node takes a dead member's place. None drains.
 // Gives what the operator must know of its edges' public addresses.
 std::string replace_machine(FleetFile& file, const std::string& old, const FleetMachine& fresh);
 // Cells of which most members are elsewhere in `after`. Empty newcomers would have no majority to copy from.
 std::vector<CellNumber> cells_moved_away(const FleetFile& before, const FleetFile& after);
-// Such as "edge" or "stage cell", if all of that kind are draining.
+// Such as "edge" or "stage cell", if all of that kind are draining. So is "mixer in region eu", if that
+// region takes new battles.
 std::vector<std::string> roles_out_of_service(const FleetFile& file);
 
 }  // namespace duelcast

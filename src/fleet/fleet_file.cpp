@@ -79,11 +79,23 @@ std::vector<std::string> FleetFile::edge_urls() const {
   return urls;
 }
 
-void FleetFile::check_change(const FleetFile& next) const {
-  const FleetPtr before = fleet();
-  const FleetPtr after = next.fleet();
-  for (const auto& [number, cell] : before->cells()) {
-    const Cell* kept = after->find_cell(number);
+std::set<std::string> FleetFile::regions() const {
+  std::set<std::string> names;
+  for (const NodeEntry& node : nodes) names.insert(node.member.region);
+  return names;
+}
+
+std::set<CellNumber> FleetFile::cells_in(std::string_view region) const {
+  std::set<CellNumber> numbers;
+  for (const NodeEntry& node : nodes) {
+    if (node.member.cell != 0 && node.member.region == region) numbers.insert(node.member.cell);
+  }
+  return numbers;
+}
+
+void check_change(const Fleet& before, const Fleet& after) {
+  for (const auto& [number, cell] : before.cells()) {
+    const Cell* kept = after.find_cell(number);
     if (kept != nullptr &&
         (kept->role != cell.role || kept->logs != cell.logs || kept->members != cell.members)) {
       throw Refusal(

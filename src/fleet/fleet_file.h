@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/error.h"
 #include "contracts/placement/fleet.h"
@@ -72,6 +73,9 @@ struct RemovedCells {
   std::vector<std::string> members;
 };
 
+// Throws Refusal if running nodes cannot go from the one to the other.
+void check_change(const Fleet& before, const Fleet& after);
+
 struct FleetFile {
   static constexpr int kVersion = 1;
 
@@ -107,8 +111,10 @@ struct FleetFile {
   // Null for an unknown name.
   const NodeEntry* find(std::string_view name) const;
   std::vector<std::string> edge_urls() const;
-  // Throws Refusal if running nodes cannot go from this file to `next`.
-  void check_change(const FleetFile& next) const;
+  // A fleet without any has the one with an empty name.
+  std::set<std::string> regions() const;
+  std::set<CellNumber> cells_in(std::string_view region) const;
+  void check_change(const FleetFile& next) const { duelcast::check_change(*fleet(), *next.fleet()); }
 };
 
 }  // namespace duelcast

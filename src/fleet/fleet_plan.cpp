@@ -1,5 +1,6 @@
 #include "fleet/fleet_plan.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <boost/asio/io_context.hpp>
@@ -121,46 +122,57 @@ std::map<std::string, size_t> places_on_circle(std::span<const FleetMachine> mac
 bool placed(const NodeEntry& node) { return node.link_port != 0; }
 
 void add_nodes(FleetFile& file, Role role, size_t count, std::span<const FleetMachine> machines,
-               CellNumber cell = 0) {
+               const std::string& region, CellNumber cell = 0) {
+  absl::flat_hash_set<std::string> taken(file.removed.members.begin(), file.removed.members.end());
+  const auto take = [&](const std::string& name) {
+    if (name.starts_with(name_of(role))) taken.insert(name);
+  };
+  for (const FleetMachine& machine : machines) take(machine.name);
+  for (const NodeEntry& node : file.nodes) {
+    take(node.member.name);
+    take(node.machine);
+  }
   for (size_t number = 0; count > 0; ++number) {
     const std::string name = fmt::format("{}{}", name_of(role), number);
-    if (file.find(name) != nullptr || std::ranges::count(file.removed.members, name) > 0) continue;
-    if (std::ranges::count(machines, name, &FleetMachine::name) > 0 ||
-        std::ranges::count(file.nodes, name, &NodeEntry::machine) > 0)
-      continue;
-    file.nodes.push_back({{name, role, cell}});
+    if (taken.contains(name)) continue;
+    file.nodes.push_back({{.name = name, .role = role, .cell = cell, .region = region}});
     --count;
   }
 }
 
-void grow_role(FleetFile& file, Role role, size_t wanted, std::span<const FleetMachine> machines) {
-  const size_t present = std::ranges::count_if(
-      file.nodes, [=](const NodeEntry& node) { return node.member.role == role && !node.member.draining; });
-  if (present < wanted) add_nodes(file, role, wanted - present, machines);
+void grow_role(FleetFile& file, Role role, size_t wanted, std::span<const FleetMachine> machines,
+               const std::string& region) {
+  const size_t present = std::ranges::count_if(file.nodes, [&](const NodeEntry& node) {
+    return node.member.role == role && node.member.region == region && !node.member.draining;
+  });
+  if (present < wanted) add_nodes(file, role, wanted - present, machines, region);
 }
 
 void grow_cells(FleetFile& file, Role role, size_t wanted, size_t size, LogNumber logs,
-                std::span<const FleetMachine> machines) {
-  const auto serves = [=](const Cell& cell) { return cell.role == role && !cell.draining; };
+                std::span<const FleetMachine> machines, const std::string& region) {
+  const std::set<CellNumber> here = file.cells_in(region);
+  const auto serves = [&](const Cell& cell) {
+    return cell.role == role && here.contains(cell.number) && !cell.draining;
+  };
   for (size_t present = std::ranges::count_if(file.cells, serves); present < wanted; ++present) {
     CellNumber number = file.removed.highest;
     for (const Cell& cell : file.cells) number = std::max(number, cell.number);
     if (++number == 0) throw Refusal(Code::malformed, "no cell number above 65535 can be given out");
     file.cells.push_back({number, role, logs});
-    add_nodes(file, role, size, machines, number);
+    add_nodes(file, role, size, machines, region, number);
   }
 }
 
-// The address for a new edge behind the proxy or balancer that all edges so far are behind. If theirs end in
-// their names, so does this one.
-std::optional<std::string> shared_url(const FleetFile& file, const std::string& name) {
+// The address for a new edge behind the proxy or balancer that all its region's edges so far are behind. If
+// theirs end in their names, so does this one.
+std::optional<std::string> shared_url(const FleetFile& file, const Member& edge) {
   std::set<std::string> urls;
   for (const NodeEntry& node : file.nodes) {
-    if (node.member.url.empty()) continue;
+    if (node.member.url.empty() || node.member.region != edge.region) continue;
     if (node.member.url == node.default_client_url(file.client_tls.has_value())) return std::nullopt;
     const std::string& url = node.member.url;
     const bool own_path = url.ends_with("/" + node.member.name) && !url.ends_with("//" + node.member.name);
-    urls.insert(own_path ? url.substr(0, url.size() - node.member.name.size()) + name : url);
+    urls.insert(own_path ? url.substr(0, url.size() - node.member.name.size()) + edge.name : url);
   }
   return urls.size() == 1 ? std::optional(*urls.begin()) : std::nullopt;
 }
@@ -180,7 +192,7 @@ void give_ports(FleetFile& file, NodeEntry& node, const std::function<bool(uint1
   if (node.member.role == Role::edge) {
     node.client_port = take();
     node.member.url =
-        shared_url(file, node.member.name).value_or(node.default_client_url(file.client_tls.has_value()));
+        shared_url(file, node.member).value_or(node.default_client_url(file.client_tls.has_value()));
   }
   node.link_port = take();
   node.admin_port = take();
@@ -267,13 +279,14 @@ FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span
   return shape;
 }
 
-void grow(FleetFile& file, const FleetShape& shape, std::span<const FleetMachine> machines) {
-  grow_role(file, Role::edge, shape.edges, machines);
-  grow_role(file, Role::relay, shape.relays, machines);
-  grow_role(file, Role::mixer, shape.mixers, machines);
-  grow_cells(file, Role::stage, shape.stage_cells, shape.cell_size, shape.shards, machines);
-  grow_cells(file, Role::tally, shape.tally_cells, shape.cell_size, shape.lanes, machines);
-  grow_role(file, Role::ingest, shape.ingests, machines);
+void grow(FleetFile& file, const FleetShape& shape, std::span<const FleetMachine> machines,
+          const std::string& region) {
+  grow_role(file, Role::edge, shape.edges, machines, region);
+  grow_role(file, Role::relay, shape.relays, machines, region);
+  grow_role(file, Role::mixer, shape.mixers, machines, region);
+  grow_cells(file, Role::stage, shape.stage_cells, shape.cell_size, shape.shards, machines, region);
+  grow_cells(file, Role::tally, shape.tally_cells, shape.cell_size, shape.lanes, machines, region);
+  grow_role(file, Role::ingest, shape.ingests, machines, region);
 }
 
 void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machines) {
@@ -299,7 +312,7 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
         {node.link_port, node.admin_port, node.client_port, node.rtmp_port, node.rtmps_port, node.srt_port});
   };
   for (const NodeEntry& node : file.nodes) {
-    if (placed(node)) note(node);
+    if (placed(node) && !machines.empty() && node.member.region == machines.front().region) note(node);
   }
   for (NodeEntry& node : file.nodes) {
     if (placed(node)) continue;
@@ -335,7 +348,7 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
 void add_missing_relays(FleetFile& file, const std::vector<FleetMachine>& machines) {
   for (const FleetMachine& machine : machines) {
     if (serving_on(file, machine, Role::edge) < 2 || serving_on(file, machine, Role::relay) > 0) continue;
-    add_nodes(file, Role::relay, 1, machines);
+    add_nodes(file, Role::relay, 1, machines, machine.region);
     place_on_machines(file, {machine});
   }
 }

@@ -52,6 +52,7 @@ struct FleetMachine {
   // For placing, only their ratios matter.
   uint32_t cores = 1;
   std::string zone;
+  std::string region{};
 };
 
 // An estimate, with a spare of each role that has no cells, and with room on its neighbours for the viewers
@@ -59,12 +60,13 @@ struct FleetMachine {
 FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span<const FleetMachine> machines,
                      FleetShape shape, std::optional<size_t> edges = {});
 
-// Adds nodes and cells, not yet placed, until the file has that many that are not draining.
+// Adds nodes and cells, not yet placed, until the region has that many that are not draining.
 // None gets the name of one of these machines, or of the file's.
-void grow(FleetFile& file, const FleetShape& shape, std::span<const FleetMachine> machines = {});
+void grow(FleetFile& file, const FleetShape& shape, std::span<const FleetMachine> machines = {},
+          const std::string& region = {});
 // Deals each role's unplaced nodes to the zones, and to their machines, by their cores. A machine with edges
 // gets a relay, a mixer and a stage member before any gets a second. Throws Refusal if two members of a cell
-// would have to share a machine, or a majority of them a zone.
+// would have to share a machine, or a majority of them a zone. The machines are all in one region.
 void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machines);
 // Adds a relay to each of these machines that has several edges and none, so that they share their fetches.
 void add_missing_relays(FleetFile& file, const std::vector<FleetMachine>& machines);

@@ -1,4 +1,4 @@
-// What is left of a fleet when one of its zones is lost.
+// What is left of a fleet when one of its zones is lost. Each region has zones of its own.
 #pragma once
 
 #include "contracts/placement/fleet.h"
@@ -9,7 +9,7 @@ namespace duelcast {
 std::vector<std::string> zone_weaknesses(const Fleet& fleet);
 // Logs each of them as a warning about that file.
 void warn_of_weak_zones(const Fleet& fleet, const std::string& file);
-// The fewest edges that take viewers when any one zone is lost.
-size_t edges_after_zone_loss(const Fleet& fleet);
+// The fewest of a region's edges that take viewers when any one zone is lost.
+size_t edges_after_zone_loss(const Fleet& fleet, const std::string& region = {});
 
 }  // namespace duelcast

@@ -246,6 +246,24 @@ TEST(Links, NorDoesACertificateOfAnotherAuthority) {
   expect_no_session(pair);
 }
 
+TEST(Links, BetweenRegionsOnlyTheKeyOfTheSameSecretGetsASession) {
+  Pair pair;
+  const auto configure = [&](LiveNode& node, NodeId peer, TlsContext tls) {
+    net::LinkConfig config = pair.config;
+    config.abroad = {config.endpoints[peer].address()};
+    config.abroad_tls = std::move(tls);
+    node.configure(config);
+  };
+  // It would take any peer, so only Ana's check stands in its way.
+  const TlsContext stranger = secret_tls("another secret");
+  stranger->set_verify_mode(net::asio::ssl::verify_none);
+  configure(*pair.ana, kBo, secret_tls(pair.config.secret));
+  configure(*pair.bo, kAna, stranger);
+  expect_no_session(pair);
+  configure(*pair.bo, kAna, secret_tls(pair.config.secret));
+  EXPECT_TRUE(pair.ana->finds_peer(true));
+}
+
 TEST(Links, NorDoesANodeThatThePeerDoesNotList) {
   Pair pair;
   pair.config.endpoints.erase(kAna);

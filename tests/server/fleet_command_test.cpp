@@ -387,5 +387,46 @@ TEST_F(FleetCommand, AListOfMachinesMayHaveComments) {
   EXPECT_EQ(write("--machines-file machines --cell-size 1").nodes[0].machine, "m1");
 }
 
+TEST_F(FleetCommand, EachRegionIsPlannedByItself) {
+  const FleetFile first = write(machines(1, 5));
+  expect_refusal("--region us" + machines(6, 10), "first name that of its present machines");
+  expect_refusal("--region 'e u'", "--region must be");
+  write("--region eu --proxy https://eu.example");
+  expect_refusal("--region us" + machines(6, 7), "too few machines");
+  expect_refusal("--region us" + machines(5, 9), "machine m5");
+  write("--region us" + machines(6, 10));
+  write("--region asia --no-battles" + machines(11, 12));
+  expect_refusal("--edges 4", "needs a --region: asia, eu, us");
+  write("--region asia --viewers 1000");
+  const FleetFile file = write("--region eu --edges 4");
+  EXPECT_NO_THROW(first.check_change(file));
+
+  std::map<std::string, std::map<Role, size_t>> counts;
+  for (const NodeEntry& node : file.nodes) {
+    const Member& member = node.member;
+    ++counts[member.region][member.role];
+    EXPECT_EQ(member.url.starts_with("https://eu.example/"),
+              member.region == "eu" && member.role == Role::edge);
+  }
+  EXPECT_EQ(counts["eu"][Role::edge], 4);
+  EXPECT_EQ(counts["us"][Role::edge], 2);
+  EXPECT_EQ(counts["us"][Role::tally], 5);
+  EXPECT_GT(counts["asia"][Role::edge], 2);
+  EXPECT_EQ(counts["asia"].size(), 2);
+}
+
+TEST_F(FleetCommand, ARegionHasZonesOfItsOwnAndCanBeRetired) {
+  write("--region eu --cell-size 3" + zones({1, 1, 1}));
+  const Ran added =
+      run("--region us --cell-size 3 --machines z0/u0=127.8.0.1,z1/u1=127.8.0.2,z2/u2=127.8.0.3");
+  EXPECT_EQ(added.status, 0);
+  EXPECT_THAT(added.output, testing::Not(HasSubstr("Warning")));
+  EXPECT_THAT(run("--drain u0,u1,u2").output, HasSubstr("no mixer in region us takes new work"));
+  expect_refusal("--remove region:us", "drain cell");
+  expect_refusal("--drain region:mars", "no region \"mars\"");
+  write("--drain region:us");
+  EXPECT_THAT(write("--remove region:us").regions(), testing::ElementsAre("eu"));
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -163,5 +163,16 @@ TEST_F(FleetFileTest, AnEdgesUrlIsOneThatClientsCanAppendTo) {
   }
 }
 
+TEST_F(FleetFileTest, ARegionIsKeptAndAMistakeAboutOneIsNamed) {
+  const auto in = [](const std::string& tally, const std::string& edge) {
+    return absl::StrReplaceAll(kSmall, {{"cell = 1", "cell = 1\n" + tally}}) + edge;
+  };
+  EXPECT_EQ(load(saved(load(in("region = 'eu'", "region = 'eu'")))).node("edge0").member.region, "eu");
+  EXPECT_THAT(complaint_about(in("region = 'eu'", "")), HasSubstr("needs a region"));
+  EXPECT_THAT(complaint_about(in("region = 'eu'", "region = ''")), HasSubstr("node.region must be"));
+  EXPECT_THAT(complaint_about(in("region = 'eu'", "region = 'us'")),
+              HasSubstr("fleet.toml:23: node.region is us, but the address 127.0.0.1 is in eu"));
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -9,6 +9,7 @@
 #include "base/files.h"
 #include "commands/options.h"
 #include "common/feeds/sender_cost.h"
+#include "contracts/placement/homes.h"
 #include "fleet/fleet_edits.h"
 #include "fleet/handshake_cost.h"
 #include "fleet/machine_list.h"
@@ -22,6 +23,8 @@ constexpr double kMostMixerThreads = 8;
 
 struct FleetOptions {
   std::filesystem::path path;
+  std::string region;
+  bool no_battles = false;
   std::vector<std::string> machines;
   std::filesystem::path machines_file;
   FleetShape shape{.cell_size = 5, .shards = 5, .lanes = 5};
@@ -36,13 +39,13 @@ struct FleetOptions {
   bool plain = false;
 };
 
-// Those that have a node which is not draining. The file has no sizes, so they count as alike.
-std::vector<FleetMachine> machines_in(const FleetFile& file) {
+// Those of the region that have a node which is not draining. The file has no sizes, so they count as alike.
+std::vector<FleetMachine> machines_in(const FleetFile& file, const std::string& region) {
   std::vector<FleetMachine> machines;
   for (const NodeEntry& node : file.nodes) {
-    if (node.machine.empty() || node.member.draining) continue;
+    if (node.machine.empty() || node.member.draining || node.member.region != region) continue;
     if (std::ranges::count(machines, node.machine, &FleetMachine::name) == 0)
-      machines.push_back({node.machine, node.address, 1, node.member.zone});
+      machines.push_back({node.machine, node.address, 1, node.member.zone, region});
   }
   return machines;
 }
@@ -54,12 +57,38 @@ std::vector<FleetMachine> named_machines(const FleetOptions& options, const Flee
     std::ranges::copy(read_machine_names(options.machines_file), std::back_inserter(names));
   std::vector<FleetMachine> machines;
   machines.reserve(names.size());
-  for (const std::string& name : names) machines.push_back(parse_machine(name, file));
+  for (const std::string& name : names)
+    machines.emplace_back(parse_machine(name, file)).region = options.region;
   check_machine_names(machines, file);
   const auto unsized = std::ranges::count(machines, 0U, &FleetMachine::cores);
   if (unsized != 0 && unsized != std::ssize(machines))
     throw Refusal(Code::malformed, "give the cores of every machine, or of none");
   return machines;
+}
+
+// Gives the region to which new nodes go. The nodes of a fleet without regions join the one that is named.
+std::string agree_on_region(const CLI::App& command, const FleetOptions& options, FleetFile& file) {
+  const std::set<std::string> regions = file.regions();
+  const auto given = [&](const char* flag) { return command.count(flag) > 0; };
+  if (given("--region") && !is_plain_name(options.region))
+    throw Refusal(Code::malformed, fmt::format("--region must be {}", kPlainName));
+  if (!given("--region")) {
+    const std::array regional = {"--machines", "--machines-file", "--proxy",       "--edges",      "--relays",
+                                 "--mixers",   "--ingests",       "--stage-cells", "--tally-cells"};
+    if (regions.size() > 1 && (options.load.is_given() || std::ranges::any_of(regional, given)))
+      throw Refusal(Code::malformed,
+                    fmt::format("that needs a --region: {}, or a new one", fmt::join(regions, ", ")));
+    return regions.size() == 1 ? *regions.begin() : "";
+  }
+  if (!regions.contains("")) return options.region;
+  for (const FleetMachine& machine : named_machines(options, file)) {
+    if (std::ranges::count(file.nodes, machine.name, &NodeEntry::machine) > 0) continue;
+    throw Refusal(
+        Code::malformed,
+        "the fleet has no regions yet: first name that of its present machines, with --region alone");
+  }
+  for (NodeEntry& node : file.nodes) node.member.region = options.region;
+  return options.region;
 }
 
 // A machine that the file has already takes the zone that is named, or else keeps its own.
@@ -76,10 +105,12 @@ void agree_on_zones(FleetFile& file, std::vector<FleetMachine>& machines) {
 FleetShape wanted_shape(const CLI::App& command, const FleetOptions& options, const FleetFile& file,
                         std::vector<FleetMachine> machines) {
   const uint32_t smallest = machines.empty() ? 1 : std::ranges::min(machines, {}, &FleetMachine::cores).cores;
-  for (const FleetMachine& old : machines_in(file)) {
+  for (const FleetMachine& old : machines_in(file, options.region)) {
     if (std::ranges::count(machines, old.name, &FleetMachine::name) == 0)
       machines.push_back({old.name, old.address, smallest, old.zone});
   }
+  const bool is_new =
+      file.nodes.empty() || (!options.region.empty() && !file.regions().contains(options.region));
   const bool estimate = options.load.is_given();
   const auto edges = command.count("--edges") > 0 ? std::optional(options.shape.edges) : std::nullopt;
   WantedLoad load = options.load;
@@ -92,8 +123,11 @@ FleetShape wanted_shape(const CLI::App& command, const FleetOptions& options, co
                                     {"--stage-cells", &FleetShape::stage_cells},
                                     {"--tally-cells", &FleetShape::tally_cells},
                                     {"--ingests", &FleetShape::ingests}}) {
-    if (command.count(flag) == 0) shape.*count = estimate || file.nodes.empty() ? estimated.*count : 0;
+    if (command.count(flag) == 0) shape.*count = estimate || is_new ? estimated.*count : 0;
   }
+  const bool only_serves = !is_new && !options.region.empty() && file.cells_in(options.region).empty() &&
+                           command.count("--stage-cells") == 0;
+  if (options.no_battles || only_serves) shape.mixers = shape.stage_cells = shape.tally_cells = 0;
   return shape;
 }
 
@@ -108,15 +142,21 @@ void print_summary(const FleetFile& file, const std::filesystem::path& path) {
   }
   fmt::print("Wrote {}: {} nodes on {} machines ({})\n", path.string(), file.nodes.size(), machines.size(),
              fmt::join(counts, ", "));
+  for (const Homes::Region& region : fleet->homes().regions()) {
+    if (region.name.empty()) continue;
+    fmt::print("Region {}: {} machines, {} edges{}\n", region.name, region.machines,
+               region.with_role(Role::edge).size(),
+               region.with_role(Role::stage).empty() ? ", and no battles of its own" : "");
+  }
 }
 
-void print_zones(const Fleet& fleet, const WantedLoad& load) {
+void print_zones(const Fleet& fleet, const WantedLoad& load, const std::string& region) {
   if (fleet.members().empty() || fleet.members().begin()->second.zone.empty()) return;
   const std::vector<std::string> weaknesses = zone_weaknesses(fleet);
   for (const std::string& weakness : weaknesses) fmt::print("Warning: {}.\n", weakness);
-  if (!weaknesses.empty()) return;
+  if (!weaknesses.empty() || !fleet.homes().find_region(region)) return;
   const Settings& settings = fleet.settings();
-  const double room = static_cast<double>(edges_after_zone_loss(fleet)) *
+  const double room = static_cast<double>(edges_after_zone_loss(fleet, region)) *
                       std::min<double>(settings.edge_viewers,
                                        std::floor(1000.0 * settings.edge_mbit_per_s / load.viewer_kbit));
   fmt::print("{} the loss of any one zone, its edges have room for {} viewers at {} kbit/s.\n",
@@ -177,12 +217,13 @@ std::string add_tls(FleetFile& file, const std::vector<FleetMachine>& machines,
 }
 
 // Only if the size of every machine is known.
-void check_cores(const FleetFile& file, const std::vector<FleetMachine>& machines, double media_cores) {
+void check_cores(const FleetFile& file, const std::vector<FleetMachine>& machines, double media_cores,
+                 const std::string& region) {
   double cores = 0;
   for (const FleetMachine& machine : machines) cores += machine.cores;
   double needed = media_cores;
   for (const NodeEntry& node : file.nodes) {
-    if (node.member.draining && node.member.cell == 0) continue;
+    if ((node.member.draining && node.member.cell == 0) || node.member.region != region) continue;
     if (cores == 0 || std::ranges::count(machines, node.machine, &FleetMachine::name) == 0) return;
     needed += node.member.role == Role::mixer ? 0 : 1;
   }
@@ -228,18 +269,21 @@ class EditLock {
   std::optional<OpenFile> file_;
 };
 
-void write_fleet(const CLI::App& command, const FleetOptions& options) {
+void write_fleet(const CLI::App& command, FleetOptions options) {
   const EditLock lock(options.path);
   FleetFile file =
       exists(options.path) ? FleetFile::load(options.path) : FleetFile{.secrets = Secrets::generate()};
   const FleetFile before = file;
+  options.region = agree_on_region(command, options, file);
+  if (options.no_battles && file.cells.empty())
+    throw Refusal(Code::malformed, "the first region needs battles of its own");
   const std::string notes = replace_machines(file, options);
   for (const std::string& name : options.drain) set_draining(file, name, true);
   for (const std::string& name : options.undrain) set_draining(file, name, false);
   const size_t edges_before = file.edge_urls().size();
   const size_t cells_before = file.cells.size();
   const std::vector<FleetMachine> named = named_machines(options, file);
-  std::vector<FleetMachine> machines = named.empty() ? machines_in(file) : named;
+  std::vector<FleetMachine> machines = named.empty() ? machines_in(file, options.region) : named;
   for (FleetMachine& machine : machines) machine.cores = std::max(machine.cores, 1U);
   const std::string tls_note = file.nodes.empty() && !options.plain
                                    ? add_tls(file, machines, absolute(options.path).parent_path())
@@ -254,7 +298,7 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
     const size_t cores = std::ranges::min(named, {}, &FleetMachine::cores).cores;
     file.settings.ingest_senders = std::min<size_t>(file.settings.ingest_senders, cores * kSendersPerCore);
   }
-  grow(file, wanted_shape(command, options, file, machines), machines);
+  grow(file, wanted_shape(command, options, file, machines), machines, options.region);
   std::string new_cells;
   for (size_t i = cells_before; i < file.cells.size(); ++i)
     new_cells += fmt::format(" {}", file.cells[i].number);
@@ -262,20 +306,23 @@ void write_fleet(const CLI::App& command, const FleetOptions& options) {
   if (file.edge_urls().size() > edges_before && command.count("--relays") == 0)
     add_missing_relays(file, machines);
   for (const std::string& name : options.remove) remove_drained(file, name);
-  if (!options.proxy.empty()) put_behind_proxy(file, options.proxy);
+  if (!options.proxy.empty()) put_behind_proxy(file, options.proxy, options.region);
   const FleetPtr fleet = file.fleet();
   if (options.load.is_given())
-    check_cores(file, named, threads + std::ceil(options.load.senders / kSendersPerCore));
+    check_cores(file, named, threads + std::ceil(options.load.senders / kSendersPerCore), options.region);
   check_links(before, file);
   save_if_readable(file, options.path);
 
   print_summary(file, options.path);
-  print_zones(*fleet, options.load);
+  print_zones(*fleet, options.load, options.region);
   for (const std::string& role : roles_out_of_service(file))
     fmt::print("Warning: no {} takes new work.\n", role);
   if (threads > 0 && options.load.codec == CodecKind::h264) {
-    fmt::print("H.264 at that load needs {} mixing threads, each with a core. The fleet has {}.\n", threads,
-               fleet->with_role(Role::mixer).size() * file.settings.mixer_threads);
+    fmt::print("H.264 at that load needs {} mixing threads, each with a core. The {} has {}.\n", threads,
+               options.region.empty() ? "fleet" : "region",
+               std::ranges::count(fleet->with_role(Role::mixer), options.region, [&](NodeId id) {
+                 return fleet->find(id)->region;
+               }) * file.settings.mixer_threads);
   }
   for (const FleetMachine& machine : machines) {
     if (std::ranges::count(file.nodes, machine.address, &NodeEntry::address) > 0) continue;
@@ -300,6 +347,13 @@ void add_fleet(CLI::App& app) {
       ->delimiter(',');
   command.add_option("--machines-file", options->machines_file,
                      "The same, one a line, with # before comments");
+  auto* region =
+      command.add_option("--region", options->region,
+                         "The region that the machines, the counts, the load and the proxy are for");
+  command
+      .add_flag("--no-battles", options->no_battles,
+                "That region gets only edges and relays, for other regions' battles")
+      ->needs(region);
   command.add_flag("--plain", options->plain, "Gives a new fleet beyond loopback no TLS");
   command.add_option("--proxy", options->proxy,
                      "The public address under which each edge has its name as a path");
@@ -320,6 +374,7 @@ void add_fleet(CLI::App& app) {
       ->check(CLI::IsMember({"h264", "synthetic"}))
       ->group("Wanted load");
   add_shape_options(command, options->shape);
+  command.get_option("--no-battles")->excludes("--battles", "--mixers", "--stage-cells", "--tally-cells");
   const auto add_edit = [&](const std::string& name, auto& value, const std::string& help) {
     return command.add_option(name, value, help)->group("Changes");
   };

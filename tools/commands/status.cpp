@@ -62,15 +62,17 @@ std::string notes_on(const json::object& report, const std::string& digest) {
   return fmt::to_string(fmt::join(notes, "; "));
 }
 
-// Its machine and its zone, as `duelcast fleet` takes them.
+// Its region, zone and machine, as far as it has them.
 std::string place_of(const NodeEntry& node) {
-  const std::string machine = node.machine.empty() ? "-" : node.machine;
-  return node.member.zone.empty() ? machine : node.member.zone + "/" + machine;
+  const auto above = [](const std::string& name) { return name.empty() ? "" : name + "/"; };
+  return above(node.member.region) + above(node.member.zone) + (node.machine.empty() ? "-" : node.machine);
 }
 
 void print_nodes(const FleetFile& file, const json::array& reports, bool with_battle) {
-  const char* places = file.nodes.empty() || file.nodes[0].member.zone.empty() ? "MACHINE" : "ZONE/MACHINE";
-  size_t width = std::string_view(places).size();
+  const Member any = file.nodes.empty() ? Member() : file.nodes[0].member;
+  const std::string places =
+      fmt::format("{}{}MACHINE", any.region.empty() ? "" : "REGION/", any.zone.empty() ? "" : "ZONE/");
+  size_t width = places.size();
   for (const NodeEntry& node : file.nodes) width = std::max(width, place_of(node).size());
   const auto row = [width](const std::string& name, const std::string& place, const auto&... cells) {
     const std::string line =
@@ -119,6 +121,41 @@ void print_short_machines(const FleetFile& file, const json::array& reports) {
   for (const auto& [machine, nodes] : machines)
     fmt::print("{} is short of CPU ({}), and hands on work if others have room\n", machine,
                fmt::join(nodes, ", "));
+}
+
+void print_regions(const FleetFile& file, const json::array& reports) {
+  struct View {
+    size_t nodes = 0;
+    size_t ready = 0;
+    size_t silent = 0;
+    std::set<std::string> unreachable;
+  };
+  const FleetPtr fleet = file.fleet();
+  std::map<std::string, View> regions;
+  for (size_t i = 0; i < reports.size(); ++i) {
+    const std::string& own = file.nodes[i].member.region;
+    if (own.empty()) return;
+    View& region = regions[own];
+    const json::object& report = reports[i].as_object();
+    ++region.nodes;
+    if (report.at("ready").as_bool()) ++region.ready;
+    if (report.contains("error")) {
+      ++region.silent;
+      continue;
+    }
+    for (const json::value& name : report.at("unreachable").as_array()) {
+      const Member* peer = fleet->find(node_id(name.as_string()));
+      if (peer != nullptr && peer->region != own) region.unreachable.insert(peer->region);
+    }
+  }
+  for (const auto& [name, region] : regions) {
+    if (region.silent == region.nodes) {
+      fmt::print("region {} is DOWN, or out of reach from here\n", name);
+      continue;
+    }
+    fmt::print("region {} has {} of {} nodes ready{}{}\n", name, region.ready, region.nodes,
+               region.unreachable.empty() ? "" : "; links are DOWN to ", fmt::join(region.unreachable, ", "));
+  }
 }
 
 // Each as the names of a node and of one that it cannot reach, though both are needed.
@@ -185,6 +222,7 @@ void status(const StatusOptions& options) {
   } else {
     print_nodes(file, reports, !query.empty());
     fmt::print("\n");
+    print_regions(file, reports);
     std::set<std::string> needed;
     for (const CellView& cell : view_cells(file, reports)) {
       fmt::print("{}", cell.text());

@@ -185,18 +185,13 @@ Sizing size_for(const Scenario& scenario, size_t cores) {
 void lay_out_regions(FleetFile& file, const Scenario& scenario, const FleetShape& shape) {
   const size_t machines = std::max(kLocalZones, shape.cell_size);
   for (Region region = 0; region < scenario.regions.count; ++region) {
-    FleetShape so_far = shape;
-    for (size_t* count :
-         {&so_far.edges, &so_far.relays, &so_far.mixers, &so_far.stage_cells, &so_far.tally_cells})
-      *count *= region + 1;
     const size_t before = file.nodes.size();
-    grow(file, so_far);
+    grow(file, shape, {}, fmt::format("region{}", region));
     place_on_loopback(file, block_of(region));
     std::map<Role, size_t> dealt;
     for (NodeEntry& node : std::span(file.nodes).subspan(before)) {
       Member& member = node.member;
       const size_t machine = dealt[member.role]++ % machines;
-      member.region = fmt::format("region{}", region);
       node.machine = fmt::format("{}-machine{}", member.region, machine);
       if (scenario.loses_a_zone())
         member.zone = fmt::format("{}-zone{}", member.region, machine % kLocalZones);

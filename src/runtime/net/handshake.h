@@ -1,5 +1,6 @@
 // How a session begins. Each end proves the fleet's secret with an HMAC over both ends' IDs and nonces.
-// TLS comes first if the fleet has it, unless both ends have the same address.
+// TLS comes first if the fleet has it or the ends are in different regions, unless both ends have the same
+// address.
 //
 //   dialler    hello: "DUEL", version u16, its ID u32, the listener's ID u32, nonce[16]
 //   listener   nonce[16], proof[32]

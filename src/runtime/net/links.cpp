@@ -44,17 +44,21 @@ Links::Links(asio::io_context& io, Node& node, LinkConfig config)
   asio::co_spawn(io, accept(), rethrow);
 }
 
-void Links::configure(LinkConfig config) {
-  const LinkConfig before = std::exchange(config_, std::move(config));
+LinkConfig Links::configure(LinkConfig config) {
+  LinkConfig before = std::exchange(config_, std::move(config));
   review([&](NodeId peer) { return address_of(before, peer) != address_of(config_, peer); });
+  return before;
 }
 
 DialPtr Links::dial(Link& link) {
-  return SocketDial::start(link, std::make_shared<AsyncSocket>(asio::ip::tcp::socket(io_), config_.tls),
-                           {.self = node_.id(),
-                            .from = config_.endpoints.at(node_.id()).address(),
-                            .to = config_.endpoints.at(link.peer()),
-                            .secret = config_.secret});
+  return SocketDial::start(
+      link,
+      std::make_shared<AsyncSocket>(asio::ip::tcp::socket(io_),
+                                    config_.tls_for(config_.endpoints.at(link.peer()).address())),
+      {.self = node_.id(),
+       .from = config_.endpoints.at(node_.id()).address(),
+       .to = config_.endpoints.at(link.peer()),
+       .secret = config_.secret});
 }
 
 asio::awaitable<void> Links::accept() {
@@ -62,12 +66,14 @@ asio::awaitable<void> Links::accept() {
   for (;;) {
     ErrorCode error;
     asio::ip::tcp::socket socket(io_);
-    co_await acceptor_.async_accept(socket, asio::redirect_error(asio::use_awaitable, error));
+    Endpoint caller;
+    co_await acceptor_.async_accept(socket, caller, asio::redirect_error(asio::use_awaitable, error));
     if (error) {
       spdlog::warn("cannot accept a link: {}", error.message());
       rest.expires_after(100ms);
       co_await rest.async_wait(asio::use_awaitable);
-    } else if (auto stream = std::make_shared<AsyncSocket>(std::move(socket), config_.tls);
+    } else if (auto stream =
+                   std::make_shared<AsyncSocket>(std::move(socket), config_.tls_for(caller.address()));
                greetings_ < kMaxGreetings) {
       ++greetings_;
       asio::co_spawn(io_, greet(std::move(stream)), rethrow);

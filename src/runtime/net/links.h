@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "runtime/net/handshake.h"
 #include "runtime/node/link_set.h"
@@ -13,6 +14,13 @@ struct LinkConfig {
   std::string secret;
   // Null for plain TCP.
   TlsContext tls;
+  // The addresses in other regions, and what their links use if that is null.
+  std::set<asio::ip::address> abroad{};
+  TlsContext abroad_tls{};
+
+  TlsContext tls_for(const asio::ip::address& peer) const {
+    return !tls && abroad.contains(peer) ? abroad_tls : tls;
+  }
 };
 
 // A node's links over sockets, and the port on which its peers reach it. The io_context must not run once it
@@ -23,7 +31,8 @@ class Links : public LinkSet {
   Links(asio::io_context& io, Node& node, LinkConfig config);
 
   // Applies to later connections. Peers that are no longer listed lose theirs.
-  void configure(LinkConfig config);
+  // Gives the earlier one.
+  LinkConfig configure(LinkConfig config);
   Endpoint endpoint() const { return acceptor_.local_endpoint(); }
 
  private:

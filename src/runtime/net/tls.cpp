@@ -5,6 +5,7 @@
 
 #include <boost/asio/ip/address.hpp>
 
+#include "base/crypto.h"
 #include "base/error.h"
 #include "runtime/net/tls_session.h"
 
@@ -103,6 +104,36 @@ TlsContext mutual_tls(const std::filesystem::path& cert, const std::filesystem::
   context->set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
   trust(*context, ca);
   check_own_certificate(context->native_handle(), cert, ca);
+  return context;
+}
+
+TlsContext secret_tls(std::string_view secret) {
+  const std::string seed = hmac_sha256(secret, "key of the links between regions");
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr,
+                                   reinterpret_cast<const unsigned char*>(seed.data()), seed.size()),
+      EVP_PKEY_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
+  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), 0);
+  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 0);
+  TlsContext context = make_context();
+  SSL_CTX* handle = context->native_handle();
+  invariant(X509_set_pubkey(certificate.get(), key.get()) == 1 &&
+                X509_sign(certificate.get(), key.get(), nullptr) > 0 &&
+                SSL_CTX_use_cert_and_key(handle, certificate.get(), key.get(), nullptr, 1) == 1,
+            "a digest makes a key");
+  SSL_CTX_set_min_proto_version(handle, TLS1_3_VERSION);
+  context->set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
+  // The handshake proves that the peer has the key of its certificate. The context keeps this one alive.
+  SSL_CTX_set_cert_verify_callback(
+      handle,
+      [](X509_STORE_CTX* shown, void* own) {
+        if (EVP_PKEY_eq(X509_get0_pubkey(X509_STORE_CTX_get0_cert(shown)), static_cast<EVP_PKEY*>(own)) == 1)
+          return 1;
+        X509_STORE_CTX_set_error(shown, X509_V_ERR_CERT_UNTRUSTED);
+        return 0;
+      },
+      key.get());
   return context;
 }
 

@@ -16,6 +16,8 @@ TlsContext client_tls(const std::filesystem::path& ca);
 // For either end of a link: shows a certificate, and demands one that `ca` signed.
 TlsContext mutual_tls(const std::filesystem::path& cert, const std::filesystem::path& key,
                       const std::filesystem::path& ca);
+// The same with no files. Both ends derive one key from the secret, and accept no other. It never expires.
+TlsContext secret_tls(std::string_view secret);
 
 // Makes a client's session accept only a certificate for this name or address.
 void expect_host(SSL* session, const std::string& name);
