@@ -38,7 +38,7 @@ std::vector<LogId> LaneChoice::lanes_in(const Cell& cell, size_t count) {
   return lanes;
 }
 
-std::vector<const Cell*> LaneChoice::cells_for(LogNumber shard, uint64_t turn) const {
+LaneChoice::Stretch LaneChoice::stretch_of(LogNumber shard) const {
   std::vector<const Cell*> cells;
   uint64_t shards = 0;
   uint64_t position = shard;
@@ -51,14 +51,24 @@ std::vector<const Cell*> LaneChoice::cells_for(LogNumber shard, uint64_t turn) c
       if (number < node_.self().cell) position += cell.logs;
     }
   }
-  if (std::ranges::all_of(cells, &Cell::draining)) return cells;
-  std::erase_if(cells, [](const Cell* cell) { return cell->draining; });
+  if (!std::ranges::all_of(cells, &Cell::draining))
+    std::erase_if(cells, [](const Cell* cell) { return cell->draining; });
+  return {std::move(cells), shards, position};
+}
+
+size_t LaneChoice::Stretch::first(uint64_t turn) const {
+  if (cells.front()->draining) return 0;
   const size_t serving = cells.size();
   // The shard's stretch has `serving` steps, each of which lies in one cell.
   const size_t step = position * serving + turn / 2 % serving;
-  const size_t first = (step / shards + turn % 2) % serving;
-  std::ranges::rotate(cells, cells.begin() + static_cast<ptrdiff_t>(first));
-  return cells;
+  return (step / shards + turn % 2) % serving;
+}
+
+std::vector<const Cell*> LaneChoice::cells_for(LogNumber shard, uint64_t turn) const {
+  Stretch stretch = stretch_of(shard);
+  std::vector<const Cell*>& cells = stretch.cells;
+  if (!cells.empty()) std::ranges::rotate(cells, cells.begin() + static_cast<ptrdiff_t>(stretch.first(turn)));
+  return std::move(cells);
 }
 
 bool LaneChoice::works(const Cell& cell) {
@@ -83,9 +93,9 @@ void LaneChoice::watch() {
   const Fleet& fleet = node_.fleet();
   own_.clear();
   for (LogNumber shard = 0; shard < fleet.find_cell(node_.self().cell)->logs; ++shard) {
-    for (uint64_t turn = 0; turn < 2 * fleet.cells().size(); ++turn) {
-      if (const auto cells = cells_for(shard, turn); !cells.empty()) own_.insert(cells[0]->number);
-    }
+    const Stretch stretch = stretch_of(shard);
+    for (uint64_t turn = 0; turn < 2 * stretch.cells.size(); ++turn)
+      own_.insert(stretch.cells[stretch.first(turn)]->number);
   }
   leaders_.keep({own_.begin(), own_.end()});
 }

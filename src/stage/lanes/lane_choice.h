@@ -38,6 +38,17 @@ class LaneChoice : public Part {
     std::function<void()> then;
   };
 
+  // A shard's place among those that share the cells.
+  struct Stretch {
+    std::vector<const Cell*> cells;
+    uint64_t shards = 0;
+    uint64_t position = 0;
+
+    // The cell that comes first for that battle. There must be one.
+    size_t first(uint64_t turn) const;
+  };
+
+  Stretch stretch_of(LogNumber shard) const;
   void await(Waiting waiting);
   // In the order of preference for that battle. Draining cells are left out, unless all are draining.
   std::vector<const Cell*> cells_for(LogNumber shard, uint64_t turn) const;
