@@ -37,7 +37,12 @@ class IdSet {
   // of IDs before using the first, so that the loads overlap.
   uint32_t prepare(const VoteId& id) const {
     const uint32_t hash = mix64(mix64(key_, id.low), id.high) >> 32U;
-    if (size_ > 0) __builtin_prefetch(part_for(hash) + (hash & bucket_mask_), 0, 2);
+    if (size_ > 0) {
+      // Up to a quarter of the buckets have overflowed into the next.
+      const Bucket* const part = part_for(hash);
+      __builtin_prefetch(part + (hash & bucket_mask_), 0, 2);
+      __builtin_prefetch(part + ((hash + 1) & bucket_mask_), 0, 2);
+    }
     __builtin_prefetch(next_record_, 1);
     return hash;
   }

@@ -23,7 +23,7 @@ class NapsTest : public testing::Test {
     return wakes;
   }
 
-  Naps naps{kGap};
+  Naps naps{kGap, kGap};
   Time now = Time(1h);
   Duration worked{};
   Duration longest{};
@@ -33,6 +33,14 @@ TEST_F(NapsTest, ABusyNodeWakesOnceInEachGap) {
   play_second(100us, 0.3);
   EXPECT_NEAR(play_second(100us, 0.3), 200, Naps::kBurst + 1);
   EXPECT_EQ(longest, kGap);
+}
+
+TEST_F(NapsTest, TheGapShrinksUntilAWakeUpBringsJustEnoughWork) {
+  naps = Naps(kGap, 500us);
+  for (const auto& [busy_share, wakes] : {std::pair(0.05, 200), {0.5, 1000}}) {
+    for (int second = 0; second < 2; ++second) play_second(100us, busy_share);
+    EXPECT_NEAR(play_second(100us, busy_share), wakes, Naps::kBurst + 1);
+  }
 }
 
 TEST_F(NapsTest, ANodeWithLittleWorkNeverNaps) {

@@ -21,7 +21,7 @@ constexpr std::array kPoolNames = {"log", "bulk", "mixing"};
 RealWorld::RealWorld(FleetPtr fleet, NodeId id, net::LinkConfig config)
     : node_(*this, std::move(fleet), id),
       links_(io_, node_, std::move(config)),
-      naps_(net::Naps::gap_of(node_.self().role)) {
+      naps_(net::Naps::gap_of(node_.self().role), net::Naps::enough_for(node_.self().role)) {
   for (size_t i = 0; i < pools_.size(); ++i) {
     node_.metrics().gauge(fmt::format("worker_jobs{{workers=\"{}\"}}", kPoolNames[i]),
                           "Jobs that wait for a worker thread or run on one",
