@@ -73,6 +73,18 @@ void CountReporter::report_all(const Lane& lane, std::optional<LogId> shard) {
   }
 }
 
+void CountReporter::report_all_soon(const Lane& lane, const LogId& shard) {
+  asked_.insert({shard, lane.id()});
+  asked_timer_.set_by(std::max(node_.now(), next_asked_));
+}
+
+void CountReporter::send_asked() {
+  next_asked_ = node_.now() + tally::Counts::kHeartbeat;
+  for (const tally::Pair& pair : std::exchange(asked_, {})) {
+    if (const Lane* lane = find(pair.lane)) report_all(*lane, pair.shard);
+  }
+}
+
 Lane* CountReporter::find(const LogId& lane) const {
   return lane.log < lanes_.size() && lanes_[lane.log]->id() == lane ? lanes_[lane.log].get() : nullptr;
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "contracts/messages/tally.h"
 #include "runtime/log/replica.h"
@@ -23,6 +24,8 @@ class CountReporter : public Part {
   void wake(size_t votes);
   // A lane has a new leader, on this node, or one that waits for that shard's orders.
   void report_all(const Lane& lane, std::optional<LogId> shard = {});
+  // Each of many battles that end together may ask for that, so it is done once in a heartbeat at most.
+  void report_all_soon(const Lane& lane, const LogId& shard);
 
   void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override { watchers_.erase(peer); }
@@ -47,6 +50,7 @@ class CountReporter : public Part {
   void add_room(tally::Counts& counts, const Watcher& watcher, Lane& lane) const;
   void send_current(NodeId to, const Watcher& watcher, tally::Counts counts) const;
   void send_round();
+  void send_asked();
   void send_heartbeats();
   void show_holdings();
   std::vector<LogId> leading() const;
@@ -59,6 +63,9 @@ class CountReporter : public Part {
   Time next_round_{};
   // Until then it also shows the holdings that have no battle left.
   Time remind_until_{};
+  std::set<tally::Pair> asked_;
+  Time next_asked_{};
+  Timer asked_timer_{node_, [this] { send_asked(); }};
   Timer round_timer_;
   Timer heartbeat_timer_;
   Timer holdings_timer_;

@@ -141,7 +141,7 @@ void Lane::ask_for_briefing(const Bytes& batch) {
 // A lane that has gone back may know nothing of the battle, and reports it only once it has that bar.
 void Lane::ask_for_orders(NodeId stage, const Poll& poll) {
   take(stage, tally::Orders{id(), {.bar = {{poll}}}});
-  reporter_.report_all(*this, poll.shard);
+  reporter_.report_all_soon(*this, poll.shard);
 }
 
 // The orders go in the first entry.

@@ -1,6 +1,7 @@
 // A final's gifts can be listed for as long as it is kept, whatever fails meanwhile.
 #include "contracts/messages/gifts.h"
 #include "stage/rig.h"
+#include "support/insist.h"
 #include "tally/tally.h"
 
 namespace duelcast::test {
@@ -84,6 +85,32 @@ class GiftLedgers : public StageTest {
   const std::vector<NodeId> members = sim.fleet().find_cell(kStageCell)->members;
   std::map<BattleId, std::vector<Gift>> sent;
 };
+
+// Each of those makes its stage go through all the shard's battles.
+TEST_F(GiftLedgers, OfBattlesThatEndTogetherTakeFewReportsOfAWholeShard) {
+  const LogId shard = mint().shard;
+  std::vector<BattleId> battles;
+  while (battles.size() < 60) {
+    if (const BattleId id = mint(); id.shard == shard)
+      send(battles.emplace_back(must(id, command::Create{small_spec()}).id), 2);
+  }
+  // So the gifts are asked for before their lanes are sealed.
+  sim.work_time = [this](NodeId id, Workers /*workers*/) -> Duration {
+    return sim.fleet().find(id)->role == Role::tally ? 150ms : 200us;
+  };
+  std::map<std::pair<NodeId, LogId>, int> whole_reports;
+  sim.tap = [&](NodeId from, NodeId /*to*/, const Bytes& message) {
+    wire::Reader reader(message);
+    if ((reader.get<uint16_t>() & ~FleetFormat::kTypeBits) != tally::Counts::kType) return;
+    for (const auto& group : reader.get<tally::Counts>().groups)
+      whole_reports[{from, group.reach.pair.lane}] += group.obeyed ? 1 : 0;
+  };
+  for (const BattleId& id : battles) insist(edges[0]->client, id, command::End{}, [](const auto&) {});
+  sim.run_for(300ms);
+  for (const BattleId& id : battles) expect_listed(id);
+  sim.tap = {};
+  EXPECT_THAT(whole_reports, testing::Each(testing::Pair(testing::_, testing::Le(3))));
+}
 
 TEST_F(GiftLedgers, AreListedAndSearchedUntilTheResultIsDropped) {
   std::vector<BattleId> battles;
