@@ -172,9 +172,20 @@ void EdgeLoads::ask_clocks() {
   }
 }
 
+// Jams counts by machine. Edges in the same place knock at each other, so their acknowledgements ride along.
 void EdgeLoads::knock() {
-  for (const NodeId peer : peers_) {
-    if (node_.healthy(peer)) node_.send(peer, Knock{});
+  const Homes& homes = node_.fleet().homes();
+  const MachineNumber own = homes.machine_of(node_.id());
+  const auto& here = homes.machines()[own].with_role(Role::edge);
+  const size_t place = std::ranges::find(here, node_.id()) - here.begin();
+  for (const MachineNumber machine : homes.neighbours(own, Role::edge)) {
+    const auto& edges = homes.machines()[machine].with_role(Role::edge);
+    for (size_t step = 0; step < edges.size(); ++step) {
+      const NodeId edge = edges[(place + step) % edges.size()];
+      if (!node_.healthy(edge)) continue;
+      node_.send(edge, Knock{});
+      break;
+    }
   }
 }
 

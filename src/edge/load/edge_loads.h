@@ -40,7 +40,7 @@ class EdgeLoads : public Part {
   // any step that the other has not made.
   WallMs token_clock() const;
   PlatformClock& platform_clock() { return platform_; }
-  // Sends each of the others a packet.
+  // Sends each of the other machines a packet.
   void knock();
 
   void on_peer_reset(NodeId peer) override { posts_.erase(peer); }
