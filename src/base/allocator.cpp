@@ -3,6 +3,7 @@
 #include <mimalloc.h>
 #include <sys/mman.h>
 
+#include <array>
 #include <cstdint>
 #include <memory>
 
@@ -12,8 +13,34 @@ namespace duelcast {
 
 void keep_freed_memory() {}
 void use_huge_pages() {}
+void reuse_warm_blocks() {}
 
 #else
+
+namespace {
+
+// Sizes are rounded up to it, so that any block on a shelf fits any request for that shelf.
+constexpr size_t kStep = 16;
+constexpr size_t kLargestWarm = 1024;
+
+struct Shelf {
+  size_t count;
+  std::array<void*, 7> blocks;
+};
+
+constinit thread_local std::array<Shelf, kLargestWarm / kStep>* shelves = nullptr;
+
+size_t rounded(size_t bytes) { return bytes > kLargestWarm ? bytes : (bytes + kStep - 1) / kStep * kStep; }
+
+Shelf* shelf_for(size_t bytes) {
+  return shelves != nullptr && bytes - 1 < kLargestWarm ? &(*shelves)[(bytes - 1) / kStep] : nullptr;
+}
+
+}  // namespace
+
+void reuse_warm_blocks() {
+  if (shelves == nullptr) shelves = new std::array<Shelf, kLargestWarm / kStep>{};
+}
 
 void keep_freed_memory() {
   constexpr int kKeptMs = 10'000;
@@ -33,3 +60,26 @@ void use_huge_pages() {
 #endif
 
 }  // namespace duelcast
+
+#ifndef __SANITIZE_ADDRESS__
+
+void* operator new(size_t bytes) {
+  if (auto* shelf = duelcast::shelf_for(bytes); shelf != nullptr && shelf->count > 0)
+    return shelf->blocks[--shelf->count];
+  return mi_new(duelcast::rounded(bytes));
+}
+
+// Its blocks are deleted like the others, so they need the same sizes.
+void* operator new(size_t bytes, const std::nothrow_t& /*tag*/) noexcept {
+  return mi_new_nothrow(duelcast::rounded(bytes));
+}
+
+void operator delete(void* block) noexcept { mi_free(block); }
+
+void operator delete(void* block, size_t bytes) noexcept {
+  duelcast::Shelf* shelf = duelcast::shelf_for(bytes);
+  if (shelf == nullptr || shelf->count == shelf->blocks.size() || block == nullptr) return mi_free(block);
+  shelf->blocks[shelf->count++] = block;
+}
+
+#endif

@@ -14,7 +14,7 @@ class Retrace {
  public:
   // Before each walk. A short one is not worth it.
   void begin(size_t objects) {
-    on_ = objects > kAhead;
+    on_ = objects > 2;
     last_.swap(this_);
     this_.clear();
     at_ = 0;
@@ -23,6 +23,8 @@ class Retrace {
   // The walk needs so many bytes before and after each such place.
   void pass(const void* place, size_t before, size_t after) {
     if (!on_) return;
+    for (size_t first = 1; this_.empty() && first < std::min(kAhead, last_.size()); ++first)
+      prefetch_around(last_[first], before, after);
     this_.push_back(place);
     const auto window = std::span(last_).subspan(at_, std::min(kAhead, last_.size() - at_));
     const auto found = std::ranges::find(window, place);

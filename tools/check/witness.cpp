@@ -47,6 +47,12 @@ void Witness::set_path(const Path* path, Duration round_trip) {
 void Witness::prefetch_parts(Prefetching::Reach reach) const {
   if (reach == Prefetching::Reach::near) meter_.prefetch_history();
   if (reach == Prefetching::Reach::far && last_vote_timely_) prefetch(timely_.back());
+  if (battle_record_ == nullptr) return;
+  const auto& indexes = battle_record_->indexes;
+  if (reach == Prefetching::Reach::near) return prefetch(indexes);
+  if (indexes.empty()) return;
+  const std::vector<Copy>& copies = indexes.rbegin()->second.copies;
+  prefetch(copies.data(), std::min<size_t>(copies.size() * sizeof(Copy), 256));
 }
 
 void Witness::violate(Promise promise, std::string example) {

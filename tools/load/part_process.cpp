@@ -8,6 +8,7 @@
 #include <boost/interprocess/anonymous_shared_memory.hpp>
 #include <boost/system/system_error.hpp>
 
+#include "base/allocator.h"
 #include "base/files.h"
 
 namespace duelcast::load {
@@ -40,6 +41,9 @@ PartProcess::PartProcess(const Scenario& scenario, const FleetFile& fleet, const
   if (pid_ > 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   show_the_sanitizer_a_failure();
+  keep_freed_memory();
+  use_huge_pages();
+  reuse_warm_blocks();
   try {
     const std::string record = play_part(scenario, fleet, options, *board_).pack();
     if (!(std::ofstream(record_) << record << std::flush))

@@ -61,7 +61,7 @@ class ScriptedViewer final : public client::ViewerListener,
 
   void prefetch_parts(Reach reach) const override {
     witness_.prefetch_parts(reach);
-    if (reach == Reach::near) viewer_.prefetch_votes();
+    reach == Reach::near ? prefetch(*this) : viewer_.prefetch_votes();
   }
 
   bool can_travel() const;

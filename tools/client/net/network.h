@@ -49,6 +49,8 @@ class Alarm
   void set_by(Time when) {
     if (!is_linked() || when < when_) set(when);
   }
+  // Setting it writes to those.
+  void prefetch_neighbours() const;
 
  private:
   friend class Network;
