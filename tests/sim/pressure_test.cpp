@@ -131,8 +131,12 @@ TEST_F(AmongNeighbours, OneMomentOfLossOnItsOwnLinkPoolsTheVotesButNoneOnAPeersD
 TEST_F(AmongNeighbours, ALastingLagOnLinksWithRoomPoolsNoVotes) {
   cluster.lag(65ms);
   cluster.run_for(1min);
-  finale(6s);
-  EXPECT_KNOWN_BUG(EXPECT_GT(writes_while_late_by(0ms), 6), "writes_while_late_by");
+  // Slow commits bunch the answers, so fewer writes would not show a pool.
+  const auto pools = [](const SimViewer* viewer) { return viewer->client().terms().vote_gap_ms > 0; };
+  for (int look = 0; look < 15; ++look) {
+    finale(500ms);
+    EXPECT_EQ(std::ranges::count_if(people, pools), 0);
+  }
   cluster.lag(0ms);
   finale(13s);
   EXPECT_GT(writes_while_late_by(0ms), 6);

@@ -60,6 +60,7 @@ class Client {
   bool racing() const { return state_ == State::racing && patience(); }
   // The edge in use, or the last one tried.
   EdgeNumber edge() const { return edge_; }
+  const protocol::Terms& terms() const { return terms_; }
 
   // See Luggage. It must not be connected. Its attempts begin again where it is unpacked.
   void carry(auto& luggage) {
@@ -82,7 +83,6 @@ class Client {
   void suspect(Time now);
   // An edge has served a request, so earlier failures are forgotten.
   void succeed();
-  const protocol::Terms& terms() const { return terms_; }
   // Starts the silence rule afresh.
   void expect_answer(Time now) { heard_ = now; }
   // A deadline for the edge, put off while this client does not read and until it has read what waited.

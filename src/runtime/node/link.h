@@ -3,6 +3,7 @@
 #include "runtime/node/link_ends.h"
 #include "runtime/node/link_use.h"
 #include "runtime/node/node.h"
+#include "runtime/node/steady_delay.h"
 
 namespace duelcast {
 
@@ -33,6 +34,7 @@ class Link : public LinkEnd::Listener {
   void end_session(const std::string& cause);
   bool take_loss();
   Duration queue_delay() const { return connection_ ? connection_->queue_delay() : 0us; }
+  Duration steady_delay() const { return steady_.delay(); }
   size_t lost_packets() const { return lost_earlier_ + (connection_ ? connection_->lost_packets() : 0); }
 
   // The steps of a dial. Its answer brings no connection if the peer's own dial has won.
@@ -91,6 +93,7 @@ class Link : public LinkEnd::Listener {
   bool awaits_echo_ = false;
   // As this link last measured it.
   Duration round_trip_{};
+  SteadyDelay steady_;
   Time failed_at_;
   Time recovered_at_;
   // The last cause logged, so that a peer which stays down fills no log.

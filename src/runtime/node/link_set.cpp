@@ -1,5 +1,9 @@
 #include "runtime/node/link_set.h"
 
+#include <set>
+
+#include "contracts/placement/homes.h"
+
 namespace duelcast {
 
 LinkSet::LinkSet(Node& node)
@@ -34,7 +38,25 @@ std::vector<NodeId> LinkSet::take_lossy_peers() {
   return peers;
 }
 
+// The longest steady delay that the ways to three machines share. It holds for new links too.
+Duration LinkSet::lag() const {
+  std::vector<std::pair<Duration, NodeId>> delays;
+  for (const Link& link : links_) {
+    if (link.steady_delay() > 0us && link.connected() && !link.abroad() &&
+        node_.fleet().find(link.peer()) != nullptr)
+      delays.emplace_back(link.steady_delay(), link.peer());
+  }
+  std::ranges::sort(delays, std::greater());
+  std::set<MachineNumber> machines;
+  for (const auto& [delay, peer] : delays) {
+    machines.insert(node_.fleet().homes().machine_of(peer));
+    if (machines.size() == 3) return delay;
+  }
+  return 0us;
+}
+
 std::vector<NodeId> LinkSet::peers_behind(Duration queue) const {
+  queue += lag();
   std::vector<NodeId> peers;
   for (const Link& link : links_) {
     if (!link.abroad() && link.queue_delay() > queue) peers.push_back(link.peer());

@@ -45,6 +45,7 @@ class LinkSet {
   void watch();
   void check();
   void take_own_messages();
+  Duration lag() const;
   size_t sum(size_t (*of)(const Link&)) const;
 
   uint64_t& sent_bytes_;
