@@ -15,6 +15,9 @@ class Publisher : public Part {
       std::function<bool()> overfull = [] { return false; });
   ~Publisher() override;
 
+  // Whether the peer subscribes to anything.
+  bool serves(NodeId peer) const;
+
   void on_peer_reset(NodeId peer) override;
   void on_drain() override;
   bool drained() const override;

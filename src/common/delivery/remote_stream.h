@@ -56,7 +56,6 @@ class RemoteStream : public Stream {
   void replace_upstream();
   void replace_second();
   void move_to(NodeId peer);
-  void fetch_missed();
   void hear_second(const Head& offered);
   void take_second();
 

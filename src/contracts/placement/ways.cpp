@@ -1,6 +1,7 @@
 #include "contracts/placement/ways.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "contracts/placement/homes.h"
@@ -90,6 +91,16 @@ std::vector<NodeId> ways_to(const Fleet& fleet, NodeId from, CellNumber cell, St
   std::vector<NodeId> hubs = hubs_of(fleet, from, cell);
   std::ranges::replace(hubs, from, kLeader);
   return hubs;
+}
+
+std::vector<CellNumber> cells_abroad_of_hub(const Fleet& fleet, NodeId relay) {
+  std::vector<CellNumber> cells;
+  for (const auto& [number, cell] : fleet.cells()) {
+    if (cell.role != Role::tally || !fleet.homes().is_abroad(relay, number)) continue;
+    const std::vector<NodeId> hubs = hubs_of(fleet, relay, number);
+    if (std::ranges::count(hubs | std::views::take(2), relay) > 0) cells.push_back(number);
+  }
+  return cells;
 }
 
 }  // namespace duelcast::tally

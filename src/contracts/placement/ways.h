@@ -24,4 +24,7 @@ size_t lanes_of_battle(const Cell& cell, const Settings& settings);
 // that has spilled has the leader, and then a stage cell too.
 std::vector<NodeId> ways_to(const Fleet& fleet, NodeId from, CellNumber cell, Start start);
 
+// The tally cells in other regions for which a relay is the hub, or the first to take over from that.
+std::vector<CellNumber> cells_abroad_of_hub(const Fleet& fleet, NodeId relay);
+
 }  // namespace duelcast::tally

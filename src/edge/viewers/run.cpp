@@ -18,6 +18,17 @@ constexpr Duration kGoneAfter = 3s;
 // Renewed slots lie within this time after the cut.
 constexpr Duration kSlotSpread = 200ms;
 
+// While a battle's region is out of reach, its viewers are kept for so long, since no edge nearby could do
+// better. Those who can reach another region then still have the time to bring their votes there.
+constexpr Duration kStaysInRegion = deadline::kLongestStop / 2;
+
+// Whether trouble with the battle must lie in another region, or on the way there.
+bool is_beyond_relays(const Node& node, const BattleId& battle) {
+  return node.fleet().homes().is_abroad(node.id(), battle.shard.cell) &&
+         std::ranges::all_of(node.fleet().own_relays(node.id()),
+                             [&](NodeId relay) { return node.healthy(relay); });
+}
+
 uint64_t version_of(const delivery::Stored& segment) {
   const Bytes payload = protocol::frame_payload(segment.frame.bytes);
   return std::get<CutHeader>(wire::Reader(payload).get<std::tuple<uint8_t, Layout, CutHeader>>()).version;
@@ -61,7 +72,9 @@ Duration Run::hold_after() const {
 
 bool Run::stranded(Time now) const {
   return awaits_news_since_ <= now - deadline::kUpstreamPatience ||
-         (current_.stream() != nullptr && current_.stream()->refusal() == Code::unavailable);
+         (current_.stream() != nullptr && current_.stream()->refusal() == Code::unavailable &&
+          (now >= needed_at_ + kStaysInRegion || !started_ ||
+           !is_beyond_relays(audience_.node(), join_.battle)));
 }
 
 void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {

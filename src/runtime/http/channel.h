@@ -12,9 +12,6 @@
 
 namespace duelcast::http {
 
-// Has TCP send in bursts until Channel::probe_speed. Without BBR it changes nothing, and gives false.
-bool prepare_bbr(int socket);
-
 // A non-blocking byte stream to a client, plain or TLS. Writes give the bytes taken, which is 0 if they would
 // block, or kEnded.
 class Channel {

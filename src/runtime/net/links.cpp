@@ -99,8 +99,9 @@ asio::awaitable<void> Links::greet(StreamPtr stream) {
     co_await challenge(*stream, config_.secret, hello);
     if (stream->is_open()) check_address(*stream, hello.peer);
     Link& theirs = link(hello.peer);
-    if (stream->is_open() &&
-        !theirs.admit(std::make_shared<LinkConnection>(stream, theirs, std::string{kWelcome}), sessions)) {
+    if (stream->is_open() && !theirs.admit(std::make_shared<LinkConnection>(
+                                               stream, theirs, std::string{kWelcome}, theirs.abroad()),
+                                           sessions)) {
       co_await asio::async_write(*stream, asio::buffer(&kYield, 1), asio::use_awaitable);
     }
   } catch (const Refusal& refusal) {

@@ -37,7 +37,8 @@ asio::awaitable<void> SocketDial::run(std::shared_ptr<SocketDial> dial, Link& li
   }
   if (dial->closed_) co_return;
   if (!failure.empty()) co_return link.on_dial_failed(*dial, failure);
-  link.on_dial_answered(*dial, welcome ? std::make_shared<LinkConnection>(dial->stream_, link, "") : nullptr);
+  link.on_dial_answered(
+      *dial, welcome ? std::make_shared<LinkConnection>(dial->stream_, link, "", link.abroad()) : nullptr);
 }
 
 // A dial that is closed meanwhile must go no further, though the step that it awaited may have succeeded.
