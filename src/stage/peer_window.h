@@ -17,7 +17,7 @@ class PeerWindow {
   // An answer to a message that was queued just before a reset finds no ticket.
   void answered(Time now) {
     if (tickets_.empty()) return;
-    window_.answered(now, tickets_.front());
+    window_.answered(now - longest_silence(now), tickets_.front());
     last_delay_ = now - tickets_.front().sent;
     answered_ = now;
     tickets_.pop_front();
@@ -36,11 +36,21 @@ class PeerWindow {
 
  private:
   Duration waited(Time now) const { return tickets_.empty() ? 0us : now - tickets_.front().sent; }
+  // Since the oldest message left. Behind a queue the answers keep coming. A peer that stalls gives none and
+  // then all at once, and a smaller window would only starve it.
+  Duration longest_silence(Time now) {
+    const Duration earlier = std::min(silence_, silence_ended_ - tickets_.front().sent);
+    if (quiet(now) < earlier) return earlier;
+    silence_ended_ = now;
+    return silence_ = quiet(now);
+  }
 
   Window window_;
   std::deque<Window::Ticket> tickets_;
   Duration last_delay_{};
   Time answered_ = kLongAgo;
+  Duration silence_{};
+  Time silence_ended_;
 };
 
 }  // namespace duelcast::stage

@@ -42,5 +42,15 @@ TEST(CoreUse, CountsAWakeUpThatAHypervisorHasHeldBackButNotAWholePause) {
   EXPECT_LT(use.add_turn(Time(2h), {}, 10s).all, 1s);
 }
 
+TEST(CoreUse, TellsALongTurnThatWasDeniedItsCoreFromOneOfWork) {
+  net::CoreUse use;
+  use.add_turn(Time(1h), {.all = 100ms}, 200ms);
+  EXPECT_GT(use.take_denied(), 250ms);
+  for (const Duration until = thread_cpu() + 100ms; thread_cpu() < until;) {
+  }
+  use.add_turn(Time(2h), {.all = 100ms});
+  EXPECT_LT(use.take_denied(), 50ms);
+}
+
 }  // namespace
 }  // namespace duelcast::test

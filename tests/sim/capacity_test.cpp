@@ -330,13 +330,9 @@ class SlowThreads : public Capacity {
   void TearDown() override {}
 };
 
-TEST_F(SlowThreads, MakeAMixerHandOnRenditionsBeforeAnyPictureIsLost) {
-  expect_except_with_chains([&] { expect_no_loss_with_time_for(7); }, "was sent a bridge");
-}
+TEST_F(SlowThreads, MakeAMixerHandOnRenditionsBeforeAnyPictureIsLost) { expect_no_loss_with_time_for(7); }
 
-TEST_F(SlowThreads, LoseNoPictureThoughTheySlowDownByMore) {
-  EXPECT_KNOWN_BUG(expect_no_loss_with_time_for(6), "was sent a bridge");
-}
+TEST_F(SlowThreads, LoseNoPictureThoughTheySlowDownByMore) { expect_no_loss_with_time_for(6); }
 
 TEST_F(Capacity, ASlowRelayHandsOnRenditions) {
   start({.edges = 8, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1});

@@ -119,6 +119,11 @@ void Sim::bring_back(NodeId id, SimProcess* process) {
 
 void Sim::charge(NodeId id, size_t bytes) { find(id)->charge(bytes); }
 
+void Sim::stall(NodeId id, Duration span) {
+  find(id)->occupy(span);
+  after(0us, id, [this, id, span] { node(id).note_denied(span); });
+}
+
 bool Sim::running(NodeId id) const { return find(id) != nullptr && find(id)->alive_; }
 
 bool Sim::paused(NodeId id) const { return running(id) && find(id)->paused_; }

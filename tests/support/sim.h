@@ -78,6 +78,8 @@ class Sim {
   Hardware& hardware(NodeId id) { return hardware_[id]; }
   // Charges a running node for a message that it exchanges with a client.
   void charge(NodeId id, size_t bytes);
+  // A running node gets no core for that long. That is no fault.
+  void stall(NodeId id, Duration span);
   const Fleet& fleet() const { return *fleet_; }
   // The true time. A node's own may differ once its clock was slewed or its VM paused.
   Time now() const { return now_; }

@@ -47,7 +47,10 @@ void SimProcess::work(Workers workers, std::function<void()> job, std::function<
 void SimProcess::charge(size_t bytes) {
   const double work_s = kMessageS + kByteS * static_cast<double>(bytes);
   hardware_.work_s += work_s;
-  const Duration taken = from_seconds(work_s * hardware_.slowness);
+  occupy(from_seconds(work_s * hardware_.slowness));
+}
+
+void SimProcess::occupy(Duration taken) {
   busy_until_ = std::max(busy_until_, sim_.now()) + taken;
   node_.add_busy(taken);
 }

@@ -37,6 +37,7 @@ class SimProcess : public World, public std::enable_shared_from_this<SimProcess>
 
   // Takes the time that a message of this size costs the event loop.
   void charge(size_t bytes);
+  void occupy(Duration taken);
   void change_fleet(FleetPtr fleet);
 
   Node& node() { return node_; }

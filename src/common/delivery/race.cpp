@@ -23,6 +23,12 @@ bool Race::promised() const {
 }
 
 void Race::order(std::vector<NodeId>& candidates) const {
+  // What slows a node down mostly slows its whole machine.
+  if (upstreams_.slow(upstream_) && node_.fleet().find(upstream_) != nullptr) {
+    const Homes& homes = node_.fleet().homes();
+    std::ranges::stable_partition(
+        candidates, [&](NodeId id) { return homes.machine_of(id) != homes.machine_of(upstream_); });
+  }
   const Upstreams::Lateness& group = shared();
   if (node_.now() >= group.beaten + deadline::kSettle) return;
   std::ranges::stable_partition(candidates,
@@ -49,7 +55,28 @@ NodeId Race::look(Index awaited, NodeId second, const std::vector<NodeId>& candi
   ++upstreams_.second_asks;
   asked_ = now;
   for_slowness_ = why == Cause::slowness;
+  rescuing_ = false;
   return next;
+}
+
+NodeId Race::rescuer(Time cut_at, NodeId second, std::vector<NodeId> candidates) {
+  if (rescuing_ || !node_.healthy(upstream_) || node_.in_doubt() || !at_risk(cut_at)) return NodeId::none;
+  if (second != NodeId::none && node_.healthy(second)) candidates.insert(candidates.begin(), second);
+  std::erase_if(candidates, [&](NodeId id) { return upstreams_.crowded(id) || upstreams_.shunned(id); });
+  order(candidates);
+  const NodeId next = first_that_answers(candidates);
+  if (next == NodeId::none) return next;
+  ++upstreams_.second_asks;
+  asked_ = node_.now();
+  for_slowness_ = rescuing_ = true;
+  return next;
+}
+
+// A crowded node offers its late streams itself, with their pictures, until it has to drop those.
+bool Race::at_risk(Time cut_at) const {
+  const Duration age = node_.now() - cut_at - distance();
+  if (upstreams_.slow(upstream_) || upstreams_.shunned(upstream_)) return age >= deadline::kPlayerBuffer;
+  return upstreams_.crowded(upstream_) && age >= deadline::kLatePicture;
 }
 
 Race::Cause Race::cause(Index awaited) {
@@ -112,7 +139,7 @@ void Race::note_offer(Index awaited, const Head& offered) {
 }
 
 bool Race::second_is_ahead() const {
-  return !promised() && second_has_ <= node_.now() - deadline::kLateUpstream;
+  return (rescuing_ || !promised()) && second_has_ <= node_.now() - deadline::kLateUpstream;
 }
 
 bool Race::is_forfeit_to(NodeId other) const {

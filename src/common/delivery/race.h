@@ -11,6 +11,9 @@
 //   It is slow: at work still, or late to answer    While over half of the node's budget is left
 //   It answers no ping, or has just lost a race     Yes
 //   It answers, and lacks the segment               Only for one scout, on the budget. A win refills that
+//
+// Neither a promise nor the budget may cost a picture. Once that is growing old at a slow upstream, a node
+// with CPU to spare is asked to *rescue* it, and takes the stream over if it has the cut.
 #pragma once
 
 #include "common/delivery/stream.h"
@@ -38,8 +41,13 @@ class Race {
 
   // Returns who should stand by from now on, which may be `second` still, or nobody.
   NodeId look(Index awaited, NodeId second, const std::vector<NodeId>& candidates);
+  // Who should be asked to rescue a picture that was cut about then, if anybody. It may be `second`.
+  NodeId rescuer(Time cut_at, NodeId second, std::vector<NodeId> candidates);
   void note_new_second() { second_has_ = kNever; }
-  void note_second_gone() { asked_ = kNever; }
+  void note_second_gone() {
+    asked_ = kNever;
+    rescuing_ = false;
+  }
   void note_offer(Index awaited, const Head& offered);
   bool second_is_ahead() const;
   // Each step of a race for another region's battle would cost a round trip to there. So the stream moves at
@@ -54,6 +62,7 @@ class Race {
   Upstreams::Lateness& shared() const { return upstreams_.lateness(upstream_, rendition_); }
   Duration distance() const { return node_.hearing().distance(upstream_); }
   Cause cause(Index awaited);
+  bool at_risk(Time cut_at) const;
   bool scouts();
   bool pay(Cause cause, size_t standbys);
   NodeId first_that_answers(const std::vector<NodeId>& candidates);
@@ -65,6 +74,7 @@ class Race {
   Time since_;
   bool pinged_ = false;
   bool for_slowness_ = false;
+  bool rescuing_ = false;
   // When the second was asked, and since when it has had the cut.
   Time asked_ = kNever;
   Time second_has_ = kNever;

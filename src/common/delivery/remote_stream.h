@@ -42,6 +42,7 @@ class RemoteStream : public Stream {
   void on_rest_changed() override { tell_interest(); }
   Time source_returned() const override { return upstreams_.last_return(); }
   void tell_interest();
+  void fetch_between(Index from, Index to);
 
   // The battle is in another region, so its trouble says nothing of this one's relays and mixers.
   bool is_foreign() const;
@@ -59,6 +60,9 @@ class RemoteStream : public Stream {
   void hear_second(const Head& offered);
   void take_second();
 
+  Index awaited() const;
+  Time likely_cut_at(Index index) const;
+  Time fetch_late_at() const;
   void expect(Time due);
   void on_progress(Time next_due);
   void try_best_choice();
@@ -85,8 +89,11 @@ class RemoteStream : public Stream {
   // The best healthy choice when the stream last tried for one. When that changes, it tries again.
   NodeId tried_ = NodeId::none;
   Time settled_at_;
-  // While the stream is late.
+  // Of the next segment that comes unasked.
+  Time due_;
+  // While the stream is late, and with which index.
   std::optional<Race> race_;
+  Index raced_ = 0;
   Timer deadline_;
 };
 

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "contracts/placement/homes.h"
+
 namespace duelcast::delivery {
 
 using deadline::kLook;
 using deadline::kSettle;
 using deadline::kUpstreamPatience;
+
+constexpr Duration kLongestShun = 1min;
 
 Upstreams::Upstreams(Node& node)
     : Part(node),
@@ -43,6 +47,30 @@ bool Upstreams::slow(NodeId peer) const {
 bool Upstreams::crowded(NodeId peer) const {
   const auto contact = contacts_.find(peer);
   return contact != contacts_.end() && node_.now() < contact->second.crowded_until;
+}
+
+bool Upstreams::shunned(NodeId peer) const {
+  const auto shun = shuns_.find(peer);
+  return (shun != shuns_.end() && node_.now() < shun->second.until) ||
+         node_.hearing().flaps(node_.now(), peer);
+}
+
+// Nodes share their machine's cores and its link.
+void Upstreams::note_rescue(NodeId from, NodeId by) {
+  const Homes& homes = node_.fleet().homes();
+  if (const Member* slow = node_.fleet().find(from)) {
+    for (const NodeId id : homes.machines()[homes.machine_of(from)].with_role(slow->role)) shun(id);
+  }
+  shuns_.erase(by);
+}
+
+// While some subscribers stay away and others do not, renditions are mixed twice. So one hiccup is soon
+// forgotten.
+void Upstreams::shun(NodeId peer) {
+  auto& [until, span] = shuns_[peer];
+  if (node_.now() >= until)
+    span = node_.now() < until + kLongestShun ? std::min(4 * span, kLongestShun) : 2 * kSettle;
+  until = node_.now() + span;
 }
 
 bool Upstreams::owes_pong(NodeId peer) const {

@@ -41,6 +41,10 @@ class Upstreams : public Part {
   // Whether it has of late asked for relief, or refused to give any.
   bool crowded(NodeId peer) const;
   void note_crowded(NodeId peer) { contacts_[peer].crowded_until = node_.now() + 2 * deadline::kSettle; }
+  // Whether it is the last choice for now, as its link keeps failing or another node has had to rescue a
+  // picture from it.
+  bool shunned(NodeId peer) const;
+  void note_rescue(NodeId from, NodeId by);
   // The next ping asks whether that segment is being made.
   void ask_after(NodeId peer, const Rendition& rendition, Index index);
   Lateness& lateness(NodeId peer, const Rendition& rendition) {
@@ -88,6 +92,12 @@ class Upstreams : public Part {
     absl::flat_hash_map<LogId, Lateness> lateness;
   };
 
+  struct Shun {
+    Time until = kLongAgo;
+    Duration span{};
+  };
+
+  void shun(NodeId peer);
   bool hears_none() const;
   void put_off_steady_if_late();
   void note_one_healthy();
@@ -95,6 +105,8 @@ class Upstreams : public Part {
   void send_pings();
 
   absl::flat_hash_map<NodeId, Contact> contacts_;
+  // It outlasts their sessions.
+  absl::flat_hash_map<NodeId, Shun> shuns_;
   std::set<NodeId> to_ping_;
   Timer ping_{node_, [this] { send_pings(); }};
   Supply segments_;

@@ -163,11 +163,20 @@ bool Audience::admit(uint32_t bits_per_s, Newcomer who) {
   return room;
 }
 
+// The bitrate cap lets a viewer catch up only slowly, so stalls add up. It must leave while a move still
+// fits.
+bool Audience::hands_on(Time now, const Run& run) {
+  if (!node_.cpu().stalls() || run.behind(now) < deadline::kLatePicture || directions_.loads().room() == 0)
+    return false;
+  ++counters.shed;
+  return true;
+}
+
 double Audience::load() const {
   return std::max({static_cast<double>(runs_) / node_.settings().edge_viewers,
                    static_cast<double>(bits_per_s_) / (node_.settings().edge_mbit_per_s * 1e6),
                    connection_share_, sending_load(), node_.cpu().share() / kFullBusyShare,
-                   shedding_.share(node_.now(), runs_)});
+                   shedding_.share(node_.now(), runs_), node_.cpu().stalls() ? 1.0 : 0.0});
 }
 
 bool Audience::crowded() const { return runs_ >= kFewRuns; }

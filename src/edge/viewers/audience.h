@@ -13,6 +13,7 @@
 namespace duelcast {
 
 class Place;
+class Run;
 class Viewer;
 
 // Who asks for a run: a new viewer, one from another edge, or one whose connection has had a run here.
@@ -65,6 +66,8 @@ class Audience : public Part {
   bool has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const;
   // The same for one Join. A refusal tells the door that a crowd may be outside.
   bool admit(uint32_t bits_per_s, Newcomer who);
+  // Whether the run is to go on at another edge, because this one's stalls have put it too far behind.
+  bool hands_on(Time now, const Run& run);
   // The share in use of the nearest limit: viewers, bitrate, connections or CPU.
   double load() const;
   int64_t runs() const { return runs_; }

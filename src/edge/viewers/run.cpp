@@ -70,6 +70,11 @@ Duration Run::hold_after() const {
   return started_ ? media().segment() + deadline::kHoldAfter : kPlayerBuffer;
 }
 
+Duration Run::behind(Time now) const {
+  if (!started_ || over_) return 0us;
+  return now - std::min(now, current_.stream()->cut_at(*next_ - 1));
+}
+
 bool Run::stranded(Time now) const {
   return awaits_news_since_ <= now - deadline::kUpstreamPatience ||
          (current_.stream() != nullptr && current_.stream()->refusal() == Code::unavailable &&

@@ -51,6 +51,8 @@ class Run {
   bool displaced() const { return displaced_; }
   bool started() const { return started_; }
   std::optional<Index> next_index() const { return next_; }
+  // How old the cut of its last segment is.
+  Duration behind(Time now) const;
   Time joined_at() const { return joined_at_; }
   // Whether what is queued can wait for the next segment.
   bool sends_soon(Time now) const;

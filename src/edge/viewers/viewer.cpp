@@ -411,6 +411,7 @@ void Viewer::step() {
   }
 
   if (leave_for_ == Code::draining && !audience_.draining()) leave_at_ = kNever;
+  if (run_ && !leaving() && audience_.hands_on(now, *run_)) send_away(now, Code::overloaded);
   // Just after a segment or a Hold, the viewer has the most time to resume. The move could outlast an open
   // tap.
   const bool awaits_tap = run_ && run_->has_tap() && now - deadline::kTapAtEdge < leave_at_;

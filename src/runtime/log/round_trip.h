@@ -25,4 +25,27 @@ class RoundTrip {
   Duration latest_{};
 };
 
+// Whether even the nearest other member is far away, and has been for a while. Then this node stalls, or its
+// machine's link does, and so would everything that it leads.
+class Remoteness {
+ public:
+  // Call it at each tick. One long pause says little, so it counts as no more than a few short ones.
+  void tick(Time now, Duration nearest) {
+    mean_ += (std::min(nearest, 5 * kFar / 2) - mean_) / 8;
+    if (mean_ <= kFar) close_at_ = now;
+    // If the others are far too, it has heard that by then.
+    far_ = now > close_at_ + nearest;
+  }
+  bool far() const { return far_; }
+  // A lag that all share ends for all before one is near and another still far.
+  bool near() const { return mean_ < kFar / 4; }
+
+ private:
+  static constexpr Duration kFar = 80ms;
+
+  Duration mean_{};
+  Time close_at_;
+  bool far_ = false;
+};
+
 }  // namespace duelcast::raft

@@ -107,6 +107,7 @@ void RealWorld::turn() {
   const auto [busy, on_timers] = core_use_.add_turn(woken, {taken, in_timers}, woken - due);
   node_.add_busy(busy, on_timers);
   longest_turn_ = std::max(longest_turn_, taken);
+  if (const Duration denied = core_use_.take_denied(); denied > 0us) node_.note_denied(denied);
 }
 
 // It is deaf to sockets and workers, so it is skipped while answers wait for a sync or a mix.

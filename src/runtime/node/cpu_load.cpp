@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "contracts/model/deadlines.h"
+
 namespace duelcast {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr Duration kCpuLookEvery = 25ms;
 constexpr Duration kCpuMemory = 500ms;
 // One pause of the process says little about its load, so it counts as no more than this.
 constexpr Duration kLongestTurn = 150ms;
+constexpr Duration kStallsTogether = 3s;
 constexpr Duration kRestAfterShortage = 5s;
 
 }  // namespace
@@ -23,8 +26,19 @@ void CpuLoad::look(Time now, Duration busy) {
   const double seen = to_seconds(taken) / to_seconds(span);
   const Duration weight = std::min(span, seen > share_ ? kLongestTurn : kCpuMemory);
   share_ += (seen - share_) * to_seconds(weight) / to_seconds(kCpuMemory);
-  short_ = share_ > (short_ ? kRelieved : kShort);
+  short_ = share_ > (short_ ? kRelieved : kShort) || stalls();
   if (short_) short_at_ = now;
+}
+
+void CpuLoad::note_denied(Time now, Duration span) {
+  if (span < deadline::kLateUpstream) return;
+  std::shift_right(stalled_at_.begin(), stalled_at_.end(), 1);
+  stalled_at_.front() = now;
+}
+
+bool CpuLoad::stalls() const {
+  return looked_at_ < stalled_at_.front() + kStallsTogether &&
+         stalled_at_.front() < stalled_at_.back() + kStallsTogether;
 }
 
 bool CpuLoad::was_just_short() const { return looked_at_ < short_at_ + kRestAfterShortage; }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/time.h"
 
 namespace duelcast {
@@ -17,10 +19,15 @@ class CpuLoad {
 
   // Call it at each turn of the loop, with all its busy time so far.
   void look(Time now, Duration busy);
+  // Within a turn or a few, the loop had work and no core for that long.
+  void note_denied(Time now, Duration span);
 
   // Of the last second or so.
   double share() const { return share_; }
   bool is_short() const { return short_; }
+  // It loses its core again and again, each time for long enough to make a segment late. That is a shortage
+  // too, however little it has to do.
+  bool stalls() const;
   Time short_at() const { return short_at_; }
   // A limit on CPU shows only once it is reached, so a node that has just got below it may have little left.
   bool was_just_short() const;
@@ -31,6 +38,8 @@ class CpuLoad {
   // Of the busy time, what the share has taken in.
   Duration counted_{};
   double share_ = 0;
+  // The last few, the newest first.
+  std::array<Time, 3> stalled_at_{kLongAgo, kLongAgo, kLongAgo};
   bool short_ = false;
   Time short_at_ = kLongAgo;
 };

@@ -146,6 +146,8 @@ class Node {
     busy_ += turn;
     busy_on_timers_ += on_timers;
   }
+  // See CpuLoad::note_denied.
+  void note_denied(Duration span) { cpu_.note_denied(now(), span); }
   void peer_health_changed(NodeId peer);
   void peer_reset(NodeId peer);
   // The new fleet must still list this node.

@@ -1,0 +1,133 @@
+// A machine whose cores are taken by other tenants. Its nodes stall again and again, and so does its link,
+// which needs those cores too. No fault excuses a bridge.
+#include <gtest/gtest.h>
+
+#include "contracts/placement/homes.h"
+#include "sim/cluster.h"
+
+namespace duelcast::test {
+namespace {
+
+struct Theft {
+  // Of the time, in stalls of up to `longest`.
+  double share = 0.55;
+  Duration longest{};
+  // What the link carries while it runs, in times its usual traffic.
+  double link = 0;
+};
+
+class StolenCores : public testing::TestWithParam<uint16_t> {
+ protected:
+  static constexpr size_t kMachines = 10;
+  static constexpr size_t kEdges = 2 * kMachines;
+  static constexpr size_t kHosts = 4;
+  static constexpr double kUsuallyBusy = 0.2;
+
+  void SetUp() override {
+    cluster.emplace(Shape{.edges = kEdges,
+                          .relays = kMachines,
+                          .mixers = 2 * kMachines,
+                          .stage_cells = 2,
+                          .tally_cells = 1,
+                          .cell_size = 5,
+                          .logs = 5,
+                          .machines = kMachines});
+    const Homes& homes = cluster->sim().fleet().homes();
+    victims = cluster->beside(node_id("relay3"));
+    const MachineNumber slow = homes.machine_of(victims.front());
+    // Its own battles have as many bytes of cuts as at the peak.
+    for (size_t i = 0; i < 24; ++i) seat(create_at(slow, 1'000'000), i == 0 ? kEdges : 6);
+    for (MachineNumber home = 0; home < kMachines; ++home) seat(create_at(home, 40'000), kEdges);
+    cluster->run_for(3s);
+    const uint64_t before = link().bytes;
+    for (const NodeId id : victims) cluster->sim().hardware(id).work_s = 0;
+    cluster->run_for(1s);
+    for (const NodeId id : victims) {
+      Hardware& hardware = cluster->sim().hardware(id);
+      hardware.slowness = kUsuallyBusy / hardware.work_s;
+    }
+    usual_bytes_per_s_ = static_cast<double>(link().bytes - before);
+    keep_tapping();
+  }
+
+  BattleId create_at(MachineNumber home, uint32_t top_bits_per_s) {
+    BattleSpec spec = thin_battle(kHosts);
+    spec.media.segment_ms = GetParam();
+    spec.media.rung_bits_per_s.back() = top_bits_per_s;
+    for (;;) {
+      const BattleId battle = cluster->create(spec);
+      if (cluster->sim().fleet().homes().home_of(battle.nonce) == home) return battle;
+      EXPECT_TRUE(cluster->command(battle, command::TakeDown{}));
+    }
+  }
+
+  // Two layouts on each of the battle's first edges.
+  void seat(const BattleId& battle, size_t edges) {
+    const std::vector<NodeId> all = cluster->with_role(Role::edge);
+    for (const NodeId edge : cluster->sim().fleet().homes().ranked(battle, Role::edge, edges)) {
+      for (int i = 0; i < 2; ++i) {
+        SimViewer& viewer = cluster->add_viewer(std::ranges::find(all, edge) - all.begin());
+        viewer.after_segment = [&viewer] { viewer.segments.clear(); };
+        viewer.join(battle, any_layout());
+        viewers.push_back(&viewer);
+      }
+    }
+  }
+
+  void play(const Theft& theft) {
+    const Time end = cluster->now() + 10s;
+    link().budget = {.bytes_per_s = theft.link * usual_bytes_per_s_};
+    stall_until(end, theft, [this](Duration stall) {
+      link().free_at = std::max(link().free_at, cluster->now()) + stall;
+    });
+    for (const NodeId id : victims)
+      stall_until(end, theft, [this, id](Duration stall) { cluster->sim().stall(id, stall); });
+    cluster->run_for(end - cluster->now());
+    link().budget.reset();
+    cluster->run_for(3s);
+    EXPECT_EQ(cluster->total(Role::edge, "bridges_sent_total"), 0);
+  }
+
+  void TearDown() override {
+    tapping_ = false;
+    EXPECT_EQ(cluster->finish().scores.examples(), "");
+  }
+
+  std::optional<Cluster> cluster;
+  std::vector<NodeId> victims;
+  std::vector<SimViewer*> viewers;
+
+ private:
+  SimNetwork::Machine& link() { return *cluster->sim().network().machine_of(victims.front()); }
+  Layout any_layout() {
+    return {static_cast<Focus>(cluster->draw(1 + kHosts)), static_cast<Size>(cluster->draw(2))};
+  }
+
+  void keep_tapping() {
+    if (!tapping_) return;
+    viewers[cluster->draw(viewers.size())]->switch_to(any_layout());
+    cluster->sim().after(100ms, [this] { keep_tapping(); });
+  }
+
+  void stall_until(Time end, const Theft& theft, const std::function<void(Duration)>& stall) {
+    if (cluster->now() >= end) return;
+    Sim& sim = cluster->sim();
+    const Duration stalled = sim.between(0us, theft.longest);
+    const Duration runs = from_seconds(to_seconds(sim.between(0us, theft.longest)) * (1 / theft.share - 1));
+    stall(stalled);
+    sim.after(stalled + runs, [=, this] { stall_until(end, theft, stall); });
+  }
+
+  double usual_bytes_per_s_ = 0;
+  bool tapping_ = true;
+};
+
+TEST_P(StolenCores, CostNoPicture) { play({.longest = 200ms, .link = 20}); }
+
+TEST_P(StolenCores, CostNoPictureThoughTheLinkIsLeftTooNarrow) { play({.longest = 200ms, .link = 2}); }
+
+INSTANTIATE_TEST_SUITE_P(SegmentMs, StolenCores, testing::Values(250, 500),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace duelcast::test
