@@ -84,3 +84,8 @@ Three runs on fresh footage, at once on three cores of a busy machine:
 
 With x264 in the [lean encoder's](lean-encoder.md) place, an earlier run gave 1.09 for the cores and 0.74 for the bits. Decoding is a third of what is left.
 The footage is photographs in made-up motion. No real selfie video was at hand.
+
+Three later runs, after the fixes to chains' pictures, gave 2.74, 2.60 and 2.76 for the cores, and 3.95, 3.81 and 3.84 with limits. The lean encoder's worst loss was 1.26, 0.47 and 0.66 dB.
+
+The baseline is version 4 in today's program. To check that, one small program was linked with 0.8.0's libraries and with today's, and mixed the same eight layouts of four hosts.
+The bytes were the same. In turns, a cut took 494, 438 and 454 ms with 0.8.0, and 498, 406 and 480 ms today. We had expected the vector scaler to show, but it is lost in that noise.

@@ -23,6 +23,18 @@ Nothing in that depends on the segment duration, and the caller chooses the beat
 - **Chunks leave at a steady time after their beat,** that of the slowest lately. The stage drops a chunk's slack when it has had 125 ms to spare, and a slower chunk would then miss its cut.
 - **A node that is short of CPU gives up frames, not sound.** With 12 senders on cores that carried about 10, it left out 4,676 of 10,800 frames, and had no gap in the sound and 3 missed cuts in 720.
 
+## The first chunk
+
+On busy cores, two tests each had one hole of a segment's length. A feed's first chunk went into the next cut, however near that was, so a feed could have no room at all until it had missed a cut.
+The first chunk is now held back for 100 ms. Both programs ran at once beside compilers, with 120 feeds of 6 s each:
+
+| | Missed cuts | From seating to the air |
+|---|---|---|
+| Before | 12 | 0.06 to 0.36 s |
+| Now | 0 | 0.18 to 0.42 s |
+
+The host's page does the same when its camera starts, which was not measured. A rule in the stage would cover every client, but needs a new field in each cut's log entry.
+
 ## Options that lost on paper
 
 - Keeping the delay in the stream, and not in each feed: a new battle would have inherited the backlog of the break.

@@ -16,6 +16,8 @@ const LEAST_BITS_PER_S = 150_000;
 // The pixels are cut to fit in steps of √2, so a chunk that fills less than this has room for a step back.
 const ROOM_TO_GROW = 0.65;
 const LEAST_FIT = 1 / 128;
+// The first chunk goes into the next cut, however near that is. It waits so many samples, so that the others have room.
+const FIRST_HELD_BACK = 4800;
 
 const TAP = `registerProcessor("tap", class extends AudioWorkletProcessor {
   block = new Float32Array(384);
@@ -226,7 +228,7 @@ export class Camera {
     const [start, endFrame] = [this.#nextChunk * length, this.#firstFrame(this.#nextChunk + 1)];
     const packets = Math.ceil((start + length + LEAD_OUT) / PACKET) - this.#firstPacket;
     const filmed = (this.#frames.at(-1)?.number ?? -1) >= endFrame - 1 || this.#filming > this.#nextChunk + 1;
-    if (!filmed || this.#packets.length < packets) return;
+    if (!filmed || this.#packets.length < packets + (this.#nextChunk === 0 ? FIRST_HELD_BACK / PACKET : 0)) return;
     const own = this.#frames.filter(({ number }) => number < endFrame);
     this.#frames.splice(0, own.length);
     const chunk = {

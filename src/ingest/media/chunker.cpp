@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "contracts/model/deadlines.h"
+
 namespace duelcast::ingest {
 
 std::optional<Bytes> Chunker::next(protocol::FeedSize size, const std::stop_token& stop) {
@@ -18,7 +20,10 @@ std::optional<Bytes> Chunker::next(protocol::FeedSize size, const std::stop_toke
   share_ = took > period * 0.85 ? std::max(share_ * 0.7, 0.05) : std::min(share_ * 1.02, 1.0);
   // A chunk that leaves sooner than those before would have the stage drop its slack, and then miss a cut.
   making_ = std::min<Duration>(std::max(took, making_ - period / 200), period * 9 / 10);
-  sleep_until(take->beat + making_, stop);
+  // The first chunk goes into the next cut, however near that is. It is held back, so that the others have
+  // room.
+  const Duration margin = index_ == 1 ? deadline::kJitter / 2 : 0us;
+  sleep_until(take->beat + std::min(making_ + margin, period), stop);
   stepping_.advise(take->beat, spare_.exchange(0us));
   beat_ = take->beat + period + stepping_.take(take->beat, take->leeway);
   return chunk;
