@@ -79,7 +79,7 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   bool edge_lost_ = false;
 };
 
-class Line final : public client::Transport {
+class Line final : public client::Transport, private client::Scout {
  public:
   using Open = std::function<std::unique_ptr<Session>(Edge&, Socket&)>;
 
@@ -124,6 +124,7 @@ class Line final : public client::Transport {
  private:
   friend class Pipe;
 
+  void look(Time now) override;
   void deliver(client::Slot slot, Pipe::Signal signal, std::string_view message);
 
   Machines& machines_;

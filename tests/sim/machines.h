@@ -81,6 +81,8 @@ class Machines {
   // Null unless it runs.
   EdgeProcess* edge(NodeId id) const;
 
+  // Later clients know edges of the other regions too.
+  bool clients_go_abroad = false;
   // Hears when an edge's door ignores a client.
   std::function<void()> on_turned_away = [] {};
 

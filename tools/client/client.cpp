@@ -64,6 +64,7 @@ void Client::tend_second(Time now) {
 }
 
 void Client::try_another(Time now) {
+  if (scout_ != nullptr && needs_way_abroad()) scout_->look(now);
   rota_.lengthen_turns(second_open());
   if (first().step == Step::opening && now >= first().began + Rota::kAttemptLife) drop(first_slot_);
   drop(second_slot());

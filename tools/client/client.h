@@ -30,6 +30,14 @@ class Transport {
   virtual std::optional<EdgeNumber> edge_at(const std::string& url) = 0;
 };
 
+// Looks for an edge of another region that is up, and tells Client::on_way_abroad.
+class Scout {
+ public:
+  virtual ~Scout() = default;
+  // It is called at each turn for as long as one is needed.
+  virtual void look(Time now) = 0;
+};
+
 class Client {
  public:
   Client(const Client&) = delete;
@@ -49,6 +57,11 @@ class Client {
   // For later connections. Once it is in use, the first edge has no priority.
   const Edges& edges() const { return rota_.edges(); }
   void set_edges(Edges edges) { rota_.set_edges(std::move(edges)); }
+  void set_scout(Scout* scout) { scout_ = scout; }
+  bool needs_way_abroad() const {
+    return state_ != State::idle && (!connected() || racing()) && rota_.needs_way_abroad();
+  }
+  void on_way_abroad(EdgeNumber edge) { rota_.found_way_abroad(edge); }
   // While the client itself does not read, it blames no edge for silence.
   void set_stalled(Time now, bool stalled);
   // Drops the connection, connects again at once and resumes, as after a change of network.
@@ -166,6 +179,7 @@ class Client {
   Time second_deadline() const;
 
   Transport& transport_;
+  Scout* scout_ = nullptr;
   Rota rota_;
   // The first is the connection in use, or else the older attempt.
   std::array<Socket, kSlots> sockets_;

@@ -1,6 +1,7 @@
 #include "client/rota.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/hash.h"
 
@@ -22,6 +23,11 @@ constexpr Duration kSteadyTurn = 600ms;
 // Every so many turns is a usual one, or a path that has become slower would never connect. It is prime, and
 // more than a list of edges, so each edge gets such a turn.
 constexpr uint32_t kUsualTurnEvery = 7;
+// A client leaves its region once so many edges in a row have not opened, or so many have not served it.
+constexpr uint32_t kUnopenedToLeave = 4;
+constexpr uint32_t kAttemptsToLeave = 60;
+// So many of them must have begun after the other region answered, or its own link may have been the cause.
+constexpr uint32_t kAttemptsSinceAnswer = 2;
 
 }  // namespace
 
@@ -35,6 +41,10 @@ void Rota::prefer(std::vector<EdgeNumber> named) {
 }
 
 std::optional<EdgeNumber> Rota::next(EdgeNumber last, std::optional<EdgeNumber> busy) {
+  turn_is_abroad_ = abroad_ && abroad_->first != busy &&
+                    attempts_ >= abroad_->second + kAttemptsSinceAnswer &&
+                    (unopened_ >= kUnopenedToLeave || attempts_ >= kAttemptsToLeave);
+  if (turn_is_abroad_) return std::exchange(abroad_, {})->first;
   std::erase(round_, busy);
   if (round_.empty()) {
     round_ = *edges_;
@@ -48,8 +58,18 @@ std::optional<EdgeNumber> Rota::next(EdgeNumber last, std::optional<EdgeNumber> 
   return edge;
 }
 
+bool Rota::needs_way_abroad() const { return !abroad_ && (unopened_ > 0 || attempts_ >= kAttemptsToLeave); }
+
+void Rota::found_way_abroad(EdgeNumber edge) {
+  if (!needs_way_abroad()) return;
+  abroad_ = {edge, attempts_};
+  turn_ = {};
+  due_ = steady_due_;
+}
+
 void Rota::dialled(Time now) {
   ++attempts_;
+  ++unopened_;
   turn_ = std::max(turn_, kFirstTurn);
   const Duration turn = std::max(kFirstTurn, jittered(std::min(turn_, kLongestTurn)));
   const Duration handshake = handshake_.value_or(0s);
@@ -57,6 +77,8 @@ void Rota::dialled(Time now) {
 }
 
 void Rota::opened(Time now, Duration handshake) {
+  unopened_ = 0;
+  if (attempts_ < kAttemptsToLeave) abroad_.reset();
   handshake_ = std::min(handshake_.value_or(kAttemptLife), handshake);
   wait(now, std::max(kFirstTurn, jittered(turn_)), kFirstTurn);
 }
@@ -73,11 +95,14 @@ void Rota::lengthen_turns(bool it_opened) {
 
 void Rota::forget_failures() {
   rest_ = turn_ = {};
-  attempts_ = 0;
+  attempts_ = unopened_ = 0;
+  abroad_.reset();
+  turn_is_abroad_ = false;
   if (round_.capacity() > 0) round_ = std::vector<EdgeNumber>();
 }
 
 void Rota::wait(Time now, Duration usual, Duration least) {
+  if (turn_is_abroad_) return set_due(now + kLongestTurn + handshake_.value_or(0s));
   set_due(now + usual);
   if (attempts_ % kUsualTurnEvery != 0) steady_due_ = std::min(due_, now + std::max(kSteadyTurn, least));
 }

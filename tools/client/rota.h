@@ -32,6 +32,11 @@ class Rota {
   // browser would queue a second handshake with one edge behind the first.
   std::optional<EdgeNumber> next(EdgeNumber last, std::optional<EdgeNumber> busy);
 
+  // Whether an edge of another region should be probed. One that has answered gets a turn, once the client's
+  // own edges have failed since.
+  bool needs_way_abroad() const;
+  void found_way_abroad(EdgeNumber edge);
+
   // When the next attempt is due. A client with a deadline takes `steady` turns, and does not back off.
   Time due(bool steady) const { return steady ? steady_due_ : due_; }
   void set_due(Time due) { steady_due_ = due_ = due; }
@@ -46,7 +51,8 @@ class Rota {
 
   // See Luggage.
   void carry(auto& luggage) {
-    luggage(edges_, round_, seed_, due_, steady_due_, rest_, turn_, handshake_, attempts_, draws_);
+    luggage(edges_, round_, seed_, due_, steady_due_, rest_, turn_, handshake_, attempts_, draws_, unopened_,
+            abroad_, turn_is_abroad_);
   }
 
  private:
@@ -67,6 +73,11 @@ class Rota {
   std::optional<Duration> handshake_;
   uint32_t attempts_ = 0;
   uint32_t draws_ = 0;
+  // Attempts in a row that have not opened.
+  uint32_t unopened_ = 0;
+  // The edge of another region that has answered, and `attempts_` at that time.
+  std::optional<std::pair<EdgeNumber, uint32_t>> abroad_;
+  bool turn_is_abroad_ = false;
 };
 
 }  // namespace duelcast::client

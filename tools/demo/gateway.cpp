@@ -1,5 +1,7 @@
 #include "demo/gateway.h"
 
+#include <boost/json.hpp>
+
 #include "base/crypto.h"
 #include "contracts/protocol/battle_json.h"
 
@@ -102,6 +104,10 @@ client::Edges Gateway::take_edges(const boost::json::value& answer) {
     for (const boost::json::value& url : spares->as_array())
       spares_.push_back(network_.number_of(std::string(url.as_string())));
   }
+  const auto* abroad = answer.as_object().if_contains("abroad");
+  abroad_ = abroad == nullptr ? nullptr
+                              : network_.edges_of(boost::json::value_to<std::vector<std::string>>(*abroad));
+  if (abroad_) std::erase_if(spares_, [this](auto spare) { return std::ranges::count(*abroad_, spare) > 0; });
   edges_ = std::make_shared<const std::vector<client::EdgeNumber>>(std::move(known));
   return std::make_shared<const std::vector<client::EdgeNumber>>(std::move(named));
 }

@@ -47,6 +47,8 @@ class Gateway {
   client::Edges take_edges(const boost::json::value& answer);
   // Asks the next of that answer's spares for a sign of life.
   void try_spare(std::function<void(client::EdgeNumber)> if_up);
+  // That answer's spares in other regions, which the above leaves out. Null if it had none.
+  const client::Edges& abroad() const { return abroad_; }
   // Attempts that were given up for another, though an edge may have read them.
   size_t failures() const { return failures_; }
 
@@ -59,6 +61,7 @@ class Gateway {
   client::HttpClient http_;
   client::Edges edges_;
   std::vector<client::EdgeNumber> spares_;
+  client::Edges abroad_;
   size_t failures_ = 0;
   size_t passed_over_ = 0;
   bool interrupted_ = false;

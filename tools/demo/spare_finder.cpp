@@ -9,13 +9,17 @@ constexpr Duration kPatience = 3s;
 
 }  // namespace
 
-SpareFinder::SpareFinder(Gateway& gateway, client::Client& client)
-    : gateway_(gateway), client_(client), alarm_(gateway.network(), [this](Time now) { look(now); }) {
+SpareFinder::SpareFinder(Gateway& gateway, client::WebSocket& socket, client::Client& client)
+    : gateway_(gateway),
+      client_(client),
+      abroad_(socket, client),
+      alarm_(gateway.network(), [this](Time now) { look(now); }) {
   alarm_.set(served_ + kLookEvery);
 }
 
 void SpareFinder::look(Time now) {
   alarm_.set(now + kLookEvery);
+  abroad_.set(gateway_.abroad());
   if (client_.connected() && !client_.racing()) served_ = now;
   if (now < served_ + kPatience) return;
   gateway_.try_spare([this, alive = std::weak_ptr(alive_)](client::EdgeNumber spare) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/client.h"
+#include "client/net/ways_abroad.h"
 #include "demo/gateway.h"
 
 namespace duelcast::tools {
@@ -8,7 +8,7 @@ namespace duelcast::tools {
 // Gives a client a spare edge that works, once none of its own has for a while.
 class SpareFinder {
  public:
-  SpareFinder(Gateway& gateway, client::Client& client);
+  SpareFinder(Gateway& gateway, client::WebSocket& socket, client::Client& client);
 
  private:
   void look(Time now);
@@ -16,6 +16,7 @@ class SpareFinder {
 
   Gateway& gateway_;
   client::Client& client_;
+  client::WaysAbroad abroad_;
   client::Alarm alarm_;
   Time served_ = client::steady_now();
   std::optional<client::EdgeNumber> added_;

@@ -67,7 +67,7 @@ class Watcher final : client::ViewerListener {
   std::string footer_;
   client::WebSocket socket_;
   client::Viewer viewer_;
-  SpareFinder spares_{gateway_, viewer_};
+  SpareFinder spares_{gateway_, socket_, viewer_};
   // The battle to look up. It may be named before it is created.
   BattleId next_;
   client::Alarm look_up_alarm_;

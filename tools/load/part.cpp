@@ -311,7 +311,7 @@ class Part {
   // that is asked is at its home. On a fleet they are its first two mixers, so that the edge dials no far
   // one.
   void sample_mixers() {
-    const size_t mixers = record_.run.nodes[Role::mixer];
+    const size_t mixers = record_.run.nodes[Role::mixer] / context_.scenario.regions.count;
     const std::optional<ViewerPool::Seen> seen = pool_.sample(random_);
     if (!seen || mixers < 2) return;
     const bool chained =

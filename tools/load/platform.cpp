@@ -52,14 +52,6 @@ Platform::Platform(client::Network& network, const FleetFile& fleet, const Scena
   own_edges_ = std::make_shared<const std::vector<client::EdgeNumber>>(std::move(own));
 }
 
-client::Edges Platform::widen(const client::Edges& known, Region region) const {
-  if (!scenario_.has_regions()) return all_edges(region);
-  std::vector<client::EdgeNumber> edges = *near_edges(region);
-  std::ranges::copy_if(*known, std::back_inserter(edges),
-                       [&](auto edge) { return region_of(edge) != region; });
-  return std::make_shared<const std::vector<client::EdgeNumber>>(std::move(edges));
-}
-
 void Platform::set_lost(Region region, bool lost) {
   offices_.at(region).lost = lost;
   for (Region each = 0; each < regions(); ++each) {
@@ -129,8 +121,8 @@ std::string Platform::host_token(BattleNumber battle, HostNumber host) const {
   return sign(TokenRole::host, {.battle = id(battle), .host = host_id(host)});
 }
 
-void Platform::find_edges(BattleNumber battle, Region region, const std::string& token,
-                          std::function<void(client::Edges)> then, std::optional<client::EdgeNumber> first) {
+void Platform::find_edges(BattleNumber battle, Region region, const std::string& token, Found then,
+                          std::optional<client::EdgeNumber> first) {
   client::HttpRequest call = request("GET", battle, "/edges");
   call.bearer = token;
   offices_[region].viewers_api.call(
@@ -138,7 +130,10 @@ void Platform::find_edges(BattleNumber battle, Region region, const std::string&
       [this, first, then = std::move(then)](auto answer) {
         const json::value found = parse_json(body_of(answer, "find an edge"));
         client::Edges named = network_.edges_of(json::value_to<std::vector<std::string>>(found.at("edges")));
-        then(stays_ ? own_first(named, first) : std::move(named));
+        const json::value* abroad = found.as_object().if_contains("abroad");
+        then(stays_ ? own_first(named, first) : std::move(named),
+             abroad == nullptr ? nullptr
+                               : network_.edges_of(json::value_to<std::vector<std::string>>(*abroad)));
       },
       Code::ok, first);
 }

@@ -10,6 +10,9 @@ namespace duelcast::load {
 
 class Platform {
  public:
+  // The second is null without other regions.
+  using Found = std::function<void(client::Edges near, client::Edges abroad)>;
+
   // A run's starting battles must be created no longer than this before time 0.
   static constexpr Duration kLongestSetup = 600s;
 
@@ -31,8 +34,8 @@ class Platform {
   std::string viewer_token(Rank rank, uint64_t viewer) const;
   std::string host_token(BattleNumber battle, HostNumber host) const;
   // It asks the edge `first` if that works, and otherwise one of the part's own in the client's region.
-  void find_edges(BattleNumber battle, Region region, const std::string& token,
-                  std::function<void(client::Edges)> then, std::optional<client::EdgeNumber> first = {});
+  void find_edges(BattleNumber battle, Region region, const std::string& token, Found then,
+                  std::optional<client::EdgeNumber> first = {});
   // A machine's link cannot carry all its own viewers. While this is on, clients begin at this machine's
   // edges, whatever the directions say. They leave it if they are sent away, or none of those serves them.
   void stay_on_machine(bool stay) { stays_ = stay; }
@@ -42,8 +45,6 @@ class Platform {
   const client::Edges& all_edges(Region region) const {
     return scenario_.has_regions() ? near_edges(region) : confined() ? own_edges_ : all_edges_;
   }
-  // The same, for one that has been told of `known`. It hears of other regions' edges only from the system.
-  client::Edges widen(const client::Edges& known, Region region) const;
   // The region's, the part's own first.
   const client::Edges& near_edges(Region region) const { return offices_[region].edges; }
 

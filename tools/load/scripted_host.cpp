@@ -26,10 +26,11 @@ ScriptedHost::ScriptedHost(Context& context, BattleNumber battle, HostNumber num
 
 void ScriptedHost::start() {
   context_.platform.find_edges(battle_, region_, token_,
-                               [this, alive = weak_from_this()](client::Edges edges) {
+                               [this, alive = weak_from_this()](client::Edges edges, client::Edges abroad) {
                                  if (alive.expired()) return;
                                  const Time now = client::steady_now();
                                  host_.set_edges(std::move(edges));
+                                 abroad_.set(std::move(abroad));
                                  host_.feed(now, context_.platform.id(battle_));
                                  // The camera was running before, so hosts are not in step with each other.
                                  const Duration segment = context_.scenario.media.segment();
@@ -75,7 +76,7 @@ void ScriptedHost::send_chunk(Time now) {
   const BattleId battle = context_.platform.id(battle_);
   if (std::exchange(stopped_, false)) host_.feed(now, battle);
   // Its own few edges may all be gone.
-  if (!host_.feeding()) host_.set_edges(context_.platform.widen(host_.edges(), region_));
+  if (!host_.feeding()) host_.set_edges(context_.platform.all_edges(region_));
   // The delay that the scenario gives a late host is left out of the time from camera to screen.
   const Media& media = context_.scenario.media;
   host_.send_chunk(context_.recorder.capture(battle, number_, media, send_at_ - media.segment(), size_));

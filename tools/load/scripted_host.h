@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/host.h"
-#include "client/net/web_socket.h"
+#include "client/net/ways_abroad.h"
 #include "contracts/protocol/stepping.h"
 #include "load/context.h"
 
@@ -37,6 +37,7 @@ class ScriptedHost final : public client::HostListener, public std::enable_share
   std::string token_;
   client::WebSocket socket_;
   client::Host host_;
+  client::WaysAbroad abroad_{socket_, host_};
   client::Alarm alarm_;
   std::optional<protocol::FeedSize> size_;
   // Of the next chunk's first frame.

@@ -104,9 +104,10 @@ Layout ScriptedViewer::ask_for(Layout layout) {
 
 void ScriptedViewer::arrive(Time scheduled, client::EdgeNumber edge) {
   wish_ = {scheduled};
-  const auto found = [this, alive = weak_from_this()](client::Edges edges) {
+  const auto found = [this, alive = weak_from_this()](client::Edges edges, client::Edges abroad) {
     if (alive.expired()) return;
     viewer_.set_edges(std::move(edges));
+    abroad_.set(std::move(abroad));
     join();
   };
   const auto find = [this, found, edge, alive = weak_from_this()] {
@@ -341,8 +342,7 @@ void ScriptedViewer::on_alarm(Time now) {
   if (now >= dip_ends_) witness_.end_dip(std::exchange(dip_ends_, kNever));
   if (now >= widen_at_) {
     widen_at_ = kNever;
-    if (!viewer_.connected() || viewer_.racing())
-      viewer_.set_edges(context_.platform.widen(viewer_.edges(), region_));
+    if (!viewer_.connected() || viewer_.racing()) viewer_.set_edges(context_.platform.all_edges(region_));
   }
   if (now >= move_on_at_) {
     const bool waited_in_vain = viewer_.watching();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/luggage.h"
+#include "client/net/ways_abroad.h"
 #include "load/bad_link.h"
 #include "load/detour.h"
 #include "load/viewer_pool.h"
@@ -89,6 +90,7 @@ class ScriptedViewer final : public client::ViewerListener,
   std::unique_ptr<Phone> phone_;
   check::Witness witness_;
   client::Viewer viewer_;
+  client::WaysAbroad abroad_{socket_, viewer_};
   std::unique_ptr<BadLink> link_;
   std::unique_ptr<Detour> detour_;
   client::Alarm alarm_;

@@ -13,6 +13,11 @@ const STEADY_TURN_MS = 600;
 const HANDSHAKE_ROUND_TRIPS = 4;
 // Or a path that has become slower would never connect.
 const USUAL_TURN_EVERY = 7;
+// It leaves its region once so many edges in a row have not opened, or so many have not served it.
+const UNOPENED_TO_LEAVE = 4;
+const ATTEMPTS_TO_LEAVE = 60;
+// So many of them must have begun after the other region answered, or its own link may have been the cause.
+const ATTEMPTS_SINCE_ANSWER = 2;
 
 /** @param {number} ms */
 const jittered = (ms) => ms * (1 - Math.random() / 2);
@@ -30,13 +35,15 @@ export class Refusal extends Error {
  * @template Result
  * @typedef {object} Caller
  * @property {() => string[]} edges
- * @property {(abandoned: AbortSignal) => Promise<string | undefined>} [trySpare] Gives a further edge that is up.
+ * @property {(abandoned: AbortSignal, abroad?: boolean) => Promise<string | undefined>} [trySpare] Gives a further edge
+ * that is up, of this region or of another.
  * @property {(edge: string, abandoned: AbortSignal, renewTurn: () => void) => Promise<Result>} attempt
  * @property {(edge: string, abandoned: AbortSignal) => Promise<unknown>} [probe] Settles once that edge has answered
  * something. It is for attempts that may wait behind an older one to the same origin.
  * @property {(result: Result, edge: string) => void} won The other attempt has been abandoned.
  * @property {(refusal: Refusal) => void} refused For good.
  * @property {() => boolean} [connected] It has a connection, which the attempts only race.
+ * @property {() => boolean} [stranded] It has none, or a silent one.
  * @property {() => boolean} [steady] It has a deadline, so it takes steady turns and does not back off.
  * @property {() => boolean} [dropRacer] Closes what the last attempt won in such a race, and says if there was any.
  */
@@ -65,6 +72,14 @@ export class Dialer {
   /** The least that an attempt has taken to get through. */
   #handshakeMs = Infinity;
   #tried = 0;
+  /** Attempts in a row that have not opened. */
+  #unopened = 0;
+  /**
+   * The edge of another region that has answered, and how many attempts had been made by then.
+   * @type {{edge: string, tried: number} | undefined}
+   */
+  #abroad;
+  #turnIsAbroad = false;
   #dueAt = 0;
   #steadyDueAt = 0;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -107,7 +122,8 @@ export class Dialer {
 
   /** An edge has served a request, so earlier failures are forgotten. */
   succeed() {
-    this.#restMs = this.#turnMs = this.#tried = 0;
+    this.#restMs = this.#turnMs = this.#tried = this.#unopened = 0;
+    [this.#abroad, this.#turnIsAbroad] = [undefined, false];
     this.#round = [];
     this.hurry();
   }
@@ -128,6 +144,7 @@ export class Dialer {
 
   /** @param {number} usualMs */
   #wait(usualMs, leastMs = 0) {
+    if (this.#turnIsAbroad) return this.hurry(LONGEST_TURN_MS + Math.max(0, leastMs - FIRST_TURN_MS));
     const steadyMs = this.#tried % USUAL_TURN_EVERY === 0 ? Infinity : Math.max(STEADY_TURN_MS, leastMs);
     this.#dueAt = performance.now() + usualMs;
     this.#steadyDueAt = performance.now() + Math.min(usualMs, steadyMs);
@@ -148,6 +165,7 @@ export class Dialer {
     if (lifeLeftMs <= 0) this.#attempts.shift()?.control.abort();
     this.#abandonFrom(this.#caller.connected?.() ? 0 : 1);
     if (this.#tried >= this.#caller.edges().length && this.#restMs <= LONGEST_REST_MS) void this.#trySpare();
+    if (this.#needsWayAbroad) void this.#lookAbroad();
     const edge = this.#nextEdge();
     if (edge) return void this.#attempt(edge);
     this.#wait(Math.max(lifeLeftMs, FIRST_REST_MS), Infinity);
@@ -160,8 +178,30 @@ export class Dialer {
     if (spare && this.#tried >= this.#caller.edges().length) this.#round.unshift(spare);
   }
 
+  get #needsWayAbroad() {
+    return (
+      !this.#abroad && this.#caller.stranded?.() !== false && (this.#unopened > 0 || this.#tried >= ATTEMPTS_TO_LEAVE)
+    );
+  }
+
+  async #lookAbroad() {
+    const edge = await this.#caller.trySpare?.(AbortSignal.timeout(ATTEMPT_LIFE_MS), true);
+    if (!edge || !this.#needsWayAbroad) return;
+    this.#abroad = { edge, tried: this.#tried };
+    this.#turnMs = 0;
+    this.#dueAt = this.#steadyDueAt;
+    if (this.#attempts.length > 0) this.resume();
+  }
+
   #nextEdge() {
     const free = (/** @type {string} */ edge) => edge !== this.#attempts[0]?.edge;
+    const abroad = this.#abroad;
+    const givesUp = this.#unopened >= UNOPENED_TO_LEAVE || this.#tried >= ATTEMPTS_TO_LEAVE;
+    this.#turnIsAbroad = false;
+    if (abroad && givesUp && free(abroad.edge) && this.#tried >= abroad.tried + ATTEMPTS_SINCE_ANSWER) {
+      [this.#abroad, this.#turnIsAbroad] = [undefined, true];
+      return abroad.edge;
+    }
     this.#round = this.#round.filter(free);
     if (this.#round.length === 0) {
       const behindLast = (/** @type {string} */ edge) => (this.#placeOf(edge) - this.#placeOf(this.last) + 1) % 1;
@@ -185,6 +225,7 @@ export class Dialer {
     this.#attempts.push(attempt);
     void this.#clearTheWay();
     this.#tried++;
+    this.#unopened++;
     this.#turnMs = Math.max(this.#turnMs, FIRST_TURN_MS);
     this.#startTurn();
     const renewTurn = () => this.#attempts.at(-1) === attempt && this.#startTurn();
@@ -193,6 +234,8 @@ export class Dialer {
     this.#attempts = this.#attempts.filter((other) => other !== attempt);
     if (outcome.status === "fulfilled") {
       this.stop();
+      this.#unopened = 0;
+      if (this.#tried < ATTEMPTS_TO_LEAVE) this.#abroad = undefined;
       this.#handshakeMs = Math.min(this.#handshakeMs, ATTEMPT_LIFE_MS, performance.now() - attempt.began);
       this.#wait(Math.max(FIRST_TURN_MS, jittered(this.#turnMs)));
       return this.#caller.won(outcome.value, edge);

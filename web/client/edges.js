@@ -36,6 +36,11 @@ export class Edges {
   onToken = () => {};
   /** @type {string[]} */
   #spares = [];
+  /**
+   * The spares in other regions, which are not among those.
+   * @type {string[]}
+   */
+  #abroad = [];
   /** A request of `get` was given up with no answer, and none has been answered since. */
   #hung = false;
   /** A request on the app's own connections was given up, and none of them has brought an answer since. */
@@ -64,20 +69,22 @@ export class Edges {
     this.current = this.urls[0];
   }
 
-  /** @param {{edges: string[], spares?: string[]}} directions The edges that were given at the start stay known. */
-  replace({ edges, spares = [] }) {
+  /** @param {{edges: string[], spares?: string[], abroad?: string[]}} directions The first edges stay known. */
+  replace({ edges, spares = [], abroad = [] }) {
     this.urls = tidy([...edges, ...this.#given]);
-    this.#spares = tidy(spares);
+    this.#abroad = tidy(abroad);
+    this.#spares = tidy(spares).filter((spare) => !this.#abroad.includes(spare));
   }
 
   /**
    * Gives the next spare edge, if it is up.
    * @param {AbortSignal} signal
    */
-  async trySpare(signal) {
-    const spare = this.#spares.shift();
+  async trySpare(signal, abroad = false) {
+    const spares = abroad ? this.#abroad : this.#spares;
+    const spare = spares.shift();
     if (!spare) return;
-    this.#spares.push(spare);
+    spares.push(spare);
     // An edge refuses this for good, and a gateway without its edge does not.
     const outcome = await this.ask(spare, "watch", signal).catch((error) => error);
     return outcome instanceof Refusal ? spare : undefined;
@@ -157,7 +164,7 @@ export class Edges {
       /** @type {Dialer<Response>} */
       const dialer = new Dialer({
         edges: () => this.urls,
-        trySpare: (signal) => this.trySpare(signal),
+        trySpare: (signal, abroad) => this.trySpare(signal, abroad),
         attempt: (edge, signal, renewTurn) => this.#attempt(edge, path, signal, renewTurn),
         won: finish,
         refused: finish,

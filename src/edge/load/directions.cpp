@@ -94,8 +94,8 @@ std::vector<std::string> Directions::for_host(const BattleId& battle) const {
   return urls_of(filled_up(starting_at(home, battle.nonce), battle.nonce));
 }
 
-std::vector<std::string> Directions::spares(const BattleId& battle,
-                                            std::span<const std::string> named) const {
+std::vector<std::string> Directions::spares(const BattleId& battle, std::span<const std::string> named,
+                                            std::vector<std::string>* abroad) const {
   std::vector<RegionNumber> regions = regions_by_distance(node_);
   std::ranges::rotate(regions, regions.begin() + 1);
   std::stable_partition(regions.begin(), regions.end() - 1, [&](RegionNumber region) {
@@ -107,8 +107,9 @@ std::vector<std::string> Directions::spares(const BattleId& battle,
   std::vector<std::string> urls;
   for (size_t turn = 0; turn < kSpares; ++turn) {
     for (const std::vector<std::string>& list : lists) {
-      if (turn < list.size() && urls.size() < kSpares && std::ranges::count(urls, list[turn]) == 0)
-        urls.push_back(list[turn]);
+      if (turn >= list.size() || urls.size() == kSpares || std::ranges::count(urls, list[turn]) > 0) continue;
+      urls.push_back(list[turn]);
+      if (abroad != nullptr && &list != &lists.back()) abroad->push_back(list[turn]);
     }
   }
   return urls;

@@ -33,7 +33,9 @@ class Directions {
   std::vector<std::string> for_host(const BattleId& battle) const;
   // For a client whose `named` edges are all down: others from all over the fleet. The regions take turns,
   // the battle's first and this one last, since it may be down as a whole.
-  std::vector<std::string> spares(const BattleId& battle, std::span<const std::string> named) const;
+  // Those of other regions are also added to `abroad`.
+  std::vector<std::string> spares(const BattleId& battle, std::span<const std::string> named,
+                                  std::vector<std::string>* abroad = nullptr) const;
   // Where a viewer can go on without this edge.
   std::vector<std::string> away_from_here(const BattleId& battle, Viewers viewers) const;
   // The edges nearby that have room for this one's viewers, in an order that is drawn by their room.

@@ -45,6 +45,13 @@ class WebSocket final : public Transport {
   // Bytes that the kernel has not taken yet.
   size_t unsent() const;
 
+  // Another with its path, token and source address.
+  std::unique_ptr<WebSocket> sibling() const {
+    auto other = std::make_unique<WebSocket>(network_, path_, token_);
+    other->source_ = source_;
+    return other;
+  }
+
   // Later connections go by the network's carrier, where that takes them.
   void use_carrier() { carried_ = true; }
 
