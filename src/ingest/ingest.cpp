@@ -39,7 +39,8 @@ class Ingest::Parts : public Part {
     av::silence_log();
     add_gauges();
     tick();
-    const auto take_flv = [this](std::string_view key, std::shared_ptr<Pipe> pipe) {
+    const auto take_flv = [this, open = in_each_connection_](std::string_view key,
+                                                             std::shared_ptr<Pipe> pipe) {
       take(key, std::move(pipe), "flv");
     };
     using Tcp = boost::asio::ip::tcp::endpoint;
@@ -76,10 +77,15 @@ class Ingest::Parts : public Part {
     rtmps_.reset();
     tick();
     for (const auto& sender : senders_) sender->ask_to_move();
-    last_call_.set_in(has_successor() ? kTimeToMove : 0s);
+    const Duration patience = has_successor() ? kTimeToMove : 0s;
+    last_call_.set_in(patience);
+    leave_by_ = node_.now() + patience;
   }
 
-  bool drained() const override { return senders_.empty(); }
+  // An exit resets the connections, perhaps before their senders have read why they were ended.
+  bool drained() const override {
+    return senders_.empty() && (in_each_connection_.use_count() == 1 || node_.now() >= leave_by_);
+  }
 
   // So a balancer that asks for readiness sends newcomers elsewhere.
   std::string waiting_for() const override {
@@ -253,6 +259,9 @@ class Ingest::Parts : public Part {
   boost::asio::io_context& io_;
   Keys keys_;
   bool stopping_ = false;
+  Time leave_by_ = kLongAgo;
+  // RTMP's ports and connections hold copies while they are open.
+  std::shared_ptr<void> in_each_connection_ = std::make_shared<bool>();
   uint64_t& refused_;
   uint64_t& failed_;
   Time refusal_logged_ = kLongAgo;
