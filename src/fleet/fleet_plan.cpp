@@ -15,6 +15,7 @@
 #include "contracts/placement/efforts.h"
 #include "contracts/placement/homes.h"
 #include "contracts/placement/placement.h"
+#include "fleet/capacity.h"
 
 namespace duelcast {
 namespace {
@@ -25,15 +26,12 @@ constexpr uint16_t kUsualRtmpPort = 1935;
 
 // What one node or cell is planned to carry. docs/operations.md lists these.
 constexpr double kEdgeFill = 0.8;
-constexpr double kEdgeVotesPerS = 25'000;
+// Of an event loop's core. The rest is for a dead neighbour's work, and for a slower processor.
+constexpr double kLoopFill = 0.6;
 // Half of the 3 s in which a lost edge's viewers must be back.
 constexpr double kEdgeHandshakeMs = 1500;
 constexpr double kNodeKbit = 400'000;
-constexpr double kRenditionsPerBattle = 20;
-constexpr double kMixerRenditions = 4000;
-constexpr double kHostsPerBattle = 3.75;
 constexpr double kCellBattles = 2500;
-constexpr double kCellVotesPerS = 1'000'000;
 // So that a cell's links do not grow with the fleet.
 constexpr double kStageCellHomes = 8;
 constexpr double kTallyCellHomes = 16;
@@ -46,31 +44,21 @@ constexpr double kMixerFill = 0.2;
 constexpr double kMeanCrowd = 10;
 constexpr double kFeedShare = 0.75;
 
-// Of all renditions. Audiences fall with a battle's rank as at the peak, and its layouts with their square
-// root.
+// Of all renditions. A battle's layouts grow with the square root of its audience.
 std::array<double, kRungs> shares_by_top_rung(double battles, double viewers, const Settings& settings) {
-  const auto for_ranks = [&](const auto& visit) {
-    for (uint64_t rank = 1; static_cast<double>(rank) <= std::max(battles, 1.0); rank += 1 + rank / 100) {
-      const uint64_t count = 1 + rank / 100;
-      visit(std::pow(rank, -1.1), static_cast<double>(count));
-    }
-  };
-  double all = 0;
-  double roots = 0;
-  for_ranks([&](double weight, double count) {
-    all += count * weight;
-    roots += count * std::sqrt(weight);
-  });
   std::array<double, kRungs> shares{};
-  for_ranks([&](double weight, double count) {
-    shares[top_rung_for(static_cast<uint64_t>(viewers * weight / all), settings)] +=
-        count * std::sqrt(weight) / roots;
+  for_audiences(std::max(battles, 1.0), std::max(viewers, 1.0), [&](double audience, double count) {
+    shares[top_rung_for(static_cast<uint64_t>(audience), settings)] += count * std::sqrt(audience);
   });
+  const double all = std::reduce(shares.begin(), shares.end());
+  for (double& share : shares) share /= all;
   return shares;
 }
 
-double renditions_of(const WantedLoad& load) {
-  return std::min(load.viewers, load.battles * kRenditionsPerBattle);
+// Of the event loops, with that many edges.
+Needs work_of(WantedLoad load, const Settings& settings, size_t edges) {
+  load.mix_cpu_ms = 0;
+  return needs_of(load, settings, {edges, 0, 0, 0, 0, /*cell_size=*/1}, 1);
 }
 
 size_t enough_for(std::initializer_list<double> needs) { return std::max(1.0, std::ceil(std::max(needs))); }
@@ -260,21 +248,24 @@ FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span
   const double least_left = std::min(left, neighbours_left(machines));
   const double over_handshakes =
       load.viewers * load.handshake_ms * (1 - least_left) / (kEdgeHandshakeMs * least_left);
-  shape.edges = edges.value_or(
-      1 + enough_for({full_edges / fill, over_zones, over_handshakes, load.votes_per_s / kEdgeVotesPerS}));
+  const auto loops = [&](Role role) { return work_of(load, settings, shape.edges).cores[role] / kLoopFill; };
+  // More edges fetch more renditions, so the count is worked out again.
+  for (int round = 0; round < 3; ++round)
+    shape.edges =
+        edges.value_or(1 + enough_for({full_edges / fill, over_zones, over_handshakes, loops(Role::edge)}));
   const auto homes = static_cast<double>(std::min(shape.edges, machines.size()));
   shape.relays = enough_for({2, homes});
   shape.mixers =
-      1 + enough_for({homes - 1, renditions / kMixerRenditions,
+      1 + enough_for({homes - 1, loops(Role::mixer),
                       renditions * load.viewer_kbit / (kMixerFill * 1000 * settings.mixer_mbit_per_s),
                       feeds_kbit / kNodeKbit,
                       mixing_threads(load, settings) * std::max(1.0, delivery::kSpareShare / left) /
                           settings.mixer_threads});
   // Each home has a member to lead its battles, but for a few that would not fill a cell.
   shape.stage_cells =
-      enough_for({load.battles / kCellBattles, feeds_kbit / kNodeKbit, homes / kStageCellHomes,
-                  std::floor(homes / static_cast<double>(shape.cell_size))});
-  shape.tally_cells = enough_for({load.votes_per_s / kCellVotesPerS, homes / kTallyCellHomes});
+      enough_for({load.battles / kCellBattles, loops(Role::stage), feeds_kbit / kNodeKbit,
+                  homes / kStageCellHomes, std::floor(homes / static_cast<double>(shape.cell_size))});
+  shape.tally_cells = enough_for({loops(Role::tally), homes / kTallyCellHomes});
   shape.ingests = load.senders > 0 ? 1 + enough_for({load.senders / (left * settings.ingest_senders)}) : 0;
   return shape;
 }

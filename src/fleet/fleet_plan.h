@@ -35,6 +35,7 @@ struct WantedLoad {
   double handshake_ms = 0;
   // Hosts who are connected over RTMP or SRT.
   double senders = 0;
+  double segment_ms = Media().segment_ms;
 
   bool is_given() const { return viewers + battles + votes_per_s + senders > 0; }
 };

@@ -5,6 +5,7 @@
 
 #include "base/files.h"
 #include "contracts/placement/homes.h"
+#include "fleet/capacity.h"
 #include "fleet/fleet_file.h"
 #include "fleet/fleet_plan.h"
 #include "fleet/zone_loss.h"
@@ -89,9 +90,17 @@ TEST_F(FleetCommand, AWantedLoadSizesEveryRoleUnlessACountIsGiven) {
   EXPECT_GT(fleet->with_role(Role::edge).size() * fleet->settings().edge_viewers, 8'000'000);
   EXPECT_EQ(fleet->with_role(Role::relay).size(), 7);
   EXPECT_GT(fleet->with_role(Role::mixer).size(), 100);
-  const size_t homes = fleet->with_role(Role::edge).size();
+  const size_t homes = std::min<size_t>(fleet->with_role(Role::edge).size(), 1000);
   EXPECT_EQ(fleet->with_role(Role::tally).size(), 5 * ((homes + 15) / 16));
   EXPECT_EQ(fleet->with_role(Role::stage).size(), 5 * (homes / 5));
+}
+
+TEST_F(FleetCommand, ShorterSegmentsNeedMoreEdges) {
+  WantedLoad load{.viewers = 1e6, .battles = 5000, .viewer_kbit = 20, .feed_kbit = 40, .segment_ms = 500};
+  const FleetShape shape = shape_for(load, {}, {}, {});
+  EXPECT_NEAR(needs_of(load, {}, shape, 1).cores[Role::edge] / static_cast<double>(shape.edges), 0.6, 0.05);
+  load.segment_ms = 250;
+  EXPECT_GT(shape_for(load, {}, {}, {}).edges, shape.edges * 3 / 2);
 }
 
 TEST_F(FleetCommand, FieldCaseTheSampleFleetHasTheThreadsForRealVideo) {
@@ -104,7 +113,8 @@ TEST_F(FleetCommand, FieldCaseTheSampleFleetHasTheThreadsForRealVideo) {
   // of that with the lean encoder.
   EXPECT_GT(threads(""), 20 * (0.2 + 20.0 / 18) / 0.6);
   const WantedLoad load{.viewers = 1000, .battles = 20};
-  EXPECT_GT(mixing_threads(load, {.lean_encoder = 0}), 20 * (0.2 + 20.0 / 6) / 0.6);
+  EXPECT_NEAR(renditions_of(load), 20 * 20, 80);
+  EXPECT_GT(mixing_threads(load, {.lean_encoder = 0}), (20 * 0.2 + renditions_of(load) / 6) / 0.6);
   EXPECT_LT(mixing_threads(load, {.viewers_for_540p = 100}), mixing_threads(load, {}) * 0.8);
   EXPECT_LT(threads("--viewer-kbit 300"), threads("") / 2);
   EXPECT_LT(threads("--codec synthetic"), 10);
@@ -347,7 +357,7 @@ TEST_F(FleetCommand, ASuccessorNeedsAnotherNameOrAddress) {
 TEST_F(FleetCommand, APlanLeavesRoomForTheHandshakesOfLostViewers) {
   const auto edges_for = [&](const std::string& words) {
     remove(folder / "fleet.toml");
-    return write(words + " --viewers 28500 --viewer-kbit 20 --codec synthetic --cell-size 3")
+    return write(words + " --viewers 28500 --segment-ms 500 --viewer-kbit 20 --codec synthetic --cell-size 3")
         .edge_urls()
         .size();
   };

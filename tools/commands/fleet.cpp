@@ -10,6 +10,7 @@
 #include "commands/options.h"
 #include "common/feeds/sender_cost.h"
 #include "contracts/placement/homes.h"
+#include "fleet/capacity.h"
 #include "fleet/fleet_edits.h"
 #include "fleet/handshake_cost.h"
 #include "fleet/machine_list.h"
@@ -101,6 +102,12 @@ void agree_on_zones(FleetFile& file, std::vector<FleetMachine>& machines) {
   }
 }
 
+WantedLoad load_on(const FleetFile& file, const FleetOptions& options) {
+  WantedLoad load = options.load;
+  if (file.client_tls) load.handshake_ms = handshake_ms(file.client_tls->cert);
+  return load;
+}
+
 // A count that is given wins over the estimate. With neither, an existing file keeps what it has.
 FleetShape wanted_shape(const CLI::App& command, const FleetOptions& options, const FleetFile& file,
                         std::vector<FleetMachine> machines) {
@@ -113,9 +120,8 @@ FleetShape wanted_shape(const CLI::App& command, const FleetOptions& options, co
       file.nodes.empty() || (!options.region.empty() && !file.regions().contains(options.region));
   const bool estimate = options.load.is_given();
   const auto edges = command.count("--edges") > 0 ? std::optional(options.shape.edges) : std::nullopt;
-  WantedLoad load = options.load;
-  if (file.client_tls) load.handshake_ms = handshake_ms(file.client_tls->cert);
-  const FleetShape estimated = shape_for(load, file.settings, machines, options.shape, edges);
+  const FleetShape estimated =
+      shape_for(load_on(file, options), file.settings, machines, options.shape, edges);
   FleetShape shape = options.shape;
   for (const auto& [flag, count] : {std::pair{"--edges", &FleetShape::edges},
                                     {"--relays", &FleetShape::relays},
@@ -148,6 +154,31 @@ void print_summary(const FleetFile& file, const std::filesystem::path& path) {
                region.with_role(Role::edge).size(),
                region.with_role(Role::stage).empty() ? ", and no battles of its own" : "");
   }
+}
+
+void print_needs(const FleetFile& file, const WantedLoad& load, const std::string& region) {
+  if (load.viewers == 0) return;
+  std::map<Role, size_t> nodes;
+  std::set<CellNumber> stage_cells;
+  std::set<std::string> homes;
+  for (const NodeEntry& node : file.nodes) {
+    if (node.member.region != region) continue;
+    ++nodes[node.member.role];
+    if (node.member.role == Role::stage) stage_cells.insert(node.member.cell);
+    if (node.member.role == Role::edge) homes.insert(node.address);
+  }
+  if (homes.empty() || stage_cells.empty()) return;
+  const size_t size = nodes[Role::stage] / stage_cells.size();
+  const Needs needs = needs_of(load, file.settings,
+                               {nodes[Role::edge], nodes[Role::relay], nodes[Role::mixer], stage_cells.size(),
+                                nodes[Role::tally] / size, size},
+                               homes.size());
+  std::vector<std::string> cores;
+  for (const auto& [role, busy] : needs.cores) cores.push_back(fmt::format("{:.1f} {}", busy, name_of(role)));
+  fmt::print(
+      "That load keeps about these cores busy: {}. A machine with edges sends {:.0f} Mbit/s on average.\n",
+      fmt::join(cores, ", "),
+      (needs.viewers_mbit_per_s + needs.between_machines_mbit_per_s) / static_cast<double>(homes.size()));
 }
 
 void print_zones(const Fleet& fleet, const WantedLoad& load, const std::string& region) {
@@ -314,6 +345,7 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
   save_if_readable(file, options.path);
 
   print_summary(file, options.path);
+  print_needs(file, load_on(file, options), options.region);
   print_zones(*fleet, options.load, options.region);
   for (const std::string& role : roles_out_of_service(file))
     fmt::print("Warning: no {} takes new work.\n", role);
@@ -370,6 +402,10 @@ void add_fleet(CLI::App& app) {
   add_load("--viewer-kbit", options->load.viewer_kbit, "A viewer's mean bitrate");
   add_load("--feed-kbit", options->load.feed_kbit, "A host's bitrate");
   add_load("--mix-cpu-ms", options->load.mix_cpu_ms, "CPU for one second of one synthetic rendition");
+  command.add_option("--segment-ms", options->load.segment_ms, "The battles' segment length")
+      ->check(CLI::Range(250, 1000))
+      ->capture_default_str()
+      ->group("Wanted load");
   command.add_option("--codec", options->codec, "The battles' codec: h264, or synthetic with --mix-cpu-ms")
       ->check(CLI::IsMember({"h264", "synthetic"}))
       ->group("Wanted load");

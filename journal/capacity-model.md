@@ -1,0 +1,38 @@
+# The capacity model
+
+## The problem
+
+`duelcast fleet` planned by round figures, such as 20 renditions a battle and 14,400 viewers an edge. None knew the segments' length.
+At 250 ms, that many viewers need more than an edge's whole core. The manual had a table of one run's cores, which predicted nothing else.
+
+## The choice
+
+One function, `needs_of`, gives each role's cores and the bytes between machines. The planner calls it, and a test holds it against the runs.
+
+| Option | For the quarter of the peak |
+|---|---|
+| Cores in step with viewers | 39 µs a second for each of the top battle's viewers, but 45 for the peak's. It gives nothing for mixers, which take 0.15 cores in one and 30 in the other |
+| 20 renditions a battle | 192,000, where the mixers had 216,000. But 20 for the top battle, which has 296 |
+| **Renditions from each battle's audience and the viewers' tastes, and again for each edge and machine** | 200,000, and 296 |
+
+The costs are fitted by hand to eight spans of five runs in [whole-peak.md](whole-peak.md), all with 500 ms segments and synthetic frames. Bytes leave out TCP's and IP's headers, and what went to the players.
+Each figure is the model's over the measured one.
+
+| Run | Machines | Edge | Relay | Mixer | Stage | Tally | All cores | Links |
+|---|---|---|---|---|---|---|---|---|
+| A 20th of the peak, 61b0a33a | 14 | 0.98 | 0.99 | 0.96 | 1.05 | 0.95 | 0.98 | 1.01 |
+| Its finale | | 0.97 | 0.84 | 0.94 | 0.90 | 1.05 | 0.95 | 0.85 |
+| A quarter, 61b0a33a | 62 | 0.98 | 1.01 | 1.03 | 0.97 | 1.06 | 0.99 | 0.97 |
+| Its finale | | 0.96 | 0.84 | 1.00 | 0.88 | 0.94 | 0.95 | 0.94 |
+| The top battle, fa3e8f1d | 62 | 1.00 | 0.99 | 1.13 | 0.98 | 0.79 | 0.99 | 1.10 |
+| Its finale | | 1.02 | 0.70 | 0.89 | 0.82 | 0.98 | 1.00 | 1.01 |
+| TLS at full bitrates, dfaf50a6 | 16 | 1.10 | 1.84 | 1.13 | 0.99 | 1.26 | 1.12 | 0.94 |
+| The same on more edges, 61b0a33a | 16 | 0.90 | 0.66 | 0.79 | 0.98 | 1.47 | 0.90 | 0.91 |
+
+These are the runs that it was fitted to. Roles that take a few percent of the cores are off by more than 15% in places.
+
+## What failed
+
+- The first fit was 17 to 29% low on the links of 14 machines. Only ten of them had a stage member, and a feed crosses about three times more from the others.
+- It was 25% low for the stage at full bitrates. We had put too much on each chunk, and too little on each byte.
+- No run parts an edge's cost for a plain byte from that for a send. That figure is a guess at half of TLS's.
