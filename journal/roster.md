@@ -136,6 +136,11 @@ Discounting every goodbye by 13 s gave 831, 1 and 59, but awaited five who had v
 A failure in CI came from the third mend of the last section. Voters whose sockets broke just before their edge restarted counted as that edge's, but only connected ones made the close call it.
 If no viewer happened to return to that edge, the close never saw it come back, and was forced.
 
+## Dropped names
+
+A model's review of the sample found `unheard_voters` too low for a voter who left and then resumed, if its name was dropped at about that time. Its edge did not yet know of the halving and began no run, or its Leave was reported after the halving, or overtime voided its last ping.
+A dropped name that has moved and not left since now stays unheard once more. That counts some movers twice, which errs on the allowed side. Having the edge begin the run when it hears of the halving would be exact, but the edge may die first.
+
 ## What stays
 
 - A cut-off minority's votes still miss an `exact` result, which now counts their voters. A majority that vanishes still forces the close.

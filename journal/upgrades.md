@@ -58,3 +58,23 @@ A machine with viewers took up to 4.1 s to stop.
 
 **By itself, the mixers' and relays' hand-over gained nothing that this load can show.** With each node restarted in turn under 24 viewers, the longest time was 651, 637 and 654 ms with it, and 643, 665 and 650 ms without, in pairs that ran side by side.
 An exit closes its links, so subscribers moved at once before too, and a synthetic segment costs almost nothing to make again. It should matter where the segments that are being mixed at the exit are costly. That was not measured.
+
+## An independent review
+
+A model that wrote none of this read it, and ran the checker's case `upgrade`, which ignores the manual. Three seeds of three kept every check. Reading found these, each now with a test that failed first:
+
+| Found | Fix |
+|---|---|
+| In a second upgrade, a restarted edge of the old release starts in a format that the new one no longer reads. Its question for the format was then refused, and it asked only once | A message without fields is read in any format, and the question is repeated |
+| A full ingest node is not ready, so `status` exited 1 and the runbook's loop never ended. Each restart fills the other nodes | It counts as well while another has room |
+| A stopping ingest node dropped its senders at once | See below |
+
+| To move a sender | Verdict |
+|---|---|
+| Refuse a new dial in RTMP | The encoder has connected by then, so it does not try the name's next address. The port now closes |
+| **Enhanced RTMP's reconnect request, while the old connection stays on air** | Chosen. It goes to every sender, since to the others it is an unknown status |
+| Name the next node in that request | The fleet file has no public addresses of ingest nodes |
+| Wait for each battle's end | Minutes for each machine. It remains the operator's choice, by `--drain` |
+
+No encoder at hand follows the request, so a relay in front of ffmpeg started a second ffmpeg when it saw one. That host was on air at the other node 0.35 s after SIGTERM, and never left `feeding`.
+Plain ffmpeg stayed on air for 9 s over RTMP and over SRT, and was then disconnected. That was one run, and OBS was not tried.

@@ -12,7 +12,10 @@ export function checkCalls(world, battle) {
   for (const c of changes)
     if (c.status === 412) {
       // The tag was still the newest at this time. An attempt with no lasting answer can take effect at any.
-      const since = Math.max(...calls.filter((d) => d.etag === c.tag).map((d) => d.t0));
+      // A stored result has the first tag again.
+      const since = Math.max(
+        ...calls.filter((d) => d.etag === c.tag && rec.views[d.view]?.phase !== "ended").map((d) => d.t0),
+      );
       const between = (d) =>
         d !== c &&
         thingOf(d) === thingOf(c) &&
