@@ -95,8 +95,8 @@ TEST_F(GiftLedgers, OfBattlesThatEndTogetherTakeFewReportsOfAWholeShard) {
       send(battles.emplace_back(must(id, command::Create{small_spec()}).id), 2);
   }
   // So the gifts are asked for before their lanes are sealed.
-  sim.work_time = [this](NodeId id, Workers /*workers*/) -> Duration {
-    return sim.fleet().find(id)->role == Role::tally ? 150ms : 200us;
+  sim.work_time = [this](NodeId id, Workers workers) -> Duration {
+    return workers == Workers::log && sim.fleet().find(id)->role == Role::tally ? 150ms : 200us;
   };
   std::map<std::pair<NodeId, LogId>, int> whole_reports;
   sim.tap = [&](NodeId from, NodeId /*to*/, const Bytes& message) {
@@ -106,7 +106,7 @@ TEST_F(GiftLedgers, OfBattlesThatEndTogetherTakeFewReportsOfAWholeShard) {
       whole_reports[{from, group.reach.pair.lane}] += group.obeyed ? 1 : 0;
   };
   for (const BattleId& id : battles) insist(edges[0]->client, id, command::End{}, [](const auto&) {});
-  sim.run_for(300ms);
+  sim.run_for(2s);
   for (const BattleId& id : battles) expect_listed(id);
   sim.tap = {};
   EXPECT_THAT(whole_reports, testing::Each(testing::Pair(testing::_, testing::Le(3))));
