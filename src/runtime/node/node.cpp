@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
 #include "runtime/node/complaints.h"
 
 namespace duelcast {
@@ -10,9 +11,13 @@ void Timer::set(Time when) {
   unlink();
   when_ = when;
   if (when == kNever) return;
-  auto& timers = node_.timers_[when];
-  if (!timers) timers = std::make_unique<Node::Timers>();
-  timers->push_back(*this);
+  Node::Recent& recent = node_.recent(when);
+  if (recent.when != when) {
+    auto& timers = node_.timers_[when];
+    if (!timers) timers = std::make_unique<Node::Timers>();
+    recent = {when, timers.get()};
+  }
+  recent.timers->push_back(*this);
 }
 
 void Timer::set_in(Duration delay) { set(node_.now() + delay); }
@@ -56,8 +61,13 @@ void Node::receive(NodeId from, const Bytes& message) {
   handler->second(from, reader.in_format(theirs.number));
 }
 
+Node::Recent& Node::recent(Time when) {
+  return recent_[mix64(when.time_since_epoch().count(), 0) % recent_.size()];
+}
+
 Time Node::next_timer() {
-  while (!timers_.empty() && timers_.begin()->second->empty()) timers_.erase(timers_.begin());
+  for (; !timers_.empty() && timers_.begin()->second->empty(); timers_.erase(timers_.begin()))
+    recent(timers_.begin()->first) = {};
   return timers_.empty() ? kNever : timers_.begin()->first;
 }
 

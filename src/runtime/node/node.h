@@ -159,6 +159,12 @@ class Node {
   friend class Timer;
   using Timers = boost::intrusive::list<Timer, boost::intrusive::constant_time_size<false>>;
 
+  struct Recent {
+    Time when = kNever;
+    Timers* timers = nullptr;
+  };
+
+  Recent& recent(Time when);
   void prefetch_due(Time now) const;
 
   World& world_;
@@ -175,6 +181,8 @@ class Node {
   // Viewers' timers share a few hundred times, so setting one touches little memory. A list that has become
   // empty stays until it is the first. Each is boxed, since moving it would write to two timers.
   absl::btree_map<Time, std::unique_ptr<Timers>> timers_;
+  // By a hash of their times. Viewers that are served together go on together, and the search is slow.
+  std::array<Recent, 32> recent_;
 };
 
 }  // namespace duelcast
