@@ -169,7 +169,7 @@ Ending play(uint64_t seed) {
     if (findings.timings.broken_runs > 0) ending.problems += "a run was broken\n";
     if (findings.close_delay.excess > 0us)
       ending.problems += "a late close: " + findings.close_delay.example + '\n';
-    if (const auto& [excess, example] = findings.way_back; excess > 0us) {
+    if (const auto& [excess, example, cases] = findings.way_back; excess > 0us) {
       ending.problems += fmt::format("back to live {} ms late: {}\n", excess / 1ms, example);
     }
     ending.problems += level.risen_from(usual_level(seed, age)) + links_left_open(*cluster, seed);

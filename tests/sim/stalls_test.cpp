@@ -1,6 +1,7 @@
-// A machine that stands still now and then has lost nothing, so a close waits only for its answers.
+// A machine that stands still now and then, or comes back from an outage, adds no loss to a close.
 #include <fmt/format.h>
 
+#include "contracts/placement/homes.h"
 #include "sim/contest.h"
 
 namespace duelcast::test {
@@ -33,6 +34,21 @@ TEST(Stalls, InTheGraceDelayNoClose) {
 
 TEST(Stalls, ThatGoOnDelayACloseByTwoOfThemAtMost) {
   for (uint64_t seed = 1; seed <= 10; ++seed) EXPECT_LE(delay_by_stalls(seed, kClose + 20s), 5s) << seed;
+}
+
+TEST(AnEdgeThatWasCutOff, DelaysNoCloseByTurningClientsAwayAsItReturns) {
+  Contest contest(1, 0s, kFiveMachines, 10s, 10);
+  Cluster& cluster = contest.cluster;
+  const Homes& homes = cluster.sim().fleet().homes();
+  const NodeId edge = homes.apart(homes.home_of(contest.battle), Role::edge, contest.battle.nonce, 1).at(0);
+  const auto number = static_cast<client::EdgeNumber>(std::stoi(cluster.member(edge).name.substr(4)));
+  contest.run_to(6s);
+  cluster.black_out_machine(edge);
+  contest.run_to(14s);
+  cluster.black_out_machine(edge, false);
+  cluster.run_for(400ms);
+  for (int newcomer = 0; newcomer < 60; ++newcomer) cluster.add_viewer(number).join(contest.battle, {});
+  EXPECT_LE(contest.judge(), 16s);
 }
 
 }  // namespace

@@ -167,8 +167,11 @@ Excess Closing::excess() const {
   const WallMs came = clock_ran_until();
   const WallMs latest = latest_allowed();
   if (came <= latest) return {};
-  return {between(latest, came), fmt::format("{} closed {} ms late, where its spells allow {} ms",
-                                             to_string(id_), came - due_, latest - due_)};
+  std::string example = fmt::format("{} closed {} ms late, where its spells allow {} ms", to_string(id_),
+                                    came - due_, latest - due_);
+  for (const auto& [from, until] : spells_.ends)
+    example += fmt::format(", one of {} ms from {:+} ms", until - from, static_cast<int64_t>(from - due_));
+  return {between(latest, came), std::move(example), 1};
 }
 
 void Closing::judge_votes(Scores& scores) const {

@@ -53,8 +53,11 @@ using Pleas = std::map<Plea, uint64_t>;
 struct Excess {
   Duration excess{};
   std::string example;
+  // Only closes are counted.
+  size_t cases = 0;
 
   void keep_worst(Excess other) {
+    cases = other.cases += cases;
     if (other.excess > excess) *this = std::move(other);
   }
 };

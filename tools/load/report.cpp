@@ -179,6 +179,7 @@ class Reporter {
   void add_excess(std::string_view key, const check::Excess& worst) {
     add_limited(key, to_seconds(worst.excess), 0);
     if (worst.excess > 0us) failures_.back() += ": " + worst.example;
+    if (worst.cases > 1) failures_.back() += fmt::format(" ({} of that kind)", worst.cases);
   }
 
   void add_service_bar() {

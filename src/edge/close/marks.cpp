@@ -17,7 +17,7 @@ calls::Mark Marks::mark_for(const calls::Call& call) {
   // Their next votes would come here, and need the time to move if this edge is lost.
   Crowd* const crowd = audience_.voters.find(call.battle);
   const bool has_voters = watched || (crowd != nullptr && crowd->has_voters());
-  const bool well = !votes.stalled && !audience_.draining();
+  const bool well = !votes.stalled && !audience_.draining() && now > shut_ + deadline::kCallEvery;
   // A full network may hold up too few voters for the close to miss them.
   const Time jammed = watched ? audience_.pressure().jams().links_jammed_at() : kLongAgo;
   calls::Mark mark{
@@ -29,6 +29,7 @@ calls::Mark Marks::mark_for(const calls::Call& call) {
       .blame = {jammed > votes.returned ? calls::Blame::Cause::jam : calls::Blame::Cause::returned,
                 node_.id()},
       .full = call.stamp_of(turned_away_, now),
+      .door = node_.id(),
       .stake = votes.oldest != kNever || (has_voters && !call.overdue),
       .well = well,
       .well_for_ms = static_cast<uint32_t>(extend_streak(call.battle, well) / 1ms)};

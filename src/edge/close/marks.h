@@ -11,7 +11,7 @@ class Marks {
   explicit Marks(Audience& audience);
 
   // The door has ignored or refused a client.
-  void turned_away() { turned_away_ = node_.now(); }
+  void turned_away() { (node_.hearing().heard_again(node_.now()) ? turned_away_ : shut_) = node_.now(); }
 
  private:
   // One battle's marks that said `well`.
@@ -26,6 +26,8 @@ class Marks {
   Audience& audience_;
   Node& node_;
   Time turned_away_ = kLongAgo;
+  // The same while it was coming back from an outage. It is then no worse than one that is still cut off.
+  Time shut_ = kLongAgo;
   absl::flat_hash_map<BattleId, Streak> streaks_;
   Time swept_ = kLongAgo;
   CallPost post_;

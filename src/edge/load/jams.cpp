@@ -47,6 +47,9 @@ bool Jams::has_standing_queue() const {
 }
 
 void Jams::weigh_doubt(Time now) {
+  // Closes take such an edge for lost, and the packets of that outage must not count again when it returns.
+  if (node_.hearing().deaf_for(now) > World::kLinkReset) cut_off_at_ = now;
+  if (now < cut_off_at_ + kProof) doubt_.reset();
   if (doubt_ && now >= doubt_->jammed_at + kProof) {
     if (node_.world().lost_packets() >= doubt_->lost_before + onsets_.size())
       links_jammed_at_ = std::max(doubt_->jammed_at, onsets_.back());

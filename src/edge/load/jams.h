@@ -62,6 +62,7 @@ class Jams {
   Time full_at_;
   Time jammed_at_;
   Time links_jammed_at_ = kLongAgo;
+  Time cut_off_at_ = kLongAgo;
   std::optional<Doubt> doubt_;
   // The links' lost packets, as counted last and the time before.
   size_t lost_ = 0;

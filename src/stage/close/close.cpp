@@ -20,6 +20,7 @@ constexpr Duration kWatchersReturn = 3s;
 constexpr Duration kLastClearing = 400ms;
 // The log says what held up a close that is this late.
 constexpr Duration kLateClose = 1s;
+constexpr size_t kLoggedWaits = 8;
 // A large roster is looked at less often, so that this takes a small share of the time.
 constexpr Duration kRestForEntry = 2us;
 
@@ -35,13 +36,12 @@ std::string describe(const calls::Blame& blame, const Fleet& fleet) {
                                "restarted",
                                "handed votes back",
                                "lost packets",
-                               "a door was full",
+                               "turned clients away",
                                "no edge near its home worked"};
   const auto cause = static_cast<size_t>(blame.cause);
-  if (cause == 0 || cause >= kCauses.size()) return {};
+  if (cause == 0 || cause >= kCauses.size()) return "quiet";
   const Member* member = fleet.find(blame.node);
-  return fmt::format(". Its deadline last moved as {}{}", member != nullptr ? member->name + " " : "",
-                     kCauses[cause]);
+  return fmt::format("quiet after {}{}", member != nullptr ? member->name + " " : "", kCauses[cause]);
 }
 
 Time time_of(calls::Stamp stamp) { return kLongAgo + Duration(std::min<uint64_t>(stamp, INT64_MAX / 2)); }
@@ -163,24 +163,34 @@ Time Close::step(const Schedule& schedule) {
   const Time latest = schedule.on_time + deadline::kLatestClose;
   const Time forced = quiet_.deadline > latest ? schedule.on_time + deadline::kLongestStop : latest;
   if (!ripe && now < forced) {
-    awaited_ = (now < quiet_.deadline && quiet_.deadline > schedule.due) || !witnessed ? "quiet after a loss"
-               : attended_ == kNever                                                   ? "missing voters"
-               : !signed_off                                                       ? "the platform's sign-off"
-               : now > std::max(quiet_.deadline, attended_) + deadline::kCallEvery ? "the edges' last votes"
-                                                                                   : awaited_;
+    note_wait(schedule, signed_off);
     return std::min(next_call(), forced);
   }
   if (now > schedule.on_time + kLateClose) {
-    spdlog::info("{} closes {} ms late. Its clock stood still for {} ms, and it last waited for {}{}",
-                 to_string(staged_.battle.id), (now - schedule.on_time) / 1ms,
-                 (schedule.due - schedule.on_time) / 1ms, awaited_,
-                 describe(quiet_.blame, term_.node.fleet()));
+    std::string waits;
+    for (const auto& [what, from] : waits_)
+      waits += fmt::format(" From {} ms it awaited {}.", from / 1ms, what);
+    spdlog::info("{} closes {} ms late. Its clock stood still for {} ms.{}", to_string(staged_.battle.id),
+                 (now - schedule.on_time) / 1ms, (schedule.due - schedule.on_time) / 1ms, waits);
   }
   proposed_ = true;
   const roster::Stamp zero = age_at(std::min(now, schedule.due) - deadline::kGrace);
   term_.propose(step::CloseVoting{
       .serial = staged_.serial(), .forced = !ripe, .zero_ms = zero.count(), .may_go_on = !overtime_});
   return kNever;
+}
+
+void Close::note_wait(const Schedule& schedule, bool signed_off) {
+  const Time now = term_.node.now();
+  const auto note = [&](std::string what) {
+    const auto same = [&](const auto& wait) { return wait.first == what; };
+    if (std::ranges::none_of(waits_, same)) waits_.emplace_back(std::move(what), now - schedule.on_time);
+  };
+  if (now < schedule.due + deadline::kCallEvery || waits_.size() >= kLoggedWaits) return;
+  if (now < quiet_.deadline) note(describe(quiet_.blame, term_.node.fleet()));
+  if (attended_ == kNever) note("missing voters");
+  if (!signed_off) note("the platform's sign-off");
+  if (now - deadline::kCallEvery > std::max(quiet_.deadline, attended_)) note("the edges' last votes");
 }
 
 // A node's battles call together, so that they share messages.
@@ -250,13 +260,13 @@ bool Close::move_deadline(Time due) {
                  [&](const auto& entry) { return now > entry.second.heard + deadline::kWatcherLost; });
   const Time missed = time_of(sum.missed);
   lose(time_of(sum.lost), sum.blame);
-  extend(if_they_return_, due, lost_, blame_, time_of(sum.full));
+  extend(if_they_return_, due, lost_, blame_, sum);
   // A relay's stamps vary with each call's delay.
   if (missed + deadline::kWatcherLost < std::exchange(missed_, missed)) quiet_ = if_they_return_;
-  return extend(quiet_, due, std::max(lost_, missed), missed > lost_ ? sum.blame : blame_, time_of(sum.full));
+  return extend(quiet_, due, std::max(lost_, missed), missed > lost_ ? sum.blame : blame_, sum);
 }
 
-bool Close::extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, Time full) const {
+bool Close::extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, const calls::Mark& sum) const {
   const Time now = term_.node.now();
   const auto begin = [&](Time from, calls::Blame why) {
     if (from + deadline::kQuietAfterLoss > quiet.deadline)
@@ -266,7 +276,7 @@ bool Close::extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, Time f
   quiet.deadline = std::max(quiet.deadline, due);
   begin(lost, blame);
   if (!quiet.troubled) return true;
-  if (full <= quiet.deadline) begin(full, {Cause::door});
+  if (time_of(sum.full) <= quiet.deadline) begin(time_of(sum.full), {Cause::door, sum.door});
   if (quiet.witnessed >= quiet.deadline) return true;
 
   Time from = now;

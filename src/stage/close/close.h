@@ -70,7 +70,8 @@ class Close {
   bool takes_over() const;
   // Says whether no witness is needed for it, or one has been found.
   bool move_deadline(Time due);
-  bool extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, Time full) const;
+  bool extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, const calls::Mark& sum) const;
+  void note_wait(const Schedule& schedule, bool signed_off);
   void hear_voters(Time due);
   bool awaits_clearings() const;
   roster::Stamp age_at(Time time) const;
@@ -100,7 +101,8 @@ class Close {
   // Of the call since which the voters count as heard.
   Time attended_ = kNever;
   absl::btree_map<NodeId, Streak> streaks_;
-  std::string_view awaited_ = "its stage";
+  // For the log: what it has waited for, each with how late it was when that began.
+  std::vector<std::pair<std::string, Duration>> waits_;
   bool proposed_ = false;
 };
 
