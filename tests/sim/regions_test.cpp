@@ -264,19 +264,31 @@ TEST_P(Regions, ViewersWaitOutAShortIsolationInTheirPlacesAndAreSoonLiveAfterAny
   expect_every_promise();
 }
 
-TEST_P(Regions, ACloseAwaitsTheVotersOfAnIsolatedOne) {
+TEST_P(Regions, ACloseAwaitsTheOnlyVoterOfAnIsolatedOne) {
   const BattleId battle = create(kHome, 15s);
   const std::vector<SimViewer*> near = audience(battle, kHome, 3);
-  const std::vector<SimViewer*> parted = audience(battle, kAbroad);
+  SimViewer& parted = join(battle, edge_of(battle, kAbroad, 0));
   cluster.await("the last seconds", [&] { return near[0]->client().countdown(cluster.now()) < 3s; });
   cluster.isolate_region(kAbroad);
-  for (SimViewer* viewer : parted) viewer->vote(1);
+  parted.vote(1);
   cluster.run_for(20s);
   cluster.isolate_region(kAbroad, false);
   const BattlePtr final = final_of(battle, *near[0]);
-  EXPECT_EQ(final->points.at(1).total(), parted.size());
+  EXPECT_EQ(final->points.at(1).total(), 1);
   EXPECT_EQ(final->outcome, Outcome::exact);
   expect_every_promise();
+}
+
+TEST_P(Regions, ACloseDoesNotAwaitOneWhoIsLostAbroadWithOnlyItsEdge) {
+  const BattleId battle = create(kHome, 15s);
+  const std::vector<SimViewer*> near = audience(battle, kHome);
+  SimViewer& lost = join(battle, edge_of(battle, kAbroad, 0));
+  cluster.await("the last second", [&] { return near[0]->client().countdown(cluster.now()) < 1s; });
+  lost.go_offline(true);
+  cluster.crash(edge_of(battle, kAbroad, 0), Crash::power);
+  const BattlePtr final = final_of(battle, *near[0]);
+  EXPECT_LE(final->closed_ms - final->created_ms, 22'000);
+  EXPECT_EQ(final->voter_count.value().unheard, 1);
 }
 
 TEST_P(Regions, ADeadOnesViewersMoveAndItsBattlesReturnWithTheirVotes) {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "contracts/model/deadlines.h"
+#include "contracts/placement/homes.h"
 
 namespace duelcast::stage {
 namespace {
@@ -22,6 +23,9 @@ constexpr Stamp kTogether = stamp_of(roster::kTogether);
 constexpr Stamp kPollEvery = 2500ms;
 // Times are late by their report's way. That must not let a token meet the one that it was renewed into.
 constexpr Stamp kReportDelay = 500ms;
+// So many edges near a lost one abroad are called, and have this long to answer on new links.
+constexpr size_t kWitnessesAbroad = 4;
+constexpr Stamp kAnswerFromAbroad = 2s;
 constexpr Stamp kStillHeard = Stamp::max();
 
 struct Span {
@@ -233,6 +237,7 @@ bool Attendance::Return::sufficed() const {
 
 void Attendance::answered(NodeId edge, uint64_t life, Stamp now) {
   if (!sought_.contains(edge)) return;
+  answered_[edge] = now;
   Return& back = returns_.try_emplace(edge, Return{life, now, now}).first->second;
   if (back.life == life && back.sufficed()) return;
   back = {life, back.life == life && now < back.to + deadline::kWatcherLost ? back.from : now, now};
@@ -274,6 +279,32 @@ std::optional<Stamp> Attendance::stranded(const Roster& roster, const Audience& 
   return any ? std::optional(first) : std::nullopt;
 }
 
+// The edges of a region that is silent as a whole are most likely running, and hold their voters' votes. So a
+// single voter there is awaited.
+std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& audience, const Fleet& fleet,
+                                        const Moment& moment) {
+  const Homes& homes = fleet.homes();
+  std::optional<Stamp> first;
+  absl::flat_hash_set<RegionNumber> seen;
+  for (const Missing& voter : audience.missing) {
+    if (!voter.stranded || !homes.is_abroad(voter.life->edge, moment.cell) ||
+        !seen.insert(homes.region_of(voter.life->edge)).second)
+      continue;
+    const NodeId lost = voter.life->edge;
+    const auto speaks = [&](NodeId edge, Stamp heard) {
+      return moment.now < heard + deadline::kWatcherLost && fleet.find(edge) != nullptr &&
+             !homes.is_abroad(edge, lost);
+    };
+    for (const NodeId edge : homes.apart(homes.machine_of(lost), Role::edge, 0, kWitnessesAbroad))
+      sought_.insert(edge);
+    if (std::ranges::none_of(answered_, [&](const auto& each) { return speaks(each.first, each.second); }) &&
+        std::ranges::none_of(std::views::values(roster.lives),
+                             [&](const Roster::Life& life) { return speaks(life.edge, *life.told); }))
+      first = std::min(first.value_or(kStillHeard), *voter.life->told);
+  }
+  return first;
+}
+
 bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& moment) {
   const Audience audience(roster, moment);
   bool outage = false;
@@ -298,6 +329,9 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
   for (const Stamp came : audience.pending) heard.push_back({came, kStillHeard});
   std::optional<Stamp> began = cut_off(missing, heard, audience.goodbyes, sign);
   if (!began && moment.due) began = stranded(roster, audience, moment.zero);
+  const std::optional<Stamp> silent_region = parted(roster, audience, fleet, moment);
+  parted_since_ = silent_region ? std::min(parted_since_, moment.now) : kStillHeard;
+  if (!began && parted_since_ <= moment.now - kAnswerFromAbroad) began = silent_region;
 
   Stamp polled = kNoStamp;
   for (const Roster::Life& life : std::views::values(roster.lives))
@@ -319,7 +353,7 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
   // A client may send its open votes only at their next turn.
   const bool all_back = awaited == 0 && audience.pending.empty() && !players_were_cut_off_;
   if (moment.now < stirred_ + (all_back ? deadline::kResent : deadline::kQuietAfterLoss)) return false;
-  if (moment.now < moment.zero + deadline::kGrace - deadline::kLastTap) return false;
+  if (silent_region || moment.now < moment.zero + deadline::kGrace - deadline::kLastTap) return false;
 
   // Each of the pending is soon either heard or missing. The close waits to see if that can matter.
   missing = audience.missing;

@@ -11,8 +11,9 @@ namespace duelcast::stage {
 // waits: the roster's count is true whenever it comes.
 //
 // A voter is *missing* if it has not been heard to the end, has not said goodbye, and answers nowhere. Those
-// who go missing one by one have gone. When most do so together, or a quarter of a lost edge's voters, they
-// may be *cut off*, and the close waits for them. It then waits for the rest too, while some keep returning.
+// who go missing one by one have gone. When most do so together, or a quarter of a lost edge's voters, or any
+// whose whole region is silent, they may be *cut off*, and the close waits for them. It then waits for the
+// rest too, while some keep returning.
 class Attendance {
  public:
   // All times are ages of the battle.
@@ -26,6 +27,8 @@ class Attendance {
     // A host is on air, and when one last was.
     bool fed = false;
     Stamp last_fed;
+    // The battle's.
+    CellNumber cell = 0;
   };
 
   // Says whether the close need not wait for anyone.
@@ -56,8 +59,14 @@ class Attendance {
 
   bool is_back(const Roster& roster, const Roster::Life& lost) const;
   std::optional<Stamp> stranded(const Roster& roster, const Audience& audience, Stamp zero) const;
+  std::optional<Stamp> parted(const Roster& roster, const Audience& audience, const Fleet& fleet,
+                              const Moment& moment);
 
   absl::btree_set<NodeId> sought_;
+  // When each of those last answered.
+  absl::btree_map<NodeId, Stamp> answered_;
+  // Since when a region has been sought in vain.
+  Stamp parted_since_ = Stamp::max();
   absl::btree_map<NodeId, Return> returns_;
   Stamp stirred_ = roster::kNoStamp;
   // Those who were missed from then on are awaited, and so many still were at the last look.

@@ -239,7 +239,8 @@ void Close::hear_voters(Time due) {
                                         .deadline = age_at(quiet_.deadline),
                                         .due = settled,
                                         .fed = staged_.battle.on_air.feeding != 0,
-                                        .last_fed = age_at(last_fed_)});
+                                        .last_fed = age_at(last_fed_),
+                                        .cell = staged_.battle.id.shard.cell});
   attended_ = heard ? std::min(attended_, roll_.called()) : kNever;
 }
 
