@@ -154,7 +154,7 @@ TEST_F(HardPaths, AJoinIsAnsweredInTimeByAnEdgeThatWasDeafAsItsMixerFailed) {
     viewer.close();
     earlier.close();
   }
-  EXPECT_KNOWN_BUG(EXPECT_LE(longest_wait / 1ms, 1500), "longest_wait");
+  EXPECT_LE(longest_wait / 1ms, 1500);
 }
 
 TEST_F(HardPaths, TenVotesASecondAreAnsweredInTimeOnAThinRungWithLongSegments) {

@@ -35,14 +35,19 @@ void Race::order(std::vector<NodeId>& candidates) const {
                                 [&](NodeId id) { return std::ranges::count(group.no_better, id) == 0; });
 }
 
-NodeId Race::look(Index awaited, NodeId second, const std::vector<NodeId>& candidates) {
+NodeId Race::look(Index awaited, NodeId second, const std::vector<NodeId>& candidates, bool fresh) {
   const Time now = node_.now();
   if (node_.healthy(upstream_) && node_.in_doubt()) {
+    if (upstreams_.answers(upstream_) || !upstreams_.owes_pong(upstream_) || node_.hearing().deaf() ||
+        candidates.empty())
+      return second;
     // Should the next choice have failed too, that is then known as soon.
-    if (!upstreams_.answers(upstream_) && upstreams_.owes_pong(upstream_) && !node_.hearing().deaf() &&
-        !candidates.empty())
-      upstreams_.answers(candidates.front());
-    return second;
+    upstreams_.answers(candidates.front());
+    // A join or a tap cannot wait until the doubt is over.
+    if (!fresh || second != NodeId::none || now < since_ + Hearing::kSilence || !pay(Cause::slowness, 1))
+      return second;
+    ++upstreams_.second_asks;
+    return candidates.front();
   }
   const Cause why = cause(awaited);
   if (why == Cause::none || (second != NodeId::none && !node_.healthy(second))) note_second_gone();

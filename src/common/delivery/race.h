@@ -39,8 +39,9 @@ class Race {
   // Puts those last that were no better for the stream that has just won a race against the same upstream.
   void order(std::vector<NodeId>& candidates) const;
 
-  // Returns who should stand by from now on, which may be `second` still, or nobody.
-  NodeId look(Index awaited, NodeId second, const std::vector<NodeId>& candidates);
+  // Returns who should stand by from now on, which may be `second` still, or nobody. A `fresh` stream has
+  // had no answer yet.
+  NodeId look(Index awaited, NodeId second, const std::vector<NodeId>& candidates, bool fresh);
   // Who should be asked to rescue a picture that was cut about then, if anybody. It may be `second`.
   NodeId rescuer(Time cut_at, NodeId second, std::vector<NodeId> candidates);
   void note_new_second() { second_has_ = kNever; }
