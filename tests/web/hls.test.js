@@ -10,8 +10,10 @@ import { Cluster, until } from "../support/cluster.js";
 import { startNginx } from "../support/nginx.js";
 import { bigSeatIs, openPhone, playHls, soundIs } from "./browser.js";
 
-// Whole frames in each segment, so that they are evenly spaced.
-const FPS = 12;
+const FPS = 10;
+// Segments of 250 ms then have two and three frames in turn. These are their times in each half second, at 90 kHz.
+const TICKS = [0, 11_250, 22_500, 30_000, 37_500];
+const frameAt = (ticks) => Math.floor(ticks / 45_000) * TICKS.length + TICKS.indexOf(ticks % 45_000);
 const cluster = new Cluster();
 let battle;
 let cache;
@@ -31,10 +33,11 @@ const playlist = (origin, viewer) =>
 
 /** Decodes four seconds, and gives each frame's checksum by its number on the timeline. */
 async function decode(url) {
-  const output = ["-an", "-frames:v", `${4 * FPS}`, "-fps_mode", "passthrough", "-f", "framemd5", "-"];
+  const output = ["-an", "-frames:v", `${4 * FPS}`, "-fps_mode", "passthrough", "-enc_time_base", "1:90000"];
+  output.push("-f", "framemd5", "-");
   const { stdout } = await promisify(execFile)("ffmpeg", ["-v", "error", "-xerror", "-copyts", "-i", url, ...output]);
   const rows = stdout.split("\n").filter((line) => line.startsWith("0,"));
-  const frames = new Map(rows.map((row) => row.split(/, */)).map((cells) => [Number(cells[2]), cells[5]]));
+  const frames = new Map(rows.map((row) => row.split(/, */)).map((cells) => [frameAt(Number(cells[2])), cells[5]]));
   const [first] = frames.keys();
   assert.deepEqual(
     [...frames.keys()],
