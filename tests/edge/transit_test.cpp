@@ -10,7 +10,6 @@
 #include "check/player.h"
 #include "client/reporter.h"
 #include "edge/sending/outlet.h"
-#include "support/known_bug.h"
 
 namespace duelcast {
 namespace {
@@ -21,6 +20,11 @@ constexpr Media kChained{.segment_ms = 250};
 // This version has no chains.
 constexpr Media kShort{.codec_version = 4, .segment_ms = 250};
 enum class Kind : uint8_t { direct, without_reports, behind_a_proxy };
+
+Media thin(Media media) {
+  media.rung_bits_per_s = {10'000, 15'000, 20'000, 40'000};
+  return media;
+}
 
 // A sender with every segment in hand at its slot, a path that delays each as `delay_of` says, and a viewer.
 class Path : private Socket {
@@ -38,6 +42,9 @@ class Path : private Socket {
   void play(Duration span) {
     for (const Time end = now_ + span; now_ < end; now_ += 1ms) step();
   }
+  // Each way takes half of that.
+  void lengthen(Duration by) { one_way_ += by / 2; }
+  bool chained() const { return chained_; }
   void fall_behind(Duration span) { slot_ -= span; }
   Duration behind() const { return now_ - slot_; }
   protocol::Terms terms(bool late = false, bool pooled = false) {
@@ -47,7 +54,7 @@ class Path : private Socket {
   // A chain's viewer joins, and then taps, just after a keyframe.
   size_t bytes_of(size_t sent) const {
     const Index index = sent + 1;
-    if (!media_.has_chains()) return bytes();
+    if (!chained_) return bytes();
     if (media_.starts_group(index)) return bytes() * Media::kKeyPercent / 100;
     if (index / media_.group() % groups_between_taps == 0) return bytes();
     const bool beside_key = media_.starts_group(index - 1) || media_.starts_group(index + 1);
@@ -86,11 +93,13 @@ class Path : private Socket {
   };
 
   void send_unfinished(std::string_view frames, const SharedFrame& shared) override {
+    answer_pings(frames);
     segment_ = shared;
     unfinished_ = {now_, std::string(frames)};
   }
   void send(std::string_view frames, const SharedFrame* shared) override {
     if (const auto begun = std::exchange(unfinished_, {})) write(begun->first, begun->second, &segment_);
+    answer_pings(frames);
     if (!frames.empty() || shared != nullptr) write(now_, frames, shared);
   }
   void write(Time began, std::string_view frames, const SharedFrame* shared) {
@@ -135,6 +144,8 @@ class Path : private Socket {
       report(reporter_.on_wake(now, heard_));
     for (; !up_.empty() && up_.front().first <= now_; up_.pop_front())
       outlet.take(now_, up_.front().second, [this] { return may_probe; });
+    for (; !pongs_.empty() && pongs_.front().first <= now_; pongs_.pop_front())
+      outlet.take_pong(now_, pongs_.front().second);
     if (sent_ > 0 && now_ >= outlet.last_beat() + media_.segment() + deadline::kHoldAfter) outlet.hold(now_);
     outlet.flush(now_);
     outlet.follow_up(now_);
@@ -156,14 +167,31 @@ class Path : private Socket {
       if (sent_ == 0) prefix += protocol::framed(protocol::Joined{});
       outlet.send_segment(now_, prefix, {zeros_.slice(0, size)}, true, [this] { return now_; });
       slot_ += media_.segment();
+      if (const Index next = sent_ + (unfinished_ ? 2 : 1);
+          media_.has_chains() && media_.starts_group(next)) {
+        const bool tapped = (next - 1) / media_.group() % groups_between_taps == 0;
+        chained_ = (chained_ && !tapped) || transit.suits_chains(outlet.pacer());
+      }
     }
     const Time slot = transit.due_at(slot_, bytes_of(sent_), bytes_of(media_.group() - 1));
     next_look_ = now_ >= slot ? now_ + 20ms : std::min(now_ + media_.segment() / 8, slot);
   }
+  static bool is_ping(uint16_t head) { return static_cast<char>(head) == protocol::ping_frame(0)[0]; }
+  // They are ahead of their segment, and wait only for earlier ones.
+  void answer_pings(std::string_view written) {
+    for (wire::Reader frames(written); !frames.rest().empty();) {
+      const auto head = frames.get<uint16_t>();
+      wire::Reader message(frames.take(head >> 8U));
+      if (is_ping(head))
+        pongs_.emplace_back(std::max(arrived_, now_ + one_way_) + one_way_ + way_up, message.get<uint16_t>());
+    }
+  }
   void receive(const Write& write) {
     const Time now = now_ + viewer_clock;
     for (wire::Reader frames(write.frames); !frames.rest().empty();) {
-      wire::Reader message(frames.take(frames.get<uint16_t>() >> 8U));
+      const auto head = frames.get<uint16_t>();
+      wire::Reader message(frames.take(head >> 8U));
+      if (is_ping(head)) continue;
       const auto type = message.get<uint8_t>();
       if (type == protocol::Terms::kType) heard_ = message.get<protocol::Terms>();
       if (type == protocol::Joined::kType) report(reporter_.on_joined(now, media_.segment(), heard_));
@@ -190,6 +218,8 @@ class Path : private Socket {
   Time arrived_;
   size_t sent_ = 0;
   size_t received_ = 0;
+  bool chained_ = false;
+  std::deque<std::pair<Time, uint16_t>> pongs_;
   Flight flight_;
   std::optional<std::pair<Time, std::string>> unfinished_;
   std::deque<Write> down_;
@@ -284,7 +314,53 @@ TEST(Transit, AChainKeepsTheCapThroughTheSameDelaysWithoutReports) {
                                excess_of_chain(kKind, seed % 3 * 80ms, 250 << seed % 4, false, seed)})
       excesses += excess.value_or("");
   }
-  EXPECT_KNOWN_BUG(EXPECT_EQ(excesses, ""), "bytes came in");
+  EXPECT_EQ(excesses, "");
+}
+
+TEST_P(AnyPath, NoDelayOnTopOfTheUsualOneBreaksTheCapWhileNewsTakesUnderHalfASecond) {
+  for (const Media& media : {kChained, thin(kChained), kLong}) {
+    for (uint32_t seed = 0; seed < 45; ++seed) {
+      std::mt19937 random(seed);
+      const auto [one_in, most_ms] =
+          std::array{std::pair{1U, 350U}, std::pair{3U, 500U}, std::pair{12U, 900U}}[seed % 3];
+      Path path(seed / 3 % 3 * (one_in == 12 ? 120ms : 80ms), GetParam(), media);
+      path.link_ratio = 4 << random() % 5;
+      path.groups_between_taps = 2 + random() % 3;
+      path.delay_of = [&, one_in = one_in, most_ms = most_ms](size_t) {
+        return random() % one_in == 0 ? static_cast<int>(random() % most_ms) * 1ms : 0ms;
+      };
+      path.play(40s);
+      EXPECT_EQ(path.excess, std::nullopt) << media.segment_budget(3) << " bytes, seed " << seed;
+    }
+  }
+}
+
+TEST(Transit, OnlyAFarPathGoesWithoutChains) {
+  for (const Duration round_trip : {0ms, 200ms, 360ms}) {
+    Path path(round_trip, Kind::direct, kChained);
+    path.link_ratio = 2;
+    path.play(10s);
+    EXPECT_EQ(path.chained(), round_trip <= 200ms);
+  }
+}
+
+TEST(Transit, OnANearPathAPictureCountsAsLateAsItsLastPacket) {
+  const Time start(1h);
+  const size_t bytes = kLong.segment_budget(3);
+  Pacer pacer(start - 1s, 30);
+  pacer.set_rendition(kLong, 3);
+  Transit transit;
+  Steering steering;
+  pacer.sent_segment(start, bytes, true);
+  transit.sent_segment(start, bytes, true, 0us, 0, {bytes, kPeriod});
+  for (const auto& [waited, unsent] : {std::pair{250ms, 1000U}, {380ms, 0U}}) {
+    const Flight flight{.unsent = unsent, .resends = 1, .waited = waited, .least_round_trip = 1ms};
+    steering.look(start + waited, flight);
+    transit.look(start + waited, flight, steering, pacer);
+  }
+  check::Meter meter;
+  meter.add(start + 380ms, bytes, 3, kLong);
+  EXPECT_EQ(meter.add(transit.allowed_at(bytes, pacer), bytes, 3, kLong), std::nullopt);
 }
 
 // The next segment has left before the edge can know of the delay.
@@ -292,7 +368,7 @@ TEST(Transit, AChainKeepsTheCapThroughASuddenDelayOnAFarPath) {
   Path path(480ms, Kind::direct, kChained);
   path.delay_of = [](size_t index) { return index == 31 ? 400ms : 0ms; };
   path.play(20s);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(path.excess, std::nullopt), "bytes came in");
+  EXPECT_EQ(path.excess, std::nullopt);
 }
 
 TEST(Transit, AChainKeepsRoomForOneRepairInEveryPicture) {
@@ -476,7 +552,7 @@ TEST(Reports, AFastPathSendsOneForSixteenSegmentsAndASlowOneForEach) {
     path.play(span);
     return path.reports;
   };
-  EXPECT_EQ(reports_in(9s), 2 + 4);
+  EXPECT_EQ(reports_in(9s), 4 + 4);
   EXPECT_EQ(reports_in(32s), 4);
   path.delay_of = [](size_t) { return 300ms; };
   path.play(2s);
@@ -484,11 +560,6 @@ TEST(Reports, AFastPathSendsOneForSixteenSegmentsAndASlowOneForEach) {
   path.delay_of = [](size_t) { return 0ms; };
   path.play(61s);
   EXPECT_EQ(reports_in(32s), 4);
-}
-
-Media thin(Media media) {
-  media.rung_bits_per_s = {10'000, 15'000, 20'000, 40'000};
-  return media;
 }
 
 TEST(Reports, SmallSegmentsAreEachReportedOnANarrowLinkButNotByABusyClient) {
@@ -526,13 +597,18 @@ TEST(Reports, SmallShortSegmentsAreEachReportedOnANarrowLinkAndPlayWithoutStalls
   }
 }
 
-// The edge takes a lasting delay of more than a segment for a queue, and keeps pausing to let it drain.
-TEST(Reports, ShortSegmentsKeepUpOnAPathThatHasBecomeLongerByMoreThanOne) {
-  Path path(0ms, Kind::behind_a_proxy, thin(kChained));
-  path.play(10s);
-  path.delay_of = [](size_t) { return 400ms; };
-  path.play(60s);
-  EXPECT_KNOWN_BUG(EXPECT_LT(path.behind(), 1s), "behind");
+TEST_P(ReportingPath, SegmentsKeepUpOnAPathThatHasBecomeLonger) {
+  for (const Media& media : {thin(kChained), kChained, kLong}) {
+    for (Duration by = 200ms; by <= 700ms; by += 100ms) {
+      SCOPED_TRACE(testing::Message() << media.segment_budget(3) << " bytes, " << by / 1ms << " ms");
+      Path path(40ms, GetParam(), media);
+      path.play(10s);
+      path.lengthen(by);
+      path.play(60s);
+      EXPECT_LT(path.behind() / 1ms, 1000);
+      EXPECT_EQ(path.excess, std::nullopt);
+    }
+  }
 }
 
 TEST(Reports, OneThatNeverComesIsAskedForAgain) {

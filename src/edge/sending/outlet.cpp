@@ -21,6 +21,12 @@ constexpr size_t kAnswersFrameBytes = 4;
 constexpr size_t kAnswerBytes = 4;
 // Keeps the frame's header at two bytes.
 constexpr size_t kAnswersInFrame = 30;
+// A ping carries its time in these units, modulo 65536.
+constexpr Duration kPingUnit = 10ms;
+
+int64_t ping_units(Time time) { return (time - kLongAgo) / kPingUnit; }
+
+std::string ping_at(Time time) { return protocol::ping_frame(static_cast<uint16_t>(ping_units(time))); }
 
 }  // namespace
 
@@ -47,6 +53,20 @@ void Outlet::expect_answers_elsewhere(Time now, size_t votes) {
   // The other may answer nothing, so it must not keep this one from answering.
   if (!answers_.empty()) return pacer_.sent_beside(now, bytes);
   if (pacer_.message_time(0) < now + kMostOwed) pacer_.sent_message(now, bytes);
+}
+
+Time Outlet::queue_ping(Time now) {
+  messages_ += ping_at(now);
+  return kLongAgo + ping_units(now) * kPingUnit;
+}
+
+Time Outlet::take_pong(Time now, uint16_t payload) {
+  const int64_t units = ping_units(now) - static_cast<uint16_t>(ping_units(now) - payload);
+  if (units == ping_units(transit_.pinged())) {
+    look(now);
+    transit_.take_pong(now);
+  }
+  return kLongAgo + units * kPingUnit;
 }
 
 bool Outlet::backed_up() const { return answers_.size() >= kMergeFrom; }
@@ -98,14 +118,17 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
                                 picture ? pacer_.plain_bytes() : size};
   const bool rich = shape.rich();
   const Duration paced = picture ? steering_.prepare(socket_, shape) : 0us;
-  const Duration unfinished = picture && terms_.report_every == 1 ? transit_.least_way(size) : 0us;
+  const Duration unfinished = picture && terms_.report_every <= 1 ? transit_.least_way(size) : 0us;
   const std::string trailer = rich && steering_.has_lost() ? protocol::framed(terms_) : "";
-  const size_t bytes = prefix.size() + size + (1 + kTrailers) * trailer.size();
+  const std::string ping = picture && terms_.vote_gap_ms == 0 && transit_.wants_ping(now) ? ping_at(now) : "";
+  if (!ping.empty()) transit_.pinged(now);
+  const size_t bytes = ping.size() + prefix.size() + size + (1 + kTrailers) * trailer.size();
   pacer_.sent_segment(now, bytes, picture, transit_.longer_way(size, pacer_));
   finish_segment();
   std::string frames;
   take(now, frames);
   transit_.sent_messages(frames.size());
+  frames += ping;
   frames += prefix;
   // Leading bytes keep the socket from sending a file, which would share its last packet with the trailers.
   frames.insert(0, trailer);

@@ -87,6 +87,11 @@ size_t Pacer::bytes_in(Duration span) const {
   return static_cast<size_t>(to_seconds(span) * bits_per_s_ / 8);
 }
 
+Duration Pacer::at_the_cap(size_t bytes, size_t plain_bytes, Duration period) {
+  return from_seconds(kSegmentShare / kCap * to_seconds(period) * static_cast<double>(bytes) /
+                      static_cast<double>(plain_bytes));
+}
+
 double Pacer::burst_s() const { return kSegmentShare * segment_ms_ / 1000 + kMessageBurstS; }
 
 // A window holds the bucket's depth, which is a segment and a burst, and what it drains meanwhile.

@@ -43,6 +43,8 @@ class Pacer {
   size_t plain_bytes() const { return bytes_in(period()) * 95 / 100; }
   // So many may arrive at the same moment, with a few small messages.
   size_t most_at_once() const { return plain_bytes() + bytes_in(265ms); }
+  // How long so many bytes take at 110% of a rung with such plain segments.
+  static Duration at_the_cap(size_t bytes, size_t plain_bytes, Duration period);
 
   // The earliest times at which these bytes may go. Segments need a rendition. Pictures are also kept apart,
   // so that a late run catches up no faster than a player plays, but not beyond when one is `needed` to

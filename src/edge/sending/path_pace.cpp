@@ -24,6 +24,7 @@ void PathPace::learn(const Arrival& picture, Duration period) {
   const auto& [sent, delay, paced, bytes, disturbed, plain_bytes] = picture;
   learn_service(picture, period);
   last_plain_bytes_ = plain_bytes;
+  last_sent_ = sent;
   // A picture that took about as long as the edge gave it shows no limit of the path's.
   last_delay_ = std::clamp<Duration>(delay < paced * 5 / 4 ? delay - paced : delay, 0us, Span::max());
   if (bytes >= largest_bytes_ * 15 / 16 || sent > largest_sent_ + Media::kGroupMs * 1ms - period / 2) {

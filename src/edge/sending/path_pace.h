@@ -30,6 +30,7 @@ class PathPace {
 
   // Of the last picture, or 0.
   size_t last_bytes() const { return last_bytes_; }
+  Duration last_delay() const { return last_arrival_ - last_sent_; }
   // What a narrow link or a standing queue adds to the way of every such picture.
   Duration usual(size_t bytes) const;
   // The same, or more on a link that barely fits.
@@ -63,6 +64,7 @@ class PathPace {
 
   // Of the last 2 s of pictures, or four. One hiccup after another must not pass for the path's pace.
   std::array<float, 8> us_per_byte_{};
+  Time last_sent_;
   Time last_arrival_;
   // A chain's small pictures multiply each error in their delays.
   Time largest_sent_;

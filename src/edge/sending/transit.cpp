@@ -1,6 +1,7 @@
 #include "edge/sending/transit.h"
 
 #include <bit>
+#include <ranges>
 #include <utility>
 
 #include "contracts/model/deadlines.h"
@@ -18,6 +19,7 @@ constexpr Duration kRoughFor = 60s;
 constexpr Duration kSlack = kJitter / 2;
 // Of the round trip, a client and a busy edge may take this much themselves.
 constexpr Duration kAtTheEnds = 25ms;
+constexpr Duration kPingsApart = 1s;
 
 }  // namespace
 
@@ -38,6 +40,7 @@ void Transit::sent_segment(Time now, size_t bytes, bool picture, Duration paced,
   reports_each_ = report_every == 1;
   if (sent_.size() == sent_.capacity() && open_ > 0) {
     played_ = played(played_, sent_.front());
+    drained_ = drained(drained_, sent_.front());
     sent_.erase(sent_.begin());
     --open_;
   } else if (sent_.size() == sent_.capacity()) {
@@ -57,13 +60,15 @@ void Transit::look(Time now, const Flight& flight, const Steering& losses, Pacer
   const Time acknowledged = std::min(now, looked_ + flight.waited - std::exchange(waited_, flight.waited));
   looked_ = now;
   period_ = pacer.period();
-  lossy_ = losses.has_lost();
-  hop_round_trip_ = flight.least_round_trip;
+  plain_bytes_ = pacer.plain_bytes();
+  hop_round_trip_ = std::max(flight.least_round_trip, std::min<Duration>(longer_hop_, round_trip_));
+  lossy_ = losses.has_lost() && hop_round_trip_ > kAtTheEnds;
   pace_.limit_window(losses.safe_window(now), hop_round_trip_, pacer.period());
   for (Sent& sent : std::span(sent_).subspan(open_)) {
     if (sent.acknowledged) continue;
     sent.acknowledged = flight.unsent <= written_ - sent.end;
     sent.hop_delay = std::clamp<Duration>(acknowledged - sent.at - hop_round_trip_, 0us, Span::max());
+    if (sent.acknowledged && sent.at < pinged_ && !hidden()) heard_ = acknowledged;
     // Its report may be read against a round trip that a busy client has lengthened.
     if (sent.acknowledged && sent.asked && !sent.rich)
       charge(sent, sent.hop_delay - pace_.usual(sent.bytes), pacer);
@@ -75,7 +80,8 @@ void Transit::look(Time now, const Flight& flight, const Steering& losses, Pacer
   repairing_ = false;
   if (!following()) return;
   const Sent& oldest = sent_[open_];
-  repairing_ = !oldest.acknowledged && oldest.rich && (flight.reordered > 0 || losses.lost_at() > oldest.at);
+  repairing_ = hop_round_trip_ > kAtTheEnds && !oldest.acknowledged && oldest.rich &&
+               (flight.reordered > 0 || losses.lost_at() > oldest.at);
   if (!oldest.acknowledged || hidden()) charge(oldest, now - overdue_at(oldest) + kSlack, pacer);
   // Its report may be lost too, and come only after the next segment has gone.
   if (oldest.acknowledged && losses.lost_at() > oldest.at) charge_hop(oldest, losses, pacer);
@@ -107,7 +113,55 @@ Time Transit::due_at(Time slot, size_t bytes, size_t largest) const {
 }
 
 Time Transit::allowed_at(size_t bytes, const Pacer& pacer) const {
-  return pacer.picture_time(bytes, follows_player() ? refill_at(bytes) : kNever, longer_way(bytes, pacer));
+  return std::max(
+      apart_at(bytes, pacer),
+      pacer.picture_time(bytes, follows_player() ? refill_at(bytes) : kNever, longer_way(bytes, pacer)));
+}
+
+Time Transit::drained(Time before, const Sent& sent) const {
+  // With the small messages behind it.
+  const uint32_t end = &sent == &sent_.back() ? written_ : (&sent + 1)->end - (&sent + 1)->bytes;
+  return std::max(before, sent.at + (sent.reported ? sent.delay : sent.hop_delay)) +
+         Pacer::at_the_cap(sent.bytes + (end - sent.end), sent.picture ? sent.plain_bytes : plain_bytes_,
+                           period_);
+}
+
+// The pacer is charged only for what was later than usual, but no delay is sure to last. So this goes by the
+// cap's own bucket, which the segments have filled as they really arrived.
+Time Transit::apart_at(size_t bytes, const Pacer& pacer) const {
+  if (lossy_ && !hidden()) return {};
+  Time empty = drained_;
+  for (const Sent& sent : sent_) empty = drained(empty, sent);
+  const auto drain = [&](size_t some) {
+    return Pacer::at_the_cap(some, pacer.plain_bytes(), pacer.period());
+  };
+  return empty + drain(bytes) - drain(pacer.most_at_once()) - least_way(bytes);
+}
+
+bool Transit::suits_chains(const Pacer& pacer) const {
+  if (!reports_each_ && sure_round_trip() != round_trip()) return false;
+  return round_trip() + (lossy_ ? kSlack : pace_.usual(pacer.plain_bytes())) <= pacer.period() + kSlack;
+}
+
+bool Transit::wants_ping(Time now) const {
+  const bool slow = pace_.last_delay() > kJitter;
+  return now >= pinged_ + kPingsApart &&
+         (reports_each_ ? slow || lengthened_ : slow && !hidden() && usual() > kSlack / 2);
+}
+
+void Transit::take_pong(Time now) {
+  answered_in(now - pinged_);
+  // It may have waited for the segment before it.
+  const Duration trip = now < heard_ + 2 * kAtTheEnds ? 0us : std::min<Duration>(now - pinged_, kPingsApart);
+  const Duration lasting = std::min<Duration>(trip, std::exchange(pong_trip_, trip));
+  // A second pong has to bear it out.
+  if (trip > round_trip_ + kSlack) pinged_ = {};
+  if (lasting <= round_trip_ + kSlack) return;
+  if (!hidden()) longer_hop_ = lasting;
+  round_trip_ = lasting;
+  lengthened_ = true;
+  clock_.forget();
+  pace_ = {};
 }
 
 Duration Transit::longer_way(size_t bytes, const Pacer& pacer) const {
@@ -173,6 +227,8 @@ bool Transit::heeds(Time now, size_t next, Time arrived, Duration period,
 void Transit::take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pacer& pacer) {
   if (sent.reported) return;
   sent.reported = true;
+  heard_ = heard;
+  pong_trip_ = std::clamp<Duration>(heard - sent.at, 0us, pong_trip_);
   answered_in(std::max<Duration>(heard - sent.at, 0us));
   if (arrived < sent.at + round_trip_ - kSlack) {
     clock_.forget();
@@ -261,12 +317,16 @@ uint8_t Transit::report_every(Time now, Duration period, Time lost_at, bool scar
   if (!reporting_) return 0;
   if (!measured_) return 1;
   // A few more tell a proxy from a client that was busy as it joined.
-  const uint8_t seldom = proxied() && age_ < kRarely ? kRarely / 4 : kRarely;
+  constexpr uint8_t kOften = kRarely / 4;
+  uint8_t seldom = proxied() && age_ < kRarely ? kOften : kRarely;
+  // The terms that ask for reports of waits may be held up with their segment, so that one must be awaited.
+  if (proxied() && reports_each_) seldom = (sent_.back().count + 1) % kOften == 0 ? kOften : 1;
   const size_t bytes = pace_.last_bytes();
-  if (!rich_)
-    return now < slow_at_ + kTroubleRemembered && hidden() && (!scarce || pace_.too_slow()) ? 1 : seldom;
   // The report of a wait has to come before the next segment goes.
   const bool far = proxied() && round_trip_ + usual() + deadline::kReportAfter > period * 9 / 10;
+  if (far && !scarce && age_ == kRarely) return 1;
+  if (!rich_)
+    return now < slow_at_ + kTroubleRemembered && hidden() && (!scarce || pace_.too_slow()) ? 1 : seldom;
   // Chasers need reports, for as long as the path may lose another packet.
   const bool rough = now < std::max(late_at_, lost_at) + kRoughFor;
   const bool narrow = pace_.steady(bytes) > period / 4 || now < slow_at_ + kTroubleRemembered;
@@ -309,14 +369,17 @@ bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
   // Packets that cannot have been acknowledged yet are not missing.
   const size_t young =
       oldest + 1 != sent_.end() && looked_ <= overdue_at(sent_.back()) ? sent_.back().bytes : 0;
-  // Unless packets are lost, all that follows a late segment would arrive with it. So it waits for news that
-  // is due. Where a keyframe meets a plain picture, which is seldom, it also waits for news that is nearly
-  // due.
+  // Unless packets are lost, all that follows a late segment would arrive with it. So it waits for news,
+  // unless that usually takes so long that the viewer would fall ever further behind. A keyframe meets a
+  // plain picture too seldom for that.
   const bool at_key = oldest + 1 == sent_.end() &&
                       (oldest->bytes > oldest->plain_bytes * 9 / 8 || bytes > pacer.plain_bytes() * 9 / 8);
-  const Duration caution = lossy_ ? 0us : at_key && oldest->rich ? 2 * kSlack : kSlack;
-  return looked_ <= overdue_at(*oldest) - caution ||
-         (repairing_ && missing_ <= pacer.bytes_in(kJitter) + young);
+  if (repairing_ && missing_ <= pacer.bytes_in(kJitter) + young) return true;
+  if (at_key && !lossy_) return false;
+  if (lossy_) return looked_ <= overdue_at(*oldest);
+  const Time news = overdue_at(*oldest) - kSlack;
+  const Duration in_flight = pacer.period() * (sent_.end() - oldest);
+  return looked_ <= news && oldest->at + in_flight - kAtTheEnds < news;
 }
 
 }  // namespace duelcast

@@ -53,6 +53,17 @@ class Transit {
   // As of the last look: whether a segment may follow those in flight, without risk that all arrive at once.
   bool has_room(size_t bytes, const Pacer& pacer) const;
 
+  // Where a chain begins or ends, a keyframe meets a plain picture. The two must not arrive at once, so the
+  // second waits for news of the first, which must come before a player would stall.
+  bool suits_chains(const Pacer& pacer) const;
+
+  // Pictures that take long may have a narrow link or a path that has become longer. A ping ahead of one
+  // tells which.
+  bool wants_ping(Time now) const;
+  void pinged(Time now) { pinged_ = now; }
+  Time pinged() const { return pinged_; }
+  void take_pong(Time now);
+
   // Whether reports of each picture tell where the player is.
   bool follows_player() const { return rich_ && reports_each_ && !pace_.too_slow(); }
   // When a picture should go, in a run whose `largest` ones go at their slots, and when the pacer lets it.
@@ -107,6 +118,10 @@ class Transit {
   Time played(Time ends, const Sent& sent) const;
   // When a picture must go, to find the player's buffer as long as it should be, or kNever.
   Time refill_at(size_t bytes) const;
+  // When the bitrate cap has let this segment through, if it has the earlier ones at `before`.
+  Time drained(Time before, const Sent& sent) const;
+  // When a picture may go that takes the least way, after the last ones took as long as they did.
+  Time apart_at(size_t bytes, const Pacer& pacer) const;
   Duration steady_way(size_t bytes) const;
   Time overdue_at(const Sent& sent) const;
   static bool disturbed(const Sent& sent, const Steering& losses);
@@ -128,6 +143,9 @@ class Transit {
   bool reporting_ = false;
   bool reports_each_ = false;
   bool measured_ = false;
+  // Pongs have raised the round trip, and on a narrow link only they can show that it has fallen again.
+  bool lengthened_ = false;
+  // Repairs take round trips that a player would miss, so the short windows count packets, as the cap allows.
   bool lossy_ = false;
   // Of the last picture that has arrived.
   bool rich_ = false;
@@ -139,12 +157,21 @@ class Transit {
   PathPace pace_;
   ViewerClock clock_;
   Span period_{};
+  uint32_t plain_bytes_ = 1;
   Time looked_;
   // When the player is through with the segments before `sent_`, less the way there.
   Time played_ = kNever;
+  // The same for the bitrate cap.
+  Time drained_;
   Duration waited_{};
   Duration hop_round_trip_{};
   Duration round_trip_ = 1s;
+  // The round trips by the last pong, and by those that TCP has borne out. Its own lags by minutes.
+  Span pong_trip_{};
+  Span longer_hop_{};
+  Time pinged_;
+  // Of the last news of an arrival.
+  Time heard_;
   Time late_at_;
   Time slow_at_;
   // When a report last told of a delay that TCP had not seen.

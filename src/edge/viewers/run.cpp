@@ -245,7 +245,8 @@ Time Run::rests_until() const {
 bool Run::chain_is_due() const {
   if (group_to_enter_ == 0) return false;
   const auto& head = current_.stream()->head();
-  return head && !head->last && (head->newest + 1) % group_to_enter_ == 0;
+  return head && !head->last && (head->newest + 1) % group_to_enter_ == 0 &&
+         outlet_.transit().suits_chains(outlet_.pacer());
 }
 
 // No segment waits for a chain. If that is late or refused, the run stays plain for another group.

@@ -13,8 +13,6 @@ constexpr Duration kIdleLimit = 120s;
 constexpr size_t kMostMessageBytes = 256;
 // With no run to carry a Receipt, a vote that has no answer by then gets one alone.
 constexpr Duration kLoneReceipt = 500ms;
-// A ping carries its time in these units, modulo 65536.
-constexpr Duration kPingUnit = 10ms;
 // A connection that has more refused votes open is never cleared.
 constexpr size_t kMostRefused = 1024;
 // From the last report of an edge until its voters have moved.
@@ -23,8 +21,8 @@ constexpr Duration kMove = roster::kReportEvery + deadline::kQuietAfterLoss;
 // In a rush of votes, an answer waits for a segment or further answers until its vote is this old.
 constexpr Duration kAnswerRide = 140ms;
 static_assert(kAnswerRide + 2 * (Beat::kTick + Beat::kMoment) < deadline::kVoteAnswer);
-
-int64_t ping_units(Time time) { return (time - kLongAgo) / kPingUnit; }
+// An edge that is less busy has time for a packet for each answer.
+constexpr double kRidesFromBusyShare = 1.0 / 3;
 
 }  // namespace
 
@@ -175,7 +173,8 @@ void Viewer::vote(const protocol::CastVote& request, bool doubled) {
   voted_ = true;
   seat_for_vote(request.battle, doubled);
   tags_[request.tag] = request.id;
-  const bool rides = run_ && audience_.voting.in_rush();
+  const bool rides =
+      run_ && audience_.voting.in_rush() && audience_.pressure().busy_share() > kRidesFromBusyShare;
   const Time due = rides ? last_heard_ + kAnswerRide - outlet_.transit().round_trip() : last_heard_;
   auto answered = [&audience = audience_, number = number_, request, doubled, due,
                    seated = find_seat(request.battle) != nullptr](std::span<const VoteAnswer> answers) {
@@ -334,18 +333,13 @@ void Viewer::give_up_seat(const Seat& seat, bool done, bool passed_on) {
 Viewer::Ping Viewer::ping(bool urgent) {
   const Time now = audience_.node().now();
   const bool rides_along = run_ && (!urgent || audience_.crowded());
-  if (!closed_) {
-    outlet_.queue_ping(static_cast<uint16_t>(ping_units(now)));
-    if (!rides_along) wake_.set_by(outlet_.beat().wake_at(now, Beat::kTick));
-  }
-  return {kLongAgo + ping_units(now) * kPingUnit,
-          now + roster::kPongWait + (rides_along ? run_->hold_after() : 0us)};
+  if (!closed_ && !rides_along) wake_.set_by(outlet_.beat().wake_at(now, Beat::kTick));
+  return {outlet_.queue_ping(now), now + roster::kPongWait + (rides_along ? run_->hold_after() : 0us)};
 }
 
 void Viewer::on_pong(uint16_t payload) {
   audience_.voters.note_message(last_pong_ = audience_.node().now());
-  const int64_t now = ping_units(last_pong_);
-  const Time ping = kLongAgo + (now - static_cast<uint16_t>(now - payload)) * kPingUnit;
+  const Time ping = outlet_.take_pong(last_pong_, payload);
   for (const Seat& seat : seats_) {
     if (Crowd* crowd = audience_.voters.find(seat.battle)) crowd->hear(seat.name, *this, ping);
   }
