@@ -10,6 +10,7 @@
 #include "check/player.h"
 #include "client/reporter.h"
 #include "edge/sending/outlet.h"
+#include "support/known_bug.h"
 
 namespace duelcast {
 namespace {
@@ -363,12 +364,19 @@ TEST(Transit, OnANearPathAPictureCountsAsLateAsItsLastPacket) {
   EXPECT_EQ(meter.add(transit.allowed_at(bytes, pacer), bytes, 3, kLong), std::nullopt);
 }
 
-// The next segment has left before the edge can know of the delay.
 TEST(Transit, AChainKeepsTheCapThroughASuddenDelayOnAFarPath) {
   Path path(480ms, Kind::direct, kChained);
   path.delay_of = [](size_t index) { return index == 31 ? 400ms : 0ms; };
   path.play(20s);
   EXPECT_EQ(path.excess, std::nullopt);
+}
+
+// To keep up, the edge must have more in flight than the cap allows at once.
+TEST(Transit, ASuddenDelayKeepsTheCapOnARoundTripOf600Ms) {
+  Path path(600ms);
+  path.delay_of = [](size_t index) { return index == 20 ? 450ms : 0ms; };
+  path.play(20s);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(path.excess, std::nullopt), "bytes came in");
 }
 
 TEST(Transit, AChainKeepsRoomForOneRepairInEveryPicture) {

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "sim/cluster.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -87,25 +86,32 @@ TEST_F(UnderPressure, NoNumberOfBadLinksPoolsTheVotesOfAGoodOne) {
   SimViewer& healthy = *people.back();
   for (int turn = 0; turn < 5; ++turn) {
     lose_packets_of(kViewers - 1);
-    // Its answer may wait in a rush, and a pool would outlast that.
-    for (const Duration limit : {190ms, 100ms}) {
-      const VoteId id = healthy.vote(0);
-      cluster.run_for(limit);
-      EXPECT_TRUE(healthy.answers.contains(id));
-    }
+    const VoteId id = healthy.vote(0);
+    cluster.run_for(100ms);
+    EXPECT_TRUE(healthy.answers.contains(id));
   }
 }
 
-TEST_F(UnderPressure, AGoodLinksAnswersAreAsQuickInARush) {
-  SimViewer& healthy = *people.back();
-  int late = 0;
-  for (int turn = 0; turn < 5; ++turn) {
-    lose_packets_of(kViewers - 1);
-    const VoteId id = healthy.vote(0);
-    cluster.run_for(100ms);
-    late += healthy.answers.contains(id) ? 0 : 1;
-  }
-  EXPECT_KNOWN_BUG(EXPECT_EQ(late, 0), "late");
+TEST_F(UnderPressure, OnlyABusyEdgeLetsAnswersWaitInARush) {
+  const auto answer_in_rush = [&] {
+    for (SimViewer* viewer : people) viewer->vote(0);
+    const Time cast = cluster.now();
+    for (SimViewer* viewer : people) viewer->vote(0);
+    while (std::ranges::any_of(people,
+                               [](const SimViewer* viewer) { return viewer->client().open_votes() > 0; }) &&
+           cluster.now() < cast + 1s)
+      cluster.run_for(1ms);
+    return (cluster.now() - cast) / 1ms;
+  };
+  Hardware& hardware = cluster.sim().hardware(edge);
+  const double work_before_s = hardware.work_s;
+  finale(1s);
+  const double work_s = hardware.work_s - work_before_s;
+  EXPECT_LE(answer_in_rush(), 120);
+  hardware.slowness = 0.4 / work_s;
+  finale(3s);
+  hardware.slowness = 0;
+  EXPECT_THAT(answer_in_rush(), testing::AllOf(testing::Gt(130), testing::Le(190)));
 }
 
 class AmongNeighbours : public UnderPressure {

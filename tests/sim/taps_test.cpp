@@ -1,4 +1,4 @@
-// Taps that no edge can serve in time, and that one must therefore refuse in time.
+// Taps and joins of viewers who have to move between edges.
 #include "contracts/model/deadlines.h"
 #include "sim/delivery.h"
 
@@ -20,6 +20,20 @@ TEST_F(Taps, OfAViewerWhomEveryEdgeTurnsAwayAreRefusedByOne) {
   });
   EXPECT_THAT(viewer.switches, testing::AllOf(testing::SizeIs(20), testing::Each(Code::not_watching)));
   EXPECT_LE(refusals, 35);
+}
+
+TEST_F(Delivery, AFullEdgeSendsANewcomerToOneWithRoom) {
+  Shape shape = kSmallCluster;
+  shape.settings.edge_viewers = 1;
+  start(shape);
+  for (const client::EdgeNumber edge : {0, 1}) cluster->join(battle, {}, edge);
+  cluster->run_for(2s);
+  SimViewer& viewer = cluster->add_viewer();
+  viewer.use_edges({cluster->member(node_id("edge0")).url, cluster->member(node_id("edge1")).url});
+  viewer.join(battle, {});
+  cluster->run_for(600ms);
+  EXPECT_FALSE(viewer.segments.empty());
+  EXPECT_EQ(viewer.lost_connections, 1);
 }
 
 // The other edges are slow to take that viewer in.

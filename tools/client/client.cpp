@@ -135,6 +135,10 @@ void Client::take(Time now, Slot slot, std::string_view message) {
     rota_.prefer(std::move(named));
     return lose(now, slot, {goodbye.code, goodbye.message});
   }
+  if (type == protocol::JoinRefused::kType) {
+    const std::string url = wire::Reader(reader).get<protocol::JoinRefused>().edge;
+    if (const auto edge = url.empty() ? std::nullopt : transport_.edge_at(url)) rota_.prefer({*edge});
+  }
   if (slot != first_slot_) {
     return type == protocol::Ready::kType && racing() ? change_over(now)
                                                       : second_received(now, type, message);

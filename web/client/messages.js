@@ -225,7 +225,12 @@ function read(reader) {
         media: readMedia(reader),
       });
     case 21:
-      return /** @type {const} */ ({ type: "joinRefused", request: reader.uint(2), code: code() });
+      return /** @type {const} */ ({
+        type: "joinRefused",
+        request: reader.uint(2),
+        code: code(),
+        edges: reader.ended ? [] : [reader.text()],
+      });
     case 22:
       return /** @type {const} */ ({ type: "switched", tap: reader.uint(2), code: code() });
     case 23:

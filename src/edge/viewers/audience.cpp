@@ -126,6 +126,11 @@ std::vector<std::string> Audience::other_edges(const BattleId& battle) const {
   return urls;
 }
 
+std::string Audience::edge_with_room(const BattleId& battle) const {
+  const auto urls = directions_.with_room(battle, Directions::viewers_of(battles, battle));
+  return urls.empty() ? "" : urls.front();
+}
+
 bool Audience::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {
   const bool watching = who != Newcomer::fresh;
   if (runs > 0 && who != Newcomer::staying &&

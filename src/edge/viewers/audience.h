@@ -54,6 +54,8 @@ class Audience : public Part {
   Pressure& pressure() { return pressure_; }
   // Where a viewer of this battle can go on, without this edge.
   std::vector<std::string> other_edges(const BattleId& battle) const;
+  // Or empty, if none nearby has any.
+  std::string edge_with_room(const BattleId& battle) const;
 
   // Callbacks name a viewer by a number, as it may be gone when they run.
   uint32_t add(Viewer& viewer);

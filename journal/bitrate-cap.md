@@ -1,0 +1,54 @@
+# The bitrate cap through delays
+
+## The problem
+
+With chains of 250 ms, tests broke the cap on far paths, behind a proxy and without reports. On 16 machines it broke 116 times behind one link that stalled for 0.4 s and lost packets.
+A path that became longer made its viewer fall behind for good.
+
+We played a model of a path for 40 s, 20 times for each round trip, kind of client and kind of delay. The cap broke even at a round trip of 0, and with 500 ms segments too.
+The earlier trials had delayed only every third segment, so no delay ever became the usual one.
+
+## Causes and rules
+
+| Cause | Rule |
+|---|---|
+| The pacer is charged only for what is later than usual, and then allows for jitter too | A second bucket, with the cap's own size and rate, is filled by the measured arrivals. A picture must fit it even if it takes no time |
+| A segment that left early, to catch up, did not wait for news that was not yet due | It waits, unless news usually takes longer than what is in flight plays |
+| A keyframe and a plain picture are 2.5 plain ones, where the cap allows 2.15 at once | The second waits. A viewer for whom that would take over 0.1 s gets no chains |
+| After any lost packet the edge counted packets, and no longer whole messages | Only beyond a round trip of 25 ms, where it needs to. We take this for the cause on the 16 machines, and reproduced it only in a unit test |
+| The terms that ask for reports of waits were held up with their own segment | Behind a proxy, reports grow rare only with a segment that is reported |
+| Small segments behind a far proxy were seldom reported | They are each reported, as large ones were |
+
+These are the plays of 20 that broke the cap, for chains at full bitrate on a direct path, at round trips of 0, 80, 160, 240 and 320 ms:
+
+| Delays | Before | With the first and third rule | With all |
+|---|---|---|---|
+| Each by up to 0.35 s | 3, 5, 4, 5, 17 | 0, 0, 1, 2, 10 | 0, 0, 0, 0, 2 |
+| One in 3 by up to 0.5 s | 0, 1, 0, 0, 6 | 0, 0, 0, 0, 1 | None |
+| One in 12 by up to 0.9 s | 0, 0, 0, 0, 4 | None | None |
+
+We did not try smaller keyframes, of 115%. They would suit any path, but cost all viewers picture for the sake of a few.
+
+## What no sender can do
+
+All that is in flight can arrive at once, and the cap allows 0.51 s of the bitrate at once with 250 ms segments. So where news of a segment usually takes over half a second, an edge must either risk the cap or fall ever further behind. It keeps up.
+
+A path that is longer by d, and suddenly no longer is, brings two periods' segments d closer together. By computation they then fit only if d is under 0.32 s, unless the viewer has been falling behind all along.
+
+## A longer path
+
+A picture's delay cannot tell a longer path from a narrow link. The edge took it for a link, kept each picture's last byte back, which added to the delay, and paused for a queue that was not there.
+TCP's least round trip lags by five minutes, so direct paths had the same trouble.
+
+| Option | Outcome |
+|---|---|
+| Take the least delay of the last seconds for the path's | Not built. The edge's own queue would pass for it, and grow |
+| A ping ahead of a slow picture, each second. Two pongs in a row raise the round trip, unless they came right behind an earlier segment | Built. With 400 ms more, thin chains on a direct path were 13 s behind after a minute without it, and under 1 s with it |
+
+At first a way up that was slow for 2 s raised the round trip for good, which hid a narrow link. So the pings go on once they have raised it.
+
+## An automatic size that went back up
+
+Behind nginx at 900 kbit/s, the size returned to 1.2 Mbit/s in 4 of 6 runs on three busy cores, and the browser test failed in 3. A busy client's round trip was taken for 28 ms, so every delay seemed that much shorter.
+The edge then scaled up a chain's smallest picture, or one of two rungs below, and that error with it. It now also goes by the largest picture of the last 2 s. After a step down, it counts the unproven part of the round trip as delay.
+With both, the size returned in none of 6 runs. We did not time them apart.
