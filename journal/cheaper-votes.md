@@ -22,6 +22,8 @@ This is 9,000 thin viewers on one edge, with 2.7 votes a second each. It is one 
 
 The last figure also has the huge pages that all nodes got meanwhile.
 
+The wait now applies only while the edge's loop is over a third busy. Below that it doubled each answer's time to save CPU that nobody needed. Edges in these runs and in the top battle were half busy or more.
+
 ## A batched vote
 
 On four cores of a virtual machine it cost 650 to 730 ns in all nodes, and the probe 402. A third or more is the first touch of fresh pages, at about 3 ns a byte. Another 28% is the lane's count, which mostly waits for its index.
