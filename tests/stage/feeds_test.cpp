@@ -82,6 +82,22 @@ TEST_F(Feeds, AnOpeningThatArrivesLateDisplacesNobody) {
   EXPECT_FALSE(fresh.closed);
 }
 
+TEST_F(Feeds, AChunkFromBeforeAHostLeftIsNotShownOnceSheIsSeatedAgain) {
+  const BattleId id = create();
+  const NodeId slow_edge = sim.fleet().with_role(Role::edge)[1];
+  TestHost& host = connect(id, "host0", 1);
+  sim.isolate(slow_edge, true);
+  host.send_chunk();
+  must(id, command::UnseatHost{"host0"});
+  must(id, command::SeatHost{small_spec().hosts[0]});
+  sim.isolate(slow_edge, false);
+  sim.run_for(2s);
+  EXPECT_EQ(live_chunks(id, 0).size(), 0);
+  EXPECT_EQ(host.goodbye.value().code, Code::forbidden);
+  connect(id, "host0", 1).send_chunk();
+  wait_for([&] { return live_chunks(id, 0).size() == 1; });
+}
+
 TEST_F(Feeds, AHostThatLeavesIsHeldThenAPlaceholderForEveryMixerAndKeepsItsVotes) {
   const BattleId id = create();
   TestHost& host = connect(id, "host0");

@@ -494,6 +494,8 @@ class ShardState::Applier {
     std::array<bool, kSeats> fed{};
     for (const Host& host : battle.hosts) {
       if (host.seat) fed[*host.seat] = battle.phase != Phase::ended;
+      if (!host.seat && format_ >= 9)
+        staged.timeline.ended_tickets[&host - battle.hosts.data()] = books_.last_ticket;
     }
     for (Seat seat = 0; seat < kSeats; ++seat) {
       if (fed[seat]) continue;
@@ -516,7 +518,9 @@ class ShardState::Applier {
     // Before `ended`, which would send it on to the next battle.
     if (step.feed.since < host.since) return end_feed(step.feed, Code::displaced);
     if (staged->battle.phase == Phase::ended) return end_feed(step.feed, Code::ended);
-    if (!host.seat) return end_feed(step.feed, Code::forbidden);
+    const auto& ended = staged->timeline.ended_tickets;
+    if (!host.seat || (ended.contains(step.host) && step.feed.ticket <= ended.at(step.host)))
+      return end_feed(step.feed, Code::forbidden);
     if (format_ >= 6) host.since = step.feed.since;
     SeatQueue& queue = staged->timeline.seats[*host.seat];
     if (step.feed.rank() < queue.feed.rank()) return end_feed(step.feed, Code::displaced);

@@ -65,6 +65,8 @@ struct Timeline {
   wire::Since<9> since9{};
   // For the cuts to come.
   Efforts efforts{};
+  // For a host who has been without a seat: the last ticket of the feeds that have ended by that.
+  std::map<HostNumber, uint64_t> ended_tickets{};
 
   // The `cut_window_s` that gave that many.
   uint32_t window_ms(const Media& media) const {
