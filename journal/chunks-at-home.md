@@ -15,8 +15,32 @@ Five network namespaces with packets of up to 60,000 bytes played 500 thin battl
 | **Copies also wait for the log's beat of 25 ms** | **12,222** | **2,996** | **19.9** | **1.51 s** |
 | A beat of 50 ms | 13,434 | 3,023 | 20.3 | 1.52 s |
 
-The shorter way to the screen comes from hosts who are in step, and not from this. The trial's beat began with two chunks in 25 ms. The built one begins with eight, where this load has 19, and was not measured again.
+The shorter way to the screen comes from hosts who are in step, and not from this. The trial's beat began with two chunks in 25 ms. The built one begins with eight, where this load has 19, and has [its own figures](#the-built-beat).
 `feed_crossings` is now 2.02. Framing a segment in place saves one copy, and was not timed by itself.
+
+### The built beat
+
+The same load for 10 s, with the beat compiled in and out. These are a machine's packets both ways, so 2.5 times a figure is the fleet's.
+
+| | Packets a second | Over 0.8.0's 9,727, of one run | Camera to screen, p99 |
+|---|---|---|---|
+| Without | 5,362, 5,443 | 0.55, 0.56 | 1.47, 1.40 s |
+| **With** | **4,793, 4,761** | **0.49** | 1.48, 1.52 s |
+
+So it saves 12% of the packets. The nodes took more CPU in both runs with it, but other tenants stole up to 0.7 and 1.2 cores in just those, so the runs say nothing about CPU.
+
+A model that wrote neither change read both, and found no way to a wrong answer or a lost chunk. It noted:
+
+- A copy leaves on one tick, so its digest joins the entry of the next. The beat thus costs a whole tick of 25 ms, and not half of one. No tap waits for it.
+- A leader near eight chunks a beat goes on and off it. That is 25 ms of jitter, and a feed keeps five times as much to spare.
+- If every home leads all its battles, machines without edges all take the first stage cell for their own. That only gives that cell more links.
+
+`ChunkBeat.*` now covers a quiet leader, a busy one, and one that dies while chunks wait. Without the beat, the busy one sent 768 times in place of 80.
+
+### Mixing into one buffer
+
+A mixer still copies a track into its frame, and the frame into its message. At full bitrates, all its copies together are 7% of its time and 1.3% of the nodes', and that includes composing the synthetic picture.
+The first copy would need every codec to write behind a header of unknown size, and the second needs messages in pieces. Neither was built.
 
 ## Choices
 

@@ -121,7 +121,7 @@ raised the offer to 42,000, and drops lasted 3 s. A segment that is lost three t
 | The same | 16 of 1,100 viewers, 14,000 packets | 2 s | None, with a late generator and a storm's p99 of 0.97 s |
 | That, and a packet to each neighbour every 25 ms while votes or dials outweigh the segments (chosen) | The same | Under 0.5 s | None, and 0.80 s |
 
-From 16 edges on, votes go through a relay, so too few links had packets to lose. The knocks cost about 2% of the budget. The viewers' sign stays for edges that reach them by another network.
+From 16 edges on, votes go through a relay, so too few links had packets to lose. The knocks cost about 2% of the budget. With four edges a machine they were a quarter of the top battle's packets, as each edge knocked at all 27 others. It now knocks at one edge of each of the six machines, which by computation leaves a quarter of those. The viewers' sign stays for edges that reach them by another network.
 
 Two more faults showed on the way. A late segment whose report was lost too was never charged, which broke `bitrate`. And a link pinged only when it had itself been quiet, so a lane that was slow to answer a stream of batches passed for silent.
 

@@ -76,7 +76,7 @@ of its queues, and the kernel does not say whose they are.
 A model that wrote none of this read it against sections 4.6, 5, 6 and 7 of RFC 8446. It ran nothing. Another such model made the runs below.
 
 It found no hole. Each new secret resets its count of records, and the server's ticket is counted before the handover. A record is sealed once, and what the socket does not take is kept as ciphertext, so no nonce is used twice.
-Padding, sizes, alerts, split handshake messages and key updates follow the RFC. These remain:
+Padding, sizes, alerts, split handshake messages and key updates follow the RFC. It left four weaknesses, which are [mended](#the-four-weaknesses) now:
 
 - Ticket keys do not change with time. TLS 1.3's last as long as the node secret. TLS 1.2's last as long as the process, whose memory therefore opens all its recorded TLS 1.2 sessions that had tickets.
 - Each resumption earns a new ticket, without the limit on the total that 4.6.1 recommends.
@@ -111,3 +111,15 @@ That answer was a short 404, and all these clients use OpenSSL. No browser was t
 | A plain alert, a late ChangeCipherSpec, an unknown type, or noise | `unexpected_message` |
 
 No spoiled request got an HTTP answer. The edge stayed ready, logged nothing and served the next client.
+
+## The four weaknesses
+
+| Weakness | Now | Also considered |
+|---|---|---|
+| Ticket keys never changed | Each hour has its own, and a ticket's name says which. Those of TLS 1.3 come from the node secret and the hour. Those of TLS 1.2 are random, and a timer wipes them after three hours | Random keys that the fleet agrees on. They would outlive a leak of the secret, but whoever has that can change any battle anyway. No tickets for TLS 1.2, which takes resumption from the slowest phones |
+| Renewals had no end | A ticket carries the time of its full handshake, and is refused a day later | |
+| Spent keys stayed in memory | A key wipes its thread's tables when it ends or is updated. A session that stays with OpenSSL drops our copy of its secrets | |
+| Records without data were free | 32 in a row, and one more for each 256 bytes of data | A limit only on those in a row, which one byte of data between two updates gets round |
+
+OpenSSL 3.0 does not limit key updates either, so a client that chose ChaCha would have kept that way open. Its sessions draw on the same allowance.
+The five new tests failed when the checks were taken out again. The test of wiping searches the thread's own storage for the key.
