@@ -382,6 +382,7 @@ void Viewer::send_away(Time when, Code why) {
 
 void Viewer::prefetch_parts(Reach reach) const {
   if (reach == Reach::near) outlet_.prefetch_socket();
+  if (reach == Reach::near) prefetch(*this);
   if (run_) run_->prefetch_parts(reach);
 }
 
