@@ -135,3 +135,23 @@ We had left `edge_mbit_per_s` at its default, so nothing told the directions tha
 The TLS run failed again, with `edge_mbit_per_s = 200`. One machine lost 6 cores for some seconds, and its link with them: `gapless` broke 697 times and `bitrate` 106. Joins took 8 s, as full edges refused them.
 
 Question 2 now goes to 64 machines again, as it is and with every battle timed.
+
+## The quarter with travelling viewers
+
+61b0a33a on 64 machines, for 41 core-hours. Other tenants took 0.4 cores on average, and up to 4.5. Eight machines were short of CPU at times, and about 200,000 viewers travelled.
+
+| `peak-machines.toml` at 0.24 | Tap, and if hit | Join | Vote | What failed |
+|---|---|---|---|---|
+| As it is | 0.81 and 1.11 s | 0.79 s | 0.53 s | Only one close, 0.63 s later than its spells allow |
+| With `timed_share = 1` | 0.81 and 1.00 s | 0.54 s | 0.51 s | A close by 0.45 s, the final at 13.7 s, one bridge, and one tap that its client had to refuse |
+
+The closes waited for the cut-off machine's edge, which rationed its dials as it returned, and so passed for full. The bridge and the tap were not traced.
+
+## The local cluster was too small for 250 ms
+
+`peak-machines.toml` at 0.01 with the default segments, alternately on 32 idle cores. The second commit sizes by segments a second, and has the other changes of its time too.
+
+| | Edges | Join, s | `switch` broken | Passed |
+|---|---|---|---|---|
+| 0e32164a | 12 | 20.6, 21.9, 0.45 | 309, 186, 2 | None |
+| e50a66c3 | 16 | 0.49, 1.13, 0.65 | 0 | The last two. The first had a close 1.4 s too late |
