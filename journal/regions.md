@@ -1,0 +1,56 @@
+# Regions in the server
+
+**Problem.** Every far phone crossed the ocean by itself, and a fleet that was simply stretched over regions sent needless bridges and let a far finale's votes wait 14 s.
+A prototype with 500 ms segments had shown that a region can be a level of placement. Federated fleets, and mixing in each region, lost on paper: the first needs a gateway for every flow, and the second 44 to 66% more mixing cores.
+
+All runs are single ones of `scenarios/regions.toml`, on four cores of a busy machine, unless they say otherwise. Taps at home take 0.55 s in each.
+
+## From the first version to the last
+
+Each row adds to those above.
+
+| Change | Taps abroad, p99 | Stalled abroad | Needless bridges |
+|---|---|---|---|
+| Twins, gates, hubs and waits that grow with the measured round trip | 0.79 s | 0.26% | 40 |
+| Filler on new links | 0.61 s warm, 0.78 s cold | 0.09% | 0 |
+| BBR chosen anew every 5 s | 0.59 s warm, 0.57 s cold | 0 | 0 |
+| The old layout waits 50 ms longer for the tap's (left out) | 0.55 s | 0 | 0 |
+
+- **Chains made nearly every tap cold.** A tap lands on a plain segment, and the plain form rests while everybody watches the chain. Keeping it awake would double the bytes that cross and the mixing. It proved needless: the old layout already waits 200 ms for the new one, which hides most of one round trip.
+  A second round trip, to fetch an index just behind the newest, is saved by sending a subscriber abroad all that it awaits. That was not measured by itself.
+- **All bridges came in a run's first second,** from TCP's slow start on links that were open but had carried nothing. The spare twin's link is in just that state when it is needed. 4 MB of filler for each session ends that.
+- **The stalls that were left fit BBR's probe of the round trip,** which holds four packets in flight for 200 ms and a round trip, every 10 s. It was not traced, but restarting BBR in time removed them all. The price is that a full link gets a burst every 5 s.
+- The longer wait for a tap leaves a player 50 ms of its buffer. Before BBR was restarted, it tripled the stalls, so 0.03 s was not worth it.
+- A round trip is the least of the last 10 to 20 s to any node of that region. So a queue does not lengthen the waits that are meant to find it.
+
+## A lost twin
+
+A race takes three round trips: a ping, a standby and the move. So a stream of a foreign battle moves at once when its upstream has failed, and the gate's first fallback crosses as soon as the gate has missed one ping.
+In the simulator, the longest time without a picture is 0.53 to 0.59 s, against 0.35 to 0.62 s for a lost home. In `twin.toml` the region stalls for 0.69%.
+
+## An isolation
+
+- An edge that had only foreign battles would count as starved, and take no viewers of its own region's. So foreign streams and feeds do not count for that.
+- Viewers got no Hold, and each changed its edge about ten times in 15 s. They are now kept for 30 s while the edge's relays are healthy.
+- **Up to three voters were not awaited,** as the close took them for gone with their edges. Random seeds lost timely votes in 2 of 36 isolations. The close now calls four edges near a lost one abroad, and waits while none answers. No vote went missing in 600 seeds since.
+  The price: one voter who does not leave a dead region makes its battle's close `forced`.
+
+## Back to live afterwards (open)
+
+After a cut of 15 s, viewers must be live within 3.87 s. Links are up after 0.9 s, and the bridges take 1.4 s to send. But new connections start slowly, while pictures and bridges both wait.
+
+| Tried | Worst viewer |
+|---|---|
+| At first | 5.9 s |
+| Viewers kept, and dials 0.2 s apart (kept) | 4.4 and 5.0 s |
+| And the first second's pictures do not cross | 4.5 and 4.6 s. Bridges came at once, but the link stayed slow until the pictures began |
+| Instead, pictures wait at the relay while the link has a backlog, with `TCP_NOTSENT_LOWAT` | 4.6 s |
+| Both, with half a second of pictures left out | 4.0 s |
+| And all bridges fetched at once | 4.7 to 8 s, with more stalls |
+
+None met the limit, and the last suggests that holding back can starve a rendition, so they were left out. [The patch](regions-slow-start.patch) has them. Not tried: a larger first window by the route's `initcwnd`, and filler during the handshake.
+
+## A lag within a region
+
+TCP's least round trip is five minutes old at most, so a path that grew longer looked like a standing queue for that long. A delay that stays within 20 ms for 10 s on the ways to three machines now counts as the path's.
+Its test had counted the edge's writes. With the rule on queues switched off altogether, that still failed in 5 of 6 reshuffles, as slow commits bunch the answers. It now reads whether viewers are told to pool.
