@@ -4,6 +4,7 @@
 
 #include "contracts/placement/homes.h"
 #include "sim/cluster.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -23,7 +24,8 @@ class StolenCores : public testing::TestWithParam<uint16_t> {
   static constexpr size_t kHosts = 4;
   static constexpr double kUsuallyBusy = 0.2;
 
-  void SetUp() override {
+  // `watching` are further viewers on its edges, at a high bitrate.
+  void start(size_t battles, size_t watching = 0) {
     cluster.emplace(Shape{.edges = kEdges,
                           .relays = kMachines,
                           .mixers = 2 * kMachines,
@@ -36,8 +38,11 @@ class StolenCores : public testing::TestWithParam<uint16_t> {
     victims = cluster->beside(node_id("relay3"));
     const MachineNumber slow = homes.machine_of(victims.front());
     // Its own battles have as many bytes of cuts as at the peak.
-    for (size_t i = 0; i < 24; ++i) seat(create_at(slow, 1'000'000), i == 0 ? kEdges : 6);
+    for (size_t i = 0; i < battles; ++i) seat(create_at(slow, 1'000'000), i == 0 ? kEdges : 6);
     for (MachineNumber home = 0; home < kMachines; ++home) seat(create_at(home, 40'000), kEdges);
+    const BattleId wide = create_at(homes.machine_of(node_id("relay5")), 1'000'000);
+    for (size_t i = 0; i < watching; ++i, cluster->run_for(5ms))
+      add_viewer(6 + i % 2).join(wide, {kGridFocus, 3});
     cluster->run_for(3s);
     const uint64_t before = link().bytes;
     for (const NodeId id : victims) cluster->sim().hardware(id).work_s = 0;
@@ -61,21 +66,25 @@ class StolenCores : public testing::TestWithParam<uint16_t> {
     }
   }
 
+  SimViewer& add_viewer(client::EdgeNumber edge) {
+    SimViewer& viewer = cluster->add_viewer(edge);
+    viewer.after_segment = [&viewer] { viewer.segments.clear(); };
+    return viewer;
+  }
+
   // Two layouts on each of the battle's first edges.
   void seat(const BattleId& battle, size_t edges) {
     const std::vector<NodeId> all = cluster->with_role(Role::edge);
     for (const NodeId edge : cluster->sim().fleet().homes().ranked(battle, Role::edge, edges)) {
       for (int i = 0; i < 2; ++i) {
-        SimViewer& viewer = cluster->add_viewer(std::ranges::find(all, edge) - all.begin());
-        viewer.after_segment = [&viewer] { viewer.segments.clear(); };
-        viewer.join(battle, any_layout());
-        viewers.push_back(&viewer);
+        viewers.push_back(&add_viewer(std::ranges::find(all, edge) - all.begin()));
+        viewers.back()->join(battle, any_layout());
       }
     }
   }
 
-  void play(const Theft& theft) {
-    const Time end = cluster->now() + 10s;
+  void steal(const Theft& theft, Duration span) {
+    const Time end = cluster->now() + span;
     link().budget = {.bytes_per_s = theft.link * usual_bytes_per_s_};
     stall_until(end, theft, [this](Duration stall) {
       link().free_at = std::max(link().free_at, cluster->now()) + stall;
@@ -83,12 +92,16 @@ class StolenCores : public testing::TestWithParam<uint16_t> {
     for (const NodeId id : victims)
       stall_until(end, theft, [this, id](Duration stall) { cluster->sim().stall(id, stall); });
     cluster->run_for(end - cluster->now());
-    link().budget.reset();
-    cluster->run_for(3s);
-    EXPECT_EQ(cluster->total(Role::edge, "bridges_sent_total"), 0);
   }
 
-  void TearDown() override {
+  double bridges() { return cluster->total(Role::edge, "bridges_sent_total"); }
+
+  void expect_no_bridge(const Theft& theft) {
+    start(24);
+    steal(theft, 10s);
+    link().budget.reset();
+    cluster->run_for(3s);
+    EXPECT_EQ(bridges(), 0);
     tapping_ = false;
     EXPECT_EQ(cluster->finish().scores.examples(), "");
   }
@@ -122,9 +135,27 @@ class StolenCores : public testing::TestWithParam<uint16_t> {
   bool tapping_ = true;
 };
 
-TEST_P(StolenCores, CostNoPicture) { play({.longest = 200ms, .link = 20}); }
+TEST_P(StolenCores, CostNoPicture) { expect_no_bridge({.longest = 200ms, .link = 20}); }
 
-TEST_P(StolenCores, CostNoPictureThoughTheLinkIsLeftTooNarrow) { play({.longest = 200ms, .link = 2}); }
+TEST_P(StolenCores, CostNoPictureThoughTheLinkIsLeftTooNarrow) {
+  expect_no_bridge({.longest = 200ms, .link = 2});
+}
+
+TEST_P(StolenCores, MakeIdleEdgesHandOnTheViewersThatTheLinkCannotCarry) {
+  start(4, 200);
+  const Theft theft{.share = 0.02, .longest = 10ms, .link = 0.7};
+  steal(theft, 4s);
+  EXPECT_GT(cluster->total(Role::edge, "viewers_shed_total"), 30);
+  const double early = bridges();
+  steal(theft, 6s);
+  EXPECT_EQ(bridges(), early);
+}
+
+TEST_P(StolenCores, CostNoPictureThoughTheLinkSuddenlyCarriesAThirdOfItsTraffic) {
+  start(4, 200);
+  steal({.share = 0.02, .longest = 10ms, .link = 0.33}, 6s);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(bridges(), 0), "bridges");
+}
 
 INSTANTIATE_TEST_SUITE_P(SegmentMs, StolenCores, testing::Values(250, 500),
                          testing::PrintToStringParamName());

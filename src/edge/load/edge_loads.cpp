@@ -30,6 +30,8 @@ struct PostLoad {
   bool firm = false;
   // The sender has of late missed the receiver.
   bool missed = false;
+  // Its ways are quick, but perhaps for that to the receiver.
+  bool prompt = false;
 };
 
 struct Knock {
@@ -48,6 +50,7 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
     // own.
     const bool stalls = !post.missed && node_.hearing().returns_of(node_.now(), from) > 1;
     firm_[from] = post.permille && post.firm && !stalls ? node_.now() : kLongAgo;
+    judge_link(from, post.prompt);
   });
   node.on<ClockRead>([this](NodeId from, ClockRead read) { take_clock(from, read.wall_ms); });
   node.on<Knock>([](NodeId, Knock) {});
@@ -59,6 +62,7 @@ void EdgeLoads::on_fleet_change() {
   const Homes& homes = node_.fleet().homes();
   const MachineNumber own = homes.machine_of(node_.id());
   std::vector<MachineNumber> machines = homes.neighbours(own, Role::edge);
+  neighbours_ = machines.size();
   machines.push_back(own);
   peers_.clear();
   clocks_.clear();
@@ -189,6 +193,29 @@ void EdgeLoads::knock() {
   }
 }
 
+std::set<MachineNumber> EdgeLoads::slow_machines() const {
+  std::set<MachineNumber> slow;
+  for (const NodeId peer : peers_) {
+    if (node_.hearing().slowness_of(node_.now(), peer) > 0us && !node_.hearing().is_abroad(peer))
+      slow.insert(node_.fleet().homes().machine_of(peer));
+  }
+  return slow;
+}
+
+// When all links are full, moves would only add to that. So it takes the word of another machine, given after
+// the trouble here began.
+void EdgeLoads::judge_link(NodeId poster, bool prompt) {
+  const Time now = node_.now();
+  const size_t slow = slow_machines().size();
+  slow_since_ = slow > 1 && 3 * slow >= 2 * neighbours_ ? std::min(slow_since_, now) : kNever;
+  const Duration way = node_.hearing().slowness_of(now, poster);
+  const bool proven = prompt && way > 0us && slow_since_ <= now - way / 2 - deadline::kLateUpstream;
+  if (choked_ ? slow_since_ != kNever : !proven) return;
+  choked_ = !choked_;
+  if (choked_) post();
+  on_choked();
+}
+
 void EdgeLoads::post() {
   post_.set_in(kPostEvery);
   posted_at_ = node_.now();
@@ -201,7 +228,9 @@ void EdgeLoads::post() {
   const double load = posts_[node_.id()] = own_();
   PostLoad post{.wall_ms = node_.world().wall_ms(), .firm = footing == Hearing::Footing::firm};
   if (std::isfinite(load)) post.permille = static_cast<uint16_t>(std::min(load, 60.0) * 1000);
+  const std::set<MachineNumber> slow = slow_machines();
   for (const NodeId peer : peers_) {
+    post.prompt = slow.size() == slow.count(node_.fleet().homes().machine_of(peer));
     post.missed = node_.hearing().returns_of(node_.now(), peer) > 0;
     if (node_.healthy(peer)) node_.send(peer, post);
   }

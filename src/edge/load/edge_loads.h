@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "common/clocks/platform_clock.h"
 #include "contracts/placement/homes.h"
 #include "runtime/node/node.h"
@@ -34,6 +36,11 @@ class EdgeLoads : public Part {
   bool others_closed() const;
   // This edge's links to most machines keep failing, and those of another that is open do not.
   bool worse_off() const { return worse_off_; }
+  // The ways to most of these machines are slow, while another edge's are not. So this machine's link carries
+  // less than it is offered.
+  bool choked() const { return choked_; }
+  // Is called when that changes.
+  std::function<void()> on_choked = [] {};
   // The upper median of these machines' wall clocks, or this one's if that is earlier. Tokens expire by it,
   // so that an edge whose clock is ahead does not refuse them all. If they are few, a stage cell's count too.
   // So does the platform's, which wins a tie. Without that, this one's counts between two as it ran before
@@ -48,6 +55,8 @@ class EdgeLoads : public Part {
 
  private:
   void post();
+  std::set<MachineNumber> slow_machines() const;
+  void judge_link(NodeId poster, bool prompt);
   void take_clock(NodeId from, WallMs wall_ms);
   void ask_clocks();
 
@@ -62,6 +71,9 @@ class EdgeLoads : public Part {
   // When each last posted, if it then was open, its links held and it did not stall.
   absl::btree_map<NodeId, Time> firm_;
   bool worse_off_ = false;
+  Time slow_since_ = kNever;
+  bool choked_ = false;
+  size_t neighbours_ = 0;
   Time posted_at_;
   Timer post_;
 };

@@ -66,6 +66,7 @@ Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Subsc
       upstreams_(subscriber.upstreams()),
       directions_(directions),
       draining_(node.self().draining) {
+  directions.loads().on_choked = [this] { carry(0, 0); };
   node.metrics().gauge("viewers", "Viewers with a run, unless they seem gone", [this] { return runs_; });
   node.metrics().gauge("edge_lateness_seconds",
                        "How late sends have been of late. From 0.025 on, joins are refused",
@@ -120,7 +121,8 @@ Viewer* Audience::find(uint32_t number) const {
 std::vector<std::string> Audience::other_edges(const BattleId& battle) const {
   const Directions::Viewers viewers = Directions::viewers_of(battles, battle);
   std::vector<std::string> urls;
-  if (!leaving_.empty() && !draining_) urls = directions_.with_room(battle, viewers);
+  if ((!leaving_.empty() || node_.cpu().stalls()) && !draining_)
+    urls = directions_.with_room(battle, viewers);
   if (urls.empty()) urls = directions_.away_from_here(battle, viewers);
   urls.resize(std::min(urls.size(), kEdgesNamed));
   return urls;
@@ -181,7 +183,8 @@ double Audience::load() const {
   return std::max({static_cast<double>(runs_) / node_.settings().edge_viewers,
                    static_cast<double>(bits_per_s_) / (node_.settings().edge_mbit_per_s * 1e6),
                    connection_share_, sending_load(), node_.cpu().share() / kFullBusyShare,
-                   shedding_.share(node_.now(), runs_), node_.cpu().stalls() ? 1.0 : 0.0});
+                   shedding_.share(node_.now(), runs_),
+                   node_.cpu().stalls() || directions_.loads().choked() ? 1.0 : 0.0});
 }
 
 bool Audience::crowded() const { return runs_ >= kFewRuns; }
@@ -192,7 +195,7 @@ void Audience::carry(int runs, int64_t bits_per_s) {
   runs_ += runs;
   bits_per_s_ += bits_per_s;
   pressure_.count_runs(runs_);
-  const bool many = std::max(runs_, connections_) >= kFewRuns;
+  const bool many = std::max(runs_, connections_) >= kFewRuns || directions_.loads().choked();
   pressure_.set_on(many);
   if (many) return;
   turnstile_.open();
@@ -258,10 +261,11 @@ void Audience::shed() {
   };
   std::erase_if(leaving_, std::not_fn(watches));
   const Time now = node_.now();
-  size_t due = shedding_.due(now, {.busy_share = pressure_.busy_share() - handshake_share_,
-                                   .late = pressure_.behind(),
+  const bool choked = directions_.loads().choked();
+  size_t due = shedding_.due(now, {.busy_share = choked ? 1 : pressure_.busy_share() - handshake_share_,
+                                   .late = choked || pressure_.behind(),
                                    .staying = static_cast<double>(runs_ - std::ssize(leaving_)),
-                                   .room = node_.in_doubt() ? 0 : directions_.loads().room()});
+                                   .room = node_.in_doubt() && !choked ? 0 : directions_.loads().room()});
   if (due > 0 && now >= ordered_at_ + kOrderKept) order_for_shedding();
   for (; due > 0 && !next_to_shed_.empty(); next_to_shed_.pop_back()) {
     const uint32_t number = next_to_shed_.back();
