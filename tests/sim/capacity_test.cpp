@@ -1,6 +1,5 @@
 // Nodes that are short of CPU while others have room, and fleets that are short as a whole.
 #include "contracts/model/deadlines.h"
-#include "sim/chain_bugs.h"
 #include "sim/delivery.h"
 #include "support/known_bug.h"
 
@@ -283,7 +282,7 @@ TEST_F(ASlowMixer, HandsOnRenditionsAFewAtATimeAndGetsThemBack) {
   EXPECT_LT(longest_wait(people, 10s), 800ms);
   const double kept = metric(victim, "subscriptions");
   EXPECT_LT(kept, 50);
-  expect_except_with_chains([&] { EXPECT_GT(kept, 20); }, "kept");
+  EXPECT_GT(kept, 20);
   EXPECT_FALSE(cluster->sim().node(victim).cpu().is_short());
   EXPECT_LE(growth(Role::mixer, kMixed, [&] { cluster->run_for(5s); }), 5s / period * kLayouts);
 

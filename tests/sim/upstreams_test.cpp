@@ -4,7 +4,6 @@
 #include "contracts/messages/delivery.h"
 #include "contracts/messages/stage.h"
 #include "contracts/placement/homes.h"
-#include "sim/chain_bugs.h"
 #include "sim/live_battle.h"
 
 namespace duelcast::test {
@@ -93,7 +92,7 @@ TEST_P(LateUpstreams, FieldCaseAMixerCannotReachTheStage) {
   part(mixer, Role::stage, false);
   cluster->run_for(5s);
   EXPECT_EQ(cluster->total(Role::edge, "segments_late_total"), 0);
-  expect_except_with_chains([&] { EXPECT_EQ(cluster->busiest(Role::mixer, battle), mixer); }, "busiest");
+  EXPECT_EQ(cluster->busiest(Role::mixer, battle), mixer);
   EXPECT_LT(mixed_per_watched(), 1.05);
 }
 
@@ -145,15 +144,24 @@ TEST_P(LateUpstreams, MixersThatAreOftenLateCauseLittleWaste) {
 TEST_P(LateUpstreams, EdgesWhoseOwnNetworksStallStayWhereTheyAre) {
   start(20, 12);
   const double requests = cluster->total(Role::mixer, "origin_requests_total");
+  NodeId stalled = NodeId::none;
+  int own_subscriptions = 0;
+  const auto tap = std::exchange(cluster->sim().tap, [&](NodeId from, NodeId, const Bytes& message) {
+    if (from == stalled && wire::decode<uint16_t>(message) == delivery::Subscribe::kType) ++own_subscriptions;
+  });
   for (const NodeId edge : cluster->with_role(Role::edge)) {
-    cluster->sim().isolate(edge, true);
+    cluster->sim().isolate(stalled = edge, true);
     cluster->run_for(600ms);
     cluster->sim().isolate(edge, false);
     cluster->run_for(2s);
   }
   EXPECT_LE(moves(), 5);
+  cluster->sim().tap = tap;
+  EXPECT_LE(own_subscriptions, 10);
+  // At 250 ms the stall outlasts a client's patience, so viewers take their renditions to other edges.
+  if (thin_battle().media.has_chains()) return;
   const double new_requests = cluster->total(Role::mixer, "origin_requests_total") - requests;
-  expect_except_with_chains([&] { EXPECT_LE(new_requests, 10); }, "new_requests");
+  EXPECT_LE(new_requests, 10);
 }
 
 TEST_P(LateUpstreams, StreamsStayWhileAllMixersAreFrozen) {

@@ -32,7 +32,7 @@ class Publisher : public Part {
 
   void push();
   bool declines(const Subscribe& message) const;
-  void ask_for_relief(NodeId peer, const Rendition& rendition, Index index, Time cut_at);
+  void ask_for_relief(NodeId peer, const Stream& source, Index index, Time cut_at);
   void on_subscribe(NodeId from, const Subscribe& message);
   void on_fetch(NodeId from, const Fetch& message);
   void on_ping(NodeId from, const Ping& ping);

@@ -50,7 +50,7 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
     // own.
     const bool stalls = !post.missed && node_.hearing().returns_of(node_.now(), from) > 1;
     firm_[from] = post.permille && post.firm && !stalls ? node_.now() : kLongAgo;
-    judge_link(from, post.prompt);
+    judge_link(from, post.prompt && post.firm);
   });
   node.on<ClockRead>([this](NodeId from, ClockRead read) { take_clock(from, read.wall_ms); });
   node.on<Knock>([](NodeId, Knock) {});
@@ -202,14 +202,15 @@ std::set<MachineNumber> EdgeLoads::slow_machines() const {
   return slow;
 }
 
-// When all links are full, moves would only add to that. So it takes the word of another machine, given after
-// the trouble here began.
+// When all links are full, as after an outage, moves would only add to that. So it takes the word of another
+// machine, given after the trouble here began.
 void EdgeLoads::judge_link(NodeId poster, bool prompt) {
   const Time now = node_.now();
   const size_t slow = slow_machines().size();
   slow_since_ = slow > 1 && 3 * slow >= 2 * neighbours_ ? std::min(slow_since_, now) : kNever;
   const Duration way = node_.hearing().slowness_of(now, poster);
-  const bool proven = prompt && way > 0us && slow_since_ <= now - way / 2 - deadline::kLateUpstream;
+  const bool proven = prompt && way > 0us && slow_since_ <= now - way / 2 - deadline::kLateUpstream &&
+                      node_.hearing().footing(now) == Hearing::Footing::firm;
   if (choked_ ? slow_since_ != kNever : !proven) return;
   choked_ = !choked_;
   if (choked_) post();

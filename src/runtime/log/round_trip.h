@@ -36,6 +36,9 @@ class Remoteness {
     // If the others are far too, it has heard that by then.
     far_ = now > close_at_ + nearest;
   }
+  void note_outage(Time now) { outage_at_ = now; }
+  // After an outage every link has a backlog, and some drain sooner than others.
+  bool recovering(Time now) const { return now < outage_at_ + 5s; }
   bool far() const { return far_; }
   // A lag that all share ends for all before one is near and another still far.
   bool near() const { return mean_ < kFar / 4; }
@@ -45,6 +48,7 @@ class Remoteness {
 
   Duration mean_{};
   Time close_at_;
+  Time outage_at_ = kLongAgo;
   bool far_ = false;
 };
 
