@@ -133,6 +133,16 @@ TEST_F(LoadRun, TheLossOfAZoneKeepsThePromises) {
   EXPECT_EQ(report.at_pointer("/faults/0/nodes").as_array().size(), 6);
 }
 
+TEST_F(LoadRun, ARegionThatIsCutOffKeepsThePromises) {
+  write_scenario(R"({kind = "cut", at_s = 2, battles = [1, 1], role = "region", for_s = 2})");
+  std::ofstream(folder_ / "test.toml", std::ios::app)
+      << "\nregions = {count = 2, round_trip_ms = 60, abroad_share = 0.5}";
+  const json::value report = expect_promises_kept("--local");
+  EXPECT_GE(report.at_pointer("/regions/abroad/vote_ack/p50_s").to_number<double>(), 0.06);
+  EXPECT_GE(report.at("crossings_per_segment").to_number<double>(), 1);
+  EXPECT_GT(report.at_pointer("/excuses/service_bar/outage").as_int64(), 0);
+}
+
 TEST_F(LoadRun, ALagAndABlackoutKeepThePromises) {
   write_scenario(R"({kind = "lag", at_s = 1, for_s = 1}, {kind = "blackout", at_s = 3, for_s = 1.5})");
   const json::value report = expect_promises_kept("--local");
