@@ -174,6 +174,7 @@ void print_needs(const FleetFile& file, const WantedLoad& load, const std::strin
                                 nodes[Role::tally] / size, size},
                                homes.size());
   std::vector<std::string> cores;
+  cores.reserve(needs.cores.size());
   for (const auto& [role, busy] : needs.cores) cores.push_back(fmt::format("{:.1f} {}", busy, name_of(role)));
   fmt::print(
       "That load keeps about these cores busy: {}. A machine with edges sends {:.0f} Mbit/s on average.\n",
