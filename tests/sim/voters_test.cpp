@@ -1190,7 +1190,7 @@ TEST(Witnesses, LetTheFinalComeWithinThreeSecondsOfAnEdgesLossInTheGrace) {
   EXPECT_KNOWN_BUG(EXPECT_LE(closed, kClose + 3s), "closed");
 }
 
-// Its only viewer has left, and its marks have said so. The next leader inherits it, but not that.
+// Its only viewer has left, and its marks have said so.
 TEST(Witnesses, AnEdgeWithNoStakeThatFailsWithTheLeaderDelaysNoClose) {
   const auto close_after = [](bool leader_too) {
     Contest contest(1, 0s, kSixEdges, 10s, 1);
@@ -1203,8 +1203,7 @@ TEST(Witnesses, AnEdgeWithNoStakeThatFailsWithTheLeaderDelaysNoClose) {
     return contest.judge();
   };
   EXPECT_LE(close_after(false), 16s);
-  const Duration closed = close_after(true);
-  EXPECT_KNOWN_BUG(EXPECT_LE(closed, 16s), "closed");
+  EXPECT_LE(close_after(true), 16s);
 }
 
 // Each commit takes just over a period, so every other cut is missed.

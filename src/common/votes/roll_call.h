@@ -27,7 +27,8 @@ class RollCall {
   const calls::Call& last_call() const { return call_; }
   Time called() const { return called_; }
   bool calls(NodeId node) const;
-  // Adds the nodes whose marks show a stake, and sorts them all.
+  // Adds the nodes whose marks show a stake, and sorts them all. It drops those that show none while screens
+  // may still show time.
   void add_stakes(std::vector<NodeId>& nodes) const;
   // Every watcher that is not lost has answered the last call.
   bool complete() const;
@@ -54,6 +55,7 @@ class RollCall {
     bool called = true;
     bool silent = false;
     bool sought = false;
+    bool idle = false;
 
     bool counts() const { return called && !silent; }
   };
