@@ -352,6 +352,21 @@ TEST_F(TimedClose, AFullDoorIsASpellOnlyAfterZeroAndALoss) {
   EXPECT_EQ(excess(), 14s);
 }
 
+TEST_F(TimedClose, AnIgnoredDialIsAFullDoorOnlyAtAWorkingEdgeOfTheBattle) {
+  recorder_.use_edge(kBattle, 7, zero_ - 3s);
+  recorder_.use_edge(kBattle, 8, zero_ - 3s);
+  close_late_by(20s);
+  recorder_.record().faults.push_back(
+      {Kind::minority, recorder_.wall(zero_ - 3s), check::kStillOpen, {.all = false}, {8}});
+  recorder_.dial_ignored(8, zero_ + 1s);
+  recorder_.dial_ignored(9, zero_ + 1s);
+  EXPECT_EQ(excess(), 19s);
+  recorder_.dial_ignored(7, zero_ + 1s);
+  EXPECT_EQ(excess(), 14s);
+  recorder_.dial_ignored(7, zero_ + 2s);
+  EXPECT_EQ(excess(), 13s);
+}
+
 TEST_F(TimedClose, ItIsNeverMoreThan65SecondsLateUnlessItsStageHasNoMajorityThen) {
   add(Kind::tally, now_, 100s);
   add(Kind::no_stage, close_, 30s);

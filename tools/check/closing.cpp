@@ -41,7 +41,7 @@ Closing::Closing(const BattleId& id, const Record& record)
   if (close_.timed != 0) due_ = close_.timed + to_ms(between(battle_.created, close_.confirmed));
   find_close();
   find_zero();
-  find_spells(record.turned_away);
+  find_spells(full_doors(record));
 }
 
 // The system's word counts only between the schedule and the first sign of the close that a client had.
@@ -70,6 +70,26 @@ void Closing::find_zero() {
     if (header.phase != Phase::voting || header.countdown == 0) continue;
     zero_ = std::max(zero_, index.cut_from + (header.countdown - 1) * battle_.segment_ms);
   }
+}
+
+Spans Closing::full_doors(const Record& record) const {
+  Spans ignored;
+  for (const auto& [edge, first_used] : close_.edges) {
+    const auto dials = record.ignored_dials.find(edge);
+    if (dials == record.ignored_dials.end()) continue;
+    for (const auto& span : dials->second.ends) {
+      const auto failed = [&, edge = edge](const Fault& fault) {
+        return (fault.took(edge) || fault.kind == Fault::Kind::blackout) &&
+               fault.overlaps(span.first, span.second + kSkewMs);
+      };
+      if (span.first >= std::max(zero_, first_used) && std::ranges::none_of(faults_, failed))
+        ignored.add(span.first, span.second + kAfterLongSpellMs);
+    }
+  }
+  // Dials that follow each other closely are one spell, since each spell earns time by itself.
+  Spans full = record.turned_away;
+  for (const auto& [from, until] : ignored.ends) full.add(from, until - kAfterLongSpellMs);
+  return full;
 }
 
 void Closing::find_spells(const Spans& turned_away) {

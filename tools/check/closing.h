@@ -18,6 +18,7 @@ class Closing {
  private:
   void find_close();
   void find_zero();
+  Spans full_doors(const Record& record) const;
   void find_spells(const Spans& turned_away);
   // Whether it keeps the battle from some of its votes.
   bool stops_voting(const Fault& fault) const;

@@ -104,6 +104,7 @@ void Record::merge(const Record& other) {
     if (std::ranges::find(faults, fault) == faults.end()) faults.push_back(fault);
   }
   turned_away.merge(other.turned_away);
+  for (const auto& [edge, spans] : other.ignored_dials) ignored_dials[edge].merge(spans);
   runs.merge(other.runs);
   votes_sent += other.votes_sent;
   votes_answered += other.votes_answered;

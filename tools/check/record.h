@@ -154,6 +154,8 @@ struct Record {
   std::vector<Fault> faults;
   // When an edge that works turned a valid client away.
   Spans turned_away;
+  // By edge: when it did not answer a dial, whether or not it worked.
+  std::map<uint32_t, Spans> ignored_dials;
   // Runs that brought a segment. In place of the host it has 0 for their beginnings, and 1 for their ends.
   Series runs;
   // Distinct votes.

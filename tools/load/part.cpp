@@ -97,6 +97,7 @@ class Part {
         pool_(context_, options.share, key_),
         notices_(options.notices),
         random_(key_, options.share.part) {
+    network_.on_ignored_dial = std::bind_front(&check::Recorder::dial_ignored, &recorder_);
     if (scenario.has_regions()) recorder_.record().regions = regions_of(scenario, context_.plan, options.ids);
     if (!options.roads.empty()) pool_.open_roads(agenda_, options.roads, options.share.part);
     platform_.has_ferry = !options.docks.empty();

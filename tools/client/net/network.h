@@ -89,6 +89,8 @@ class Network {
   void set_carrier(Carrier* carrier) { carrier_ = carrier; }
   // Whether an attempt to connect has ever failed for want of a descriptor.
   bool lacked_descriptors() const { return lacked_descriptors_; }
+  // Hears of each dial that was given up with its SYN unanswered, and when it began. None is on a bad link.
+  std::function<void(EdgeNumber, Time)> on_ignored_dial;
 
   // The longest that input which is read now can have waited in its socket.
   Duration input_age(Time now) const { return now - read_until_; }

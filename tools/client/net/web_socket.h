@@ -88,6 +88,7 @@ class WebSocket final : public Transport {
     uint32_t turn;
     uint32_t watched = 0;
     bool broken = false;
+    Time dialled = steady_now();
   };
 
   void on_ready(int descriptor);
