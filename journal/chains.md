@@ -54,3 +54,4 @@ Only the chosen options were built. The others lost on paper.
 - [Two stories of slow mixers miss too](fault-checks.md#stories-at-250-ms). The simulator's stories about shedding, full links and counts of segments are played only at 500 ms.
 - At 250 ms, a synthetic bridge on the lowest rung is 1.4 times as large as an H.264 one, so load runs overstate the way back to live.
 - A segment's frames share its duration evenly. At 30 frames a second they last 36 and 31 ms in turns.
+- In one whole `bench/run switching` on three cores, eight of nine load runs passed. In the one with faults the generator fell behind, so its 1.25 s for hit taps does not count.

@@ -52,3 +52,8 @@ It found three wrong answers by reading, and saw each on real processes and as a
 
 Then 56 matches of teams ran on real processes through 48 kills and pauses. They had gifts sent from the lobby, racing starts, repeated extensions around zero and 0.8.0's client, and half ran in a fleet that was set to spill.
 Each was `exact`, with the right points, winners and added time, and lacked no timely vote.
+
+## What all this costs the peak
+
+Other changes came between these commits, and runs differ by more than the 3% that were allowed. So the nodes were profiled in one run of `peak.toml` at 0.0005.
+Of 130,432 samples, 620 were in lines from the commits for matches, styles, records, bans and the limit on free votes: 0.5%. That leaves out functions that those lines call and do not inline, and lines that were edited later.
