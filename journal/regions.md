@@ -33,7 +33,7 @@ In the simulator, the longest time without a picture is 0.53 to 0.59 s, against 
 - An edge that had only foreign battles would count as starved, and take no viewers of its own region's. So foreign streams and feeds do not count for that.
 - Viewers got no Hold, and each changed its edge about ten times in 15 s. They are now kept for 30 s while the edge's relays are healthy.
 - **Up to three voters were not awaited,** as the close took them for gone with their edges. Random seeds lost timely votes in 2 of 36 isolations. The close now calls four edges near a lost one abroad, and waits while none answers. No vote went missing in 600 seeds since.
-  The price: one voter who does not leave a dead region makes its battle's close `forced`.
+  At first one missing voter was enough. Some always leave when their picture stops, so in `power.toml` a dead region held the others' closes until it was back. It now takes a quarter of the region's voters.
 
 ## Back to live afterwards (open)
 

@@ -101,6 +101,14 @@ TEST_F(Door, AnIdIsMintedAfterAnotherOnlyIfThatIsAnId) {
     EXPECT_THAT(refusal("POST", "/v1/battle-ids", kKey, body), testing::HasSubstr("malformed"));
 }
 
+TEST_F(Door, ARegionMustBeANameThatTheFleetHas) {
+  for (const char* body : {R"({"region": ""})", R"({"region": 1})"})
+    EXPECT_THAT(refusal("POST", "/v1/battle-ids", kKey, body), testing::HasSubstr("malformed"));
+  EXPECT_THAT(refusal("POST", "/v1/battle-ids", kKey, R"({"region": "eu"})"),
+              testing::HasSubstr("unavailable"));
+  EXPECT_THAT(refusal("GET", "/v1/battles?region=eu", kKey, ""), testing::HasSubstr("unavailable"));
+}
+
 TEST_F(Door, TheNextBattleIsNamedAtAnyTimeBeforeTheEnd) {
   const auto next = [](const json::value& id) { return R"("next": )" + serialize(id); };
   const json::value first = ok("POST", "/v1/battle-ids").at("id");

@@ -291,6 +291,18 @@ TEST_P(Regions, ACloseDoesNotAwaitOneWhoIsLostAbroadWithOnlyItsEdge) {
   EXPECT_EQ(final->voter_count.value().unheard, 1);
 }
 
+TEST_P(Regions, ACloseDoesNotAwaitTheFewWhoDidNotLeaveADeadOne) {
+  cluster.clients_go_abroad = true;
+  const BattleId battle = create(kHome, 20s);
+  const std::vector<SimViewer*> viewers = audience(battle, kAbroad, 2);
+  cluster.run_for(2s);
+  viewers.back()->go_offline(true);
+  cluster.power_off_region(kAbroad);
+  const BattlePtr final = final_of(battle, *viewers[0]);
+  EXPECT_LE(final->closed_ms - final->created_ms, 26'400);
+  EXPECT_EQ(final->voter_count.value().unheard, 1);
+}
+
 TEST_P(Regions, ADeadOnesViewersMoveAndItsBattlesReturnWithTheirVotes) {
   const BattleId foreign = create();
   const BattleId own = create(kAbroad);

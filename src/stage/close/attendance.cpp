@@ -279,17 +279,25 @@ std::optional<Stamp> Attendance::stranded(const Roster& roster, const Audience& 
   return any ? std::optional(first) : std::nullopt;
 }
 
-// The edges of a region that is silent as a whole are most likely running, and hold their voters' votes. So a
-// single voter there is awaited.
+// The edges of a region that is silent as a whole may well be running, and hold their voters' votes. So even
+// a single voter there is awaited, unless most have moved, which shows that the rest could have.
 std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& audience, const Fleet& fleet,
                                         const Moment& moment) {
   const Homes& homes = fleet.homes();
   std::optional<Stamp> first;
-  absl::flat_hash_set<RegionNumber> seen;
+  absl::btree_map<RegionNumber, std::vector<const Missing*>> regions;
   for (const Missing& voter : audience.missing) {
-    if (!voter.stranded || !homes.is_abroad(voter.life->edge, moment.cell) ||
-        !seen.insert(homes.region_of(voter.life->edge)).second)
-      continue;
+    if (voter.stranded && homes.is_abroad(voter.life->edge, moment.cell))
+      regions[homes.region_of(voter.life->edge)].push_back(&voter);
+  }
+  absl::flat_hash_map<RegionNumber, size_t> had;
+  for (const auto& [life, voters] : audience.had) {
+    if (const NodeId edge = roster.lives.at(life).edge; homes.is_abroad(edge, moment.cell))
+      had[homes.region_of(edge)] += voters;
+  }
+  for (const auto& [region, missing] : regions) {
+    if (4 * missing.size() < had[region]) continue;
+    const Missing& voter = *missing.front();
     const NodeId lost = voter.life->edge;
     const auto speaks = [&](NodeId edge, Stamp heard) {
       return moment.now < heard + deadline::kWatcherLost && fleet.find(edge) != nullptr &&

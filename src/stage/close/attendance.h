@@ -11,9 +11,9 @@ namespace duelcast::stage {
 // waits: the roster's count is true whenever it comes.
 //
 // A voter is *missing* if it has not been heard to the end, has not said goodbye, and answers nowhere. Those
-// who go missing one by one have gone. When most do so together, or a quarter of a lost edge's voters, or any
-// whose whole region is silent, they may be *cut off*, and the close waits for them. It then waits for the
-// rest too, while some keep returning.
+// who go missing one by one have gone. When most do so together, or a quarter of a lost edge's or a silent
+// region's voters, they may be *cut off*, and the close waits for them. It then waits for the rest too, while
+// some keep returning.
 class Attendance {
  public:
   // All times are ages of the battle.
