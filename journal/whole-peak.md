@@ -155,3 +155,14 @@ The closes waited for the cut-off machine's edge, which rationed its dials as it
 |---|---|---|---|---|
 | 0e32164a | 12 | 20.6, 21.9, 0.45 | 309, 186, 2 | None |
 | e50a66c3 | 16 | 0.49, 1.13, 0.65 | 0 | The last two. The first had a close 1.4 s too late |
+
+## The quarter on a harsher day
+
+cc6013fc on 64 machines, for 51 core-hours. Other tenants took 0.7 to 1.0 cores on average, and five machines lost 5 or more for long spans. Both runs failed, so the fleet was not grown to 256.
+
+| `peak-machines.toml` at 0.24 | Tap, and if hit | Join | Vote | What failed |
+|---|---|---|---|---|
+| As it is | 0.81 and 0.81 s | 0.75 s | 0.85 s | 20 closes, by up to 5.2 s. The final, the way back to live, `gapless` 4,233 times, `bar_fresh` 47 and `switch` 2 |
+| With `timed_share = 1` | 0.81 and 0.99 s | 0.59 s | 0.97 s | 98 closes, by up to 12.9 s. The final, the way back to live, `gapless` 1,365 times and `switch` 4 |
+
+Over nine in ten of those bridges came after 59 s. That was the rig's doing: viewers stopped travelling a second before the schedule's end, lest the other part had finished. Parts now wait for them.

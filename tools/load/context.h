@@ -11,6 +11,8 @@ namespace duelcast::load {
 inline constexpr Duration kMishapPeriod = 30s;
 // How long a viewer waits for the final.
 inline constexpr Duration kFinalPatience = 5s;
+// After the last close or fault. A viewer may take as long again to learn of the close.
+inline constexpr Duration kLastWatch = 2 * kFinalPatience;
 
 // What the hosts and viewers of one part share.
 struct Context {

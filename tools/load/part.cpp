@@ -29,8 +29,6 @@ constexpr Duration kShortestRamp = 1s;
 constexpr size_t kJoinsAtOnce = 500;
 constexpr size_t kBattlesAtOnce = 100;
 constexpr Duration kSetupPatience = 30s;
-// After the last close or fault. A viewer has 5 s for the final, and may take as long to learn of the close.
-constexpr Duration kLastWatch = 2 * kFinalPatience;
 constexpr Duration kLastAnswers = kLongestWindDown - kLastWatch;
 // The whole run samples the mixers this often, and at least once for so many segments that can be watched.
 constexpr Duration kSampleEvery = 1s;
@@ -334,6 +332,8 @@ class Part {
     run_until(kReviewEvery, [&](Time now) {
       read_notices(now);
       pool_.wind_down(now, now >= calm + kLastWatch);
+      // Another part's viewers may still come.
+      if (!options_.roads.empty() && now < calm + kLastWatch) return false;
       return now >= calm + kLastAnswers || (pool_.idle() && pool_.open_votes() + battles_.reading() == 0);
     });
     pool_.dismiss_all(steady_now());

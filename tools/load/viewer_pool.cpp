@@ -106,10 +106,9 @@ void ViewerPool::open_roads(Agenda& agenda, const std::vector<Roads::Endpoint>& 
   roads_.emplace(context_.network.io(), parts, own, [this](std::string_view packed) { welcome(packed); });
 }
 
-// Other parts may finish as soon as the schedule has.
 bool ViewerPool::book(std::weak_ptr<ScriptedViewer> viewer, client::EdgeNumber edge) {
   if (!roads_ || !roads_->lead_to(edge) || !agenda_->can_withdraw() ||
-      context_.elapsed(client::steady_now()) + kLongestJourney >= context_.scenario.duration)
+      context_.elapsed(client::steady_now()) + kLongestJourney >= context_.scenario.calm_from() + kLastWatch)
     return false;
   booked_.push_back(std::move(viewer));
   departure_.set_by(Time());
