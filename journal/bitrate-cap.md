@@ -47,6 +47,9 @@ TCP's least round trip lags by five minutes, so direct paths had the same troubl
 
 At first a way up that was slow for 2 s raised the round trip for good, which hid a narrow link. So the pings go on once they have raised it.
 
+Then one slow reader on 64 machines got pictures that were over 3 s old. In the model, a reader whose pongs came 0.1 s late had its own queue taken for a round trip of 0.53 s, which let the queue grow.
+So the second ping now waits until nothing is in flight, and a raised round trip allows no more than a second in flight. We did not trace that viewer itself.
+
 ## An automatic size that went back up
 
 Behind nginx at 900 kbit/s, the size returned to 1.2 Mbit/s in 4 of 6 runs on three busy cores, and the browser test failed in 3. A busy client's round trip was taken for 28 ms, so every delay seemed that much shorter.

@@ -71,6 +71,7 @@ class Path : private Socket {
   // A link of so many times the bitrate, or 0 for none, follows that delay.
   double link_ratio = 0;
   Duration way_up{};
+  Duration pong_wait{};
   Duration viewer_clock = 1000h;
   bool may_probe = true;
   bool omits_rare_reports = false;
@@ -184,7 +185,8 @@ class Path : private Socket {
       const auto head = frames.get<uint16_t>();
       wire::Reader message(frames.take(head >> 8U));
       if (is_ping(head))
-        pongs_.emplace_back(std::max(arrived_, now_ + one_way_) + one_way_ + way_up, message.get<uint16_t>());
+        pongs_.emplace_back(std::max(arrived_, now_ + one_way_) + one_way_ + way_up + pong_wait,
+                            message.get<uint16_t>());
     }
   }
   void receive(const Write& write) {
@@ -616,6 +618,22 @@ TEST_P(ReportingPath, SegmentsKeepUpOnAPathThatHasBecomeLonger) {
       EXPECT_LT(path.behind() / 1ms, 1000);
       EXPECT_EQ(path.excess, std::nullopt);
     }
+  }
+}
+
+// It reads in spurts, so a ping that has waited behind a segment is answered well after that.
+TEST(Reports, ASlowReadersQueueDoesNotPassForALongerPath) {
+  for (const Media& media : {thin(kLong), thin(kChained), kLong}) {
+    Path path(0ms, Kind::behind_a_proxy, media);
+    path.play(5s);
+    path.pong_wait = 100ms;
+    Duration longest{};
+    for (int step = 0; step < 300; ++step, path.play(200ms)) {
+      path.link_ratio = step / 50 % 2 == 0 ? 0.5 : 1.0;
+      longest = std::max(longest, path.outlet.transit().round_trip());
+    }
+    EXPECT_LE(longest / 1ms, 140);
+    EXPECT_LE(path.most_in_flight * media.segment_ms, 1000);
   }
 }
 

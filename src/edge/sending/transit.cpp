@@ -38,6 +38,7 @@ void Transit::sent_segment(Time now, size_t bytes, bool picture, Duration paced,
             shape.rich()};
   sent.asked = report_every != 0 && count % report_every == 0;
   reports_each_ = report_every == 1;
+  if (pinged_ == Time()) pong_trip_ = {};
   if (sent_.size() == sent_.capacity() && open_ > 0) {
     played_ = played(played_, sent_.front());
     drained_ = drained(drained_, sent_.front());
@@ -151,10 +152,10 @@ bool Transit::wants_ping(Time now) const {
 
 void Transit::take_pong(Time now) {
   answered_in(now - pinged_);
-  // It may have waited for the segment before it.
-  const Duration trip = now < heard_ + 2 * kAtTheEnds ? 0us : std::min<Duration>(now - pinged_, kPingsApart);
+  // It may have waited for the segment before it, or through a stall.
+  const Duration trip = now < heard_ + 2 * kAtTheEnds || now > pinged_ + kPingsApart ? 0us : now - pinged_;
   const Duration lasting = std::min<Duration>(trip, std::exchange(pong_trip_, trip));
-  // A second pong has to bear it out.
+  // A second pong has to bear it out, whose ping waits until nothing is in flight.
   if (trip > round_trip_ + kSlack) pinged_ = {};
   if (lasting <= round_trip_ + kSlack) return;
   if (!hidden()) longer_hop_ = lasting;
@@ -320,7 +321,8 @@ uint8_t Transit::report_every(Time now, Duration period, Time lost_at, bool scar
   constexpr uint8_t kOften = kRarely / 4;
   uint8_t seldom = proxied() && age_ < kRarely ? kOften : kRarely;
   // The terms that ask for reports of waits may be held up with their segment, so that one must be awaited.
-  if (proxied() && reports_each_) seldom = (sent_.back().count + 1) % kOften == 0 ? kOften : 1;
+  if (proxied() && reports_each_ && (rich_ || !scarce))
+    seldom = (sent_.back().count + 1) % kOften == 0 ? kOften : 1;
   const size_t bytes = pace_.last_bytes();
   // The report of a wait has to come before the next segment goes.
   const bool far = proxied() && round_trip_ + usual() + deadline::kReportAfter > period * 9 / 10;
@@ -353,6 +355,7 @@ Time Transit::report_due() const {
 
 bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
   if (!following()) return true;
+  if (pinged_ == Time() && pong_trip_ > round_trip_ + kSlack) return false;
   // Where TCP sees the whole path, what is held up after an acknowledgement is more likely the report.
   // A lost one comes again a round trip after the next.
   const Duration repair =
@@ -364,7 +367,9 @@ bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
   if (oldest == sent_.end()) return true;
   const size_t together = oldest->bytes + (written_ - oldest->end) + bytes;
   if (together <= pacer.most_at_once()) return true;
-  const Duration most = std::max(kLongestSegment, round_trip() + pacer.period() + usual());
+  // No pong may let a queue grow until the bar is stale.
+  const Duration most =
+      std::max(kLongestSegment, lengthened_ ? 0us : round_trip() + pacer.period() + usual());
   if (oldest + 1 != sent_.end() && together > pacer.bytes_in(most)) return false;
   // Packets that cannot have been acknowledged yet are not missing.
   const size_t young =
