@@ -9,6 +9,11 @@ namespace duelcast::load {
 namespace {
 
 constexpr const char* kNoTable = "add table ip duelcast\ndelete table ip duelcast\n";
+constexpr const char* kEmptyChains =
+    "add chain ip duelcast in { type filter hook input priority 0; }\nflush chain ip duelcast in\n"
+    "add chain ip duelcast out { type filter hook output priority 0; }\nflush chain ip duelcast out\n";
+// Even an empty one is run for every packet.
+constexpr const char* kNoChains = "delete chain ip duelcast in\ndelete chain ip duelcast out\n";
 
 uint32_t group_of(const NodeEntry& node) { return static_cast<uint32_t>(node.member.id()); }
 
@@ -19,8 +24,7 @@ uint32_t group_of(const NodeEntry& node) { return static_cast<uint32_t>(node.mem
 Firewall::Firewall(const FleetFile& fleet, std::string machine)
     : fleet_(fleet), machine_(std::move(machine)) {
   std::string script = kNoTable;
-  script += "add table ip duelcast\nadd chain ip duelcast in { type filter hook input priority 0; }\n";
-  script += "add chain ip duelcast out { type filter hook output priority 0; }\n";
+  script += "add table ip duelcast\n";
   script +=
       "add chain ip duelcast dial\nadd chain ip duelcast note { type filter hook output priority -1; }\n";
   script += "add rule ip duelcast note tcp flags & (syn | ack) == syn jump dial\n";
@@ -49,7 +53,7 @@ void Firewall::cut(const std::vector<Cut>& cuts) {
                  ? rules_by_address(cut)
                  : rules_by_socket(cut.first, cut.second) + rules_by_socket(cut.second, cut.first);
   }
-  if (rules != rules_) run_nft("flush chain ip duelcast in\nflush chain ip duelcast out\n" + rules);
+  if (rules != rules_) run_nft(kEmptyChains + (rules.empty() ? kNoChains : rules));
   rules_ = rules;
 }
 
