@@ -23,6 +23,25 @@ We also thought of letting a watcher that has moved cancel its loss. It may take
 
 An edge's mark first passed over every vote that it had handed back. A model-made review pointed out that a line may stall on a full link, where no other edge does better. Such a line now holds the close.
 
+## Losses that were none
+
+On 64 machines, closes came up to 22 s late beside a machine that had lost half its cores, and others missed their limit by half a second. Each row is one change, measured by itself in the simulator.
+
+| What counted as a loss | How it showed | Late by, before | Now |
+|---|---|---|---|
+| A node that stalls for over 0.8 s | `Stalls.*`, with stalls of 0.3 to 2 s until the scheduled close, or beyond it | Up to 3.5 s, or 14 s | Under 1 s, or 3.4 s. Marks say how long their sender has stood still, and a silence that this explains is taken back |
+| The door of an edge that returns from a cut, and rations dials for a second | Closes came 4.9 to 5.5 s after the cut's end, in four real runs of four | 3.9 s | Under 1 s. Such an edge is no witness meanwhile, like one that is still cut off |
+| A watcher without a stake that fails with the leader | A known issue | Over 1 s | Under 1 s. The next leader does not inherit it |
+| An edge that fails within 0.75 s of telling a newcomer where to go | Probably the close that was 2.2 s late without a spell, in some local runs | Over 1 s | Under 1 s. Askers count towards a battle's width, but give no stake |
+
+Taking back every silence that ends in the same process would have been simpler. But behind a cut link, votes wait for TCP's next resend or are on their way elsewhere, while at a stalled edge they lie in its sockets.
+The first stall test failed in only 3 seeds of 40, because its viewers all left the stalled edge. It now has one who knows no other.
+
+The stage's log used to name only the last kind of wait. It now lists each one with its node, which found the door at once. Two closes of the 64 machines were still open 8 s after the cut, and the old log cannot say why.
+A load run now also records the dials that a battle's working edges ignore, and the edge of a viewer who has joined but has no picture yet. Both can be spells, which only the simulator saw.
+
+Not mended: a lag of 220 ms in the grace still puts edges in doubt, so they ration dials. That made a close 4.4 s late without a spell, in a run from before ignored dials were recorded.
+
 ## The countdown
 
 It stops when a lane has been silent for a second. Followers vouch for a leader that the stage cannot reach, which blanks used to cover. A silent tally alone would not stop it while all edges are down,
