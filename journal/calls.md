@@ -32,7 +32,7 @@ On 64 machines, closes came up to 22 s late beside a machine that had lost half 
 | A node that stalls for over 0.8 s | `Stalls.*`, with stalls of 0.3 to 2 s until the scheduled close, or beyond it | Up to 3.5 s, or 14 s | Under 1 s, or 3.4 s. Marks say how long their sender has stood still, and a silence that this explains is taken back |
 | The door of an edge that returns from a cut, and rations dials for a second | Closes came 4.9 to 5.5 s after the cut's end, in four real runs of four | 3.9 s | Under 1 s. Such an edge is no witness meanwhile, like one that is still cut off |
 | A watcher without a stake that fails with the leader | A known issue | Over 1 s | Under 1 s. The next leader does not inherit it |
-| An edge that fails within 0.75 s of telling a newcomer where to go | Probably the close that was 2.2 s late without a spell, in some local runs | Over 1 s | Under 1 s. Askers count towards a battle's width, but give no stake |
+| An edge that fails within 0.75 s of telling a newcomer where to go | Probably the close that was 2.2 s late without a spell, in some local runs | 3.7 s | Under 1 s. Askers count towards a battle's width, but give no stake |
 
 Taking back every silence that ends in the same process would have been simpler. But behind a cut link, votes wait for TCP's next resend or are on their way elsewhere, while at a stalled edge they lie in its sockets.
 The first stall test failed in only 3 seeds of 40, because its viewers all left the stalled edge. It now has one who knows no other.

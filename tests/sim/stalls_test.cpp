@@ -1,4 +1,4 @@
-// A machine that stands still now and then, or comes back from an outage, adds no loss to a close.
+// Trouble that loses no vote is no loss to a close.
 #include <fmt/format.h>
 
 #include "contracts/placement/homes.h"
@@ -48,6 +48,17 @@ TEST(AnEdgeThatWasCutOff, DelaysNoCloseByTurningClientsAwayAsItReturns) {
   cluster.black_out_machine(edge, false);
   cluster.run_for(400ms);
   for (int newcomer = 0; newcomer < 60; ++newcomer) cluster.add_viewer(number).join(contest.battle, {});
+  EXPECT_LE(contest.judge(), 16s);
+}
+
+TEST(AnEdgeThatOnlyGaveDirections, IsNoLoss) {
+  Contest contest(1, 0s, kSmallCluster, 10s, 1);
+  const NodeId asked = node_id("edge2");
+  contest.cluster.join(contest.battle, {}, 2).close();
+  contest.run_to(13s);
+  contest.cluster.edge(asked)->edge.find_edges(contest.battle, false);
+  contest.run_to(13400ms);
+  contest.cluster.crash(asked, Crash::power);
   EXPECT_LE(contest.judge(), 16s);
 }
 

@@ -178,6 +178,7 @@ void Witness::on_joined(Time now, Layout layout, const Media& media) {
     violate(Promise::gapless, to_string(battle_) + " was joined in another layout");
   }
   if (layout_.focus == protocol::kOwnRoomFocus) layout_.focus = layout.focus;
+  recorder_.use_edge(battle_, connection_.edge, now);
   media_ = media;
   meter_.learn(media);
   rate_ = Rate::of(media, layout.rung());

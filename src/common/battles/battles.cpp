@@ -97,11 +97,14 @@ void Battles::add_viewers(const BattleId& id, int64_t more) {
   report(id);
 }
 
-uint32_t Battles::viewers_here(const BattleId& id) const {
+int64_t Battles::holders(const BattleId& id) const {
   const auto entry = entries_.find(id);
+  return entry != entries_.end() ? entry->second.use_count() - 1 : 0;
+}
+
+uint32_t Battles::viewers_here(const BattleId& id) const {
   const auto added = added_.find(id);
-  const int64_t holders = entry != entries_.end() ? entry->second.use_count() - 1 : 0;
-  return std::min(holders + (added != added_.end() ? added->second : 0), kMostViewers);
+  return std::min(holders(id) + (added != added_.end() ? added->second : 0), kMostViewers);
 }
 
 uint32_t Battles::viewers(const BattleId& id) const {

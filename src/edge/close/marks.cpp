@@ -13,7 +13,7 @@ Marks::Marks(Audience& audience)
 calls::Mark Marks::mark_for(const calls::Call& call) {
   const Time now = node_.now();
   const VoteRouter::Progress votes = audience_.voting.progress(call.battle);
-  const bool watched = audience_.battles.viewers_here(call.battle) > 0;
+  const bool watched = audience_.battles.holders(call.battle) > 0;
   // Their next votes would come here, and need the time to move if this edge is lost.
   Crowd* const crowd = audience_.voters.find(call.battle);
   const bool has_voters = watched || (crowd != nullptr && crowd->has_voters());
