@@ -166,3 +166,6 @@ cc6013fc on 64 machines, for 51 core-hours. Other tenants took 0.7 to 1.0 cores 
 | With `timed_share = 1` | 0.81 and 0.99 s | 0.59 s | 0.97 s | 98 closes, by up to 12.9 s. The final, the way back to live, `gapless` 1,365 times and `switch` 4 |
 
 Over nine in ten of those bridges came after 59 s. That was the rig's doing: viewers stopped travelling a second before the schedule's end, lest the other part had finished. Parts now wait for them.
+
+8fee1c5e played the TLS run on 16 machines a third time, for 5 core-hours. It failed on joins of 7.5 s, five bridges in the setup and `bitrate` once, the last two on a machine whose link carried 1.8 to 2.6 Gbit/s.
+So we had been wrong to blame full edges for the joins. They were those of the parts whose four nearest edges were cut off: their question for the next battle went round those four for the whole 8 s.

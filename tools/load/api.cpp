@@ -21,6 +21,7 @@ struct Api::Call {
   Code patient_with;
   std::optional<client::EdgeNumber> first;
   int failures = 0;
+  size_t timeouts = 0;
   Duration poll = kFirstPoll;
 };
 
@@ -46,7 +47,7 @@ void Api::attempt(const std::shared_ptr<Call>& call) {
     return after(detour_, [other = stand_in_, call] { other->attempt(call); });
   }
   const bool first_works = call->first && avoided_until_[*call->first] <= client::steady_now();
-  const client::EdgeNumber edge = first_works ? *call->first : pick();
+  const client::EdgeNumber edge = first_works ? *call->first : pick(call->timeouts);
   call->request.timeout = kPatience * (call->failures + 1);
   http_.send(edge, call->request, [this, call, edge](Result<client::HttpAnswer> answer) {
     const bool transient = !answer && is_transient(answer.error().code);
@@ -57,6 +58,7 @@ void Api::attempt(const std::shared_ptr<Call>& call) {
                    [this, call] { attempt(call); });
     }
     avoided_until_[edge] = client::steady_now() + kAvoidFor;
+    if (answer.error().code == Code::timeout) ++call->timeouts;
     on_trouble(answer.error());
     after(kRest * call->failures, [this, call] { attempt(call); });
     call->failures = std::min(call->failures + 1, kMostGrowth);
@@ -68,12 +70,13 @@ void Api::after(Duration delay, std::function<void()> then) {
   timer->async_wait([timer, then = std::move(then)](boost::system::error_code) { then(); });
 }
 
-client::EdgeNumber Api::pick() {
+client::EdgeNumber Api::pick(size_t timeouts) {
   const size_t edges = edges_->size();
   const Time now = client::steady_now();
   boost::container::static_vector<client::EdgeNumber, kEdgesInUse> usable;
   for (size_t i = 0; i < edges && usable.size() < kEdgesInUse; ++i) {
-    if (avoided_until_[(*edges_)[i]] <= now) usable.push_back((*edges_)[i]);
+    const client::EdgeNumber edge = (*edges_)[(i + timeouts * kEdgesInUse) % edges];
+    if (avoided_until_[edge] <= now) usable.push_back(edge);
   }
   return usable.empty() ? (*edges_)[random_.below(edges)] : usable[random_.below(usable.size())];
 }

@@ -31,7 +31,8 @@ class Api {
   struct Call;
 
   void attempt(const std::shared_ptr<Call>& call);
-  client::EdgeNumber pick();
+  // After a timeout it looks further away, since the nearest edges fail together.
+  client::EdgeNumber pick(size_t timeouts = 0);
 
   client::Network& network_;
   client::HttpClient http_;
