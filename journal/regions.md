@@ -54,3 +54,10 @@ None met the limit, and the last suggests that holding back can starve a renditi
 
 TCP's least round trip is five minutes old at most, so a path that grew longer looked like a standing queue for that long. A delay that stays within 20 ms for 10 s on the ways to three machines now counts as the path's.
 Its test had counted the edge's writes. With the rule on queues switched off altogether, that still failed in 5 of 6 reshuffles, as slow commits bunch the answers. It now reads whether viewers are told to pool.
+At first the rule ignored losses, and `FullLinks.ComeToRestAfterAHiccup` later failed with it and passed without. A queue that is full to its end is steady too, so a lost packet now suspends the rule for 10 s.
+
+The other known issues of a lag within a region were left alone. There every commit and every hop pays the lag, so pictures are really too old, and longer waits had [been tried in vain](bugs/slow-way-back-to-live.md).
+
+## Not explained
+
+One run of `regions.toml` stated one unheard voter although no fault had struck. It had the longer wait for a tap. Neither two runs with five rounds of closes and more churn, nor 60 simulated closes with viewers who come and go abroad, showed it again.

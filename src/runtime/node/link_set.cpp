@@ -35,11 +35,14 @@ std::vector<NodeId> LinkSet::take_lossy_peers() {
   for (Link& link : links_) {
     if (!link.abroad() && link.take_loss()) peers.push_back(link.peer());
   }
+  if (!peers.empty()) last_loss_ = node_.now();
   return peers;
 }
 
 // The longest steady delay that the ways to three machines share. It holds for new links too.
 Duration LinkSet::lag() const {
+  // A queue that is full to its end is steady too, but drops packets.
+  if (node_.now() < last_loss_ + SteadyDelay::kSpan) return 0us;
   std::vector<std::pair<Duration, NodeId>> delays;
   for (const Link& link : links_) {
     if (link.steady_delay() > 0us && link.connected() && !link.abroad() &&

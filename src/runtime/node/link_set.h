@@ -58,6 +58,8 @@ class LinkSet {
   std::vector<Link*> unflushed_;
   Timer check_timer_;
   Time check_due_;
+  // When `take_lossy_peers` last found one.
+  Time last_loss_ = kLongAgo;
   std::vector<Bytes> own_messages_;
   Timer own_timer_;
 };

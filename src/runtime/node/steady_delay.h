@@ -10,6 +10,8 @@ namespace duelcast {
 // that stays the same for long is none. TCP would take five minutes to learn that its path has grown longer.
 class SteadyDelay {
  public:
+  static constexpr Duration kSpan = 10s;
+
   void note(Time now, Duration round_trip) {
     delay_ = std::min(delay_, round_trip);
     least_ = std::min(least_, round_trip);
@@ -26,7 +28,6 @@ class SteadyDelay {
  private:
   // What the nodes' own loops may add.
   static constexpr Duration kSpread = 20ms;
-  static constexpr Duration kSpan = 10s;
   static constexpr size_t kSamples = 5;
 
   Duration delay_{};
