@@ -42,6 +42,9 @@ A load run now also records the dials that a battle's working edges ignore, and 
 
 Not mended: a lag of 220 ms in the grace still puts edges in doubt, so they ration dials. That made a close 4.4 s late without a spell, in a run from before ignored dials were recorded.
 
+Nor is a fleet with five of 64 machines at 30% of their speed, where 20 and 98 closes were too late. Most waited for full doors, and ignoring those would lose the votes of viewers who are locked out.
+Others had gathered over a second of missed cuts in hand-overs. The countdown could jump over those, which needs new state in the log, and was not tried.
+
 ## The countdown
 
 It stops when a lane has been silent for a second. Followers vouch for a leader that the stage cannot reach, which blanks used to cover. A silent tally alone would not stop it while all edges are down,
