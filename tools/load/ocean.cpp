@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <netinet/ip.h>
+#include <pthread.h>
 
 #include "client/net/network.h"
 #include "load/interfaces.h"
@@ -62,6 +63,9 @@ Ocean::Ocean(const Scenario& scenario)
 
 void Ocean::start() {
   carrier_ = std::jthread([this](const std::stop_token& stop) {
+    // Each packet wakes a node, which would take this thread's core. Only root is granted this.
+    const sched_param lowest{1};
+    pthread_setschedparam(pthread_self(), SCHED_FIFO, &lowest);
     while (!stop.stop_requested()) line_.carry(regions_.round_trip / 2);
   });
 }
