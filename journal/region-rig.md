@@ -13,6 +13,16 @@ The device takes whole bursts unless packets are to be lost, which keeps TCP's s
 
 **What failed.** A phone's packets pass two devices, and vanished between them. The routes were right. Linux had already matched each packet to its socket on this machine, and forwards no such packet. `ip_early_demux` is off in the run's namespace.
 
+**The device itself was late** when an isolation ended: TCP measured 330 ms where 200 were meant, although its thread used a third of a core. Each packet wakes a node, and four cores were nearly full.
+
+| Its thread, in `regions/isolation.toml` | Packets over 50 ms late | The worst way back to live was too long by |
+|---|---|---|
+| As any other | 0, 8,063 and 315 | 0.8, 3.9 and 1.4 s |
+| With a niceness of -10 | 9,912 | 4.0 s. Each node has a session of its own, and niceness counts only within one |
+| With the lowest real-time priority (chosen) | 20 and 0 | 0.6 and 0.9 s |
+
+What is left is [the product's](regions.md#back-to-live-afterwards-open). With all rungs near 300 kbit/s it was 0.6 s too.
+
 ## Counting crossings
 
 | Option | Finding |
