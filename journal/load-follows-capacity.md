@@ -103,7 +103,7 @@ The review was model-made. Each run was made once, with thin media on four cores
 
 Edges with 100 viewers each pool nothing, and answered in 0.53 s at 50 ms and 0.61 s at 60. So pooling costs 0.9 s here and saves nothing that is short. It is a known issue, with `AmongNeighbours.ALastingLag*`.
 
-**A mixer at 0.6** keeps viewers waiting for 2.0 s and breaks `gapless` in the simulator. That is a known issue too, with `SlowThreads.LoseNoPicture*`.
+**A mixer at 0.6** keeps viewers waiting for 2.0 s and breaks `gapless` in the simulator. That was a known issue too, until [rescues](stolen-cores.md).
 
 **Handing on during timed closes lost no vote.** Every battle was timed and lasted 8 s, and a slow spell came every 10 or 12 s. All closes in the last two runs were `exact`, and no promise broke in any.
 
