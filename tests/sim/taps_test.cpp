@@ -54,5 +54,23 @@ TEST_F(Taps, AreAnsweredBeforeTheirViewerIsHandedOn) {
   cluster->run_for(3s);
 }
 
+TEST_F(Taps, ThatAreOpenWhenTheirEdgeDiesShowInTheFirstSegmentAtTheNext) {
+  BattleSpec spec = thin_battle(6);
+  spec.media.segment_ms = 250;
+  start(kSmallCluster, spec);
+  std::vector<SimViewer*> people = crowd(90);
+  std::erase_if(people, [](const SimViewer* viewer) { return viewer->client().edge() != 0; });
+  cluster->run_for(12s);
+  cluster->cut(node_id("edge0"));
+  cluster->run_for(20ms);
+  for (SimViewer* viewer : people) {
+    viewer->segments.clear();
+    viewer->switch_to({seat_focus(3), 0});
+  }
+  cluster->run_for(2s);
+  for (const SimViewer* viewer : people) EXPECT_EQ(viewer->segments.at(0).layout.focus, seat_focus(3));
+  cluster->cut(node_id("edge0"), false);
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -514,6 +514,8 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   if (!started_ && outlet_.transit().round_trip() * outlet_.transit().slow_start(segment.frame.bytes.size()) >
                        deadline::kJitter)
     due = std::max(due, joined_at_ + Beat::kMoment);
+  // A viewer who resumes repeats its open tap just behind the Join. A segment in between would cost a period.
+  if (!started_ && join_.next_index && !tap_) due = std::max(due, joined_at_ + Beat::kTick);
   if (due > now) return next_send_ = due;
   const Bytes& frame = segment.frame.bytes;
   std::string prefix = answers_before(from);
