@@ -46,3 +46,4 @@ We did not use the sign of [a jam](jams.md): TCP smooths its round trips over ei
 - **Rescuing from a mixer that is prompt and at work.** When the stage's link is the cause, every mixer waits for the same chunks. Streams scattered, and each further mixer drew the chunks over that link again. It also moved streams between mixers that were merely uneven.
 - **Counting late timers as stalls.** A mixer's own burst then made it hand on everything. Only time off the core counts now.
 - **A lag that all share** made leaders hand over, since the others' word that they were far too was late itself. So did the uneven backlog after a blackout, and the second handover that followed cost 300 ms. A member now waits a round trip, and 5 s after an outage.
+- **Leading again after 30 s.** On 64 machines, shards went back to members that were still slow and were handed on again. A member now rests for as long as it is denied its core for a tenth of the time. That share is a guess, and only the simulator has tried it.

@@ -429,6 +429,22 @@ TEST_P(ASlowMember, HandsOnItsLogsAndLeadsAgainWithinAMinute) {
   EXPECT_EQ(led_by(victim), 2);
 }
 
+TEST_P(ASlowMember, LeadsAgainOnlyOnceItHasItsCoreAndRestsLongerEachTime) {
+  const NodeId victim = members.front();
+  waits_for_core(victim, 5s);
+  cluster->run_for(5s);
+  for (const Time end = cluster->now() + 40s; cluster->now() < end; cluster->run_for(100ms))
+    cluster->sim().stall(victim, 30ms);
+  EXPECT_EQ(led_by(victim), 0);
+  cluster->run_for(40s);
+  EXPECT_EQ(led_by(victim), 2);
+  waits_for_core(victim, 5s);
+  cluster->run_for(100s);
+  EXPECT_EQ(led_by(victim), 0);
+  cluster->run_for(40s);
+  EXPECT_EQ(led_by(victim), 2);
+}
+
 TEST_P(ASlowMember, KeepsItsLogsIfAllAreAsSlow) {
   for (const NodeId member : members) waits_for_core(member, 10s);
   EXPECT_EQ(handovers_in(15s), 0);

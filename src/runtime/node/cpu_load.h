@@ -28,6 +28,8 @@ class CpuLoad {
   // It loses its core again and again, each time for long enough to make a segment late. That is a shortage
   // too, however little it has to do.
   bool stalls() const;
+  // It often waits for its core, which shows even while it has little to do.
+  bool contended() const;
   Time short_at() const { return short_at_; }
   // A limit on CPU shows only once it is reached, so a node that has just got below it may have little left.
   bool was_just_short() const;
@@ -38,6 +40,7 @@ class CpuLoad {
   // Of the busy time, what the share has taken in.
   Duration counted_{};
   double share_ = 0;
+  double denied_share_ = 0;
   // The last few, the newest first.
   std::array<Time, 3> stalled_at_{kLongAgo, kLongAgo, kLongAgo};
   bool short_ = false;

@@ -1,0 +1,28 @@
+# Taps that a fault hits
+
+## The problem
+
+With 250 ms segments, such taps are to show within 1.0 s at p99. `peak-faults.toml` at 0.002 gave 0.68 to 1.09 s in [six runs](whole-peak.md#on-one-machine-with-segments-of-250-ms).
+Its second fault, which cuts nodes off silently, meets about 380 taps, so the figure is the fourth worst of them.
+
+## Where the time goes
+
+We logged each slow tap's steps in a shorter scenario with two such cuts and nine times the taps, on three cores. For a tap made just as its edge is cut off:
+
+| Step | Seconds |
+|---|---|
+| The client bears the silence | Up to 0.55 |
+| The next edge says Ready | Either under 0.03, or 0.3 to 0.5 |
+| That edge sends a segment in the old layout first | 0.25 to 0.3 |
+| The player, which has stalled, fills its buffer | 0.3 |
+
+The first and the last make a floor of 0.85 s.
+
+**The third is gone.** The client repeats its tap just behind the Join, but the edge had answered before it read that. A resumed run now waits 10 ms for a tap. In 24 simulated cuts, the mean of the worst taps fell from 1.52 to 1.31 s.
+One real run each at scale 0.0003 gave 1.19 and 1.14 s, which shows nothing.
+
+**The second is left.** An edge withholds Ready for 0.5 s after all its segments were late, so that viewers do not move after an outage that all shared. The same fault takes a mixer and a stage leader, and at these scales an edge has few other battles.
+The simulator's times fit that. We have not confirmed it with real processes.
+
+Viewers whose edge lives take up to 1.2 s in the simulator, if their relay and their mixer are cut off together. The second relay first tries the dead mixer, and the edge then waits 0.12 to 0.18 s more before it moves.
+We did not try to shorten either wait, and did not test whether the chunks' beat adds anything.
