@@ -54,8 +54,10 @@ TEST(Fuzz, NoErrorBodyReadsAsSuccess) {
 }
 
 TEST(Fuzz, LoadRecords) {
-  load::PartRecord sample{.run = {.edge_names = {"edge0"}, .nodes = {{Role::mixer, 2}}},
-                          .incidents = {{"lost", 3}}};
+  load::PartRecord sample;
+  sample.run.edge_names = {"edge0"};
+  sample.run.nodes = {{Role::mixer, 2}};
+  sample.incidents = {{"lost", 3}};
   sample.record.battles[{}].indexes[0].copies.push_back({});
   sample.lateness.add(5us);
   fuzz({sample.pack()}, 2000, [&](const std::string& input) {
