@@ -164,7 +164,7 @@ export function checkViewers(world) {
       .sort((x, y) => x[0] - y[0]);
     for (const [i, [from]] of got.entries())
       for (const w of [1000, 3000, 10000]) {
-        const inside = got.slice(Math.max(0, i - 1), i + 200).filter(([t]) => t < from + w + 1000),
+        const inside = got.slice(Math.max(0, i - 1)).filter(([t]) => t < from + w + 1000),
           rate = Math.max(...inside.map((e) => e[1])) / 8,
           largest = Math.max(...inside.map((e) => e[2]));
         const bytes = viewer.bytes.reduce((sum, [t, size]) => (t >= from && t < from + w ? sum + size : sum), 0),
