@@ -45,6 +45,7 @@ class Path : private Socket {
   }
   // Each way takes half of that.
   void lengthen(Duration by) { one_way_ += by / 2; }
+  void go_on_with(Media media) { outlet.pacer().set_rendition(media_ = media, 3); }
   bool chained() const { return chained_; }
   void fall_behind(Duration span) { slot_ -= span; }
   Duration behind() const { return now_ - slot_; }
@@ -305,6 +306,16 @@ TEST_P(ReportingPath, ChainsKeepTheCapThroughJitterAndLossesAndOnNearPathsThroug
         << "seed " << seed;
     EXPECT_EQ(excess_of_chain(GetParam(), seed % 3 * 80ms, 250 << seed % 4, false, seed), std::nullopt)
         << "seed " << seed;
+  }
+}
+
+TEST(Transit, ABattleWithLongerSegmentsFollowsWithoutAStall) {
+  Path path(10ms, Kind::direct, kShort);
+  path.play(10s);
+  path.go_on_with({.segment_ms = 1000});
+  for (int step = 0; step < 50; ++step) {
+    path.play(100ms);
+    ASSERT_LT(path.behind(), 1s);
   }
 }
 

@@ -36,6 +36,7 @@ void Transit::sent_segment(Time now, size_t bytes, bool picture, Duration paced,
             count,
             picture,
             shape.rich()};
+  sent.period = shape.period;
   sent.asked = report_every != 0 && count % report_every == 0;
   reports_each_ = report_every == 1;
   if (pinged_ == Time()) pong_trip_ = {};
@@ -124,7 +125,7 @@ Time Transit::drained(Time before, const Sent& sent) const {
   const uint32_t end = &sent == &sent_.back() ? written_ : (&sent + 1)->end - (&sent + 1)->bytes;
   return std::max(before, sent.at + (sent.reported ? sent.delay : sent.hop_delay)) +
          Pacer::at_the_cap(sent.bytes + (end - sent.end), sent.picture ? sent.plain_bytes : plain_bytes_,
-                           period_);
+                           sent.picture ? sent.period : period_);
 }
 
 // The pacer is charged only for what was later than usual, but no delay is sure to last. So this goes by the

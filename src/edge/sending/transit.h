@@ -109,6 +109,8 @@ class Transit {
     bool asked : 1 = false;
     bool acknowledged : 1 = false;
     bool reported : 1 = false;
+    // The next battle may have another.
+    Span period{};
   };
 
   bool following() const { return open_ < sent_.size(); }
