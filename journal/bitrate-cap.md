@@ -55,3 +55,15 @@ So the second ping now waits until nothing is in flight, and a raised round trip
 Behind nginx at 900 kbit/s, the size returned to 1.2 Mbit/s in 4 of 6 runs on three busy cores, and the browser test failed in 3. A busy client's round trip was taken for 28 ms, so every delay seemed that much shorter.
 The edge then scaled up a chain's smallest picture, or one of two rungs below, and that error with it. It now also goes by the largest picture of the last 2 s. After a step down, it counts the unproven part of the round trip as delay.
 With both, the size returned in none of 6 runs. We did not time them apart.
+Later, with three copies of that test on three cores, it failed 2 of 9 times. The one whose log we read had most likely had a tap refused. That was not traced.
+
+## On phones' paths
+
+Each cell has tap to display p99 in seconds, stalls in percent, and `auto_bitrate_share`. All seven runs passed, alone on three cores. Two more, beside other work, failed with the emulator far behind.
+
+| | With an early form of the second bucket | With all rules |
+|---|---|---|
+| `phones` | | 0.79, 0.005 |
+| `policed-phones` | 0.77, 0.03, 0.99 | 0.74, 0.03, 0.98 |
+| `weak-phones` | 1.11, 0.91, 0.96 | 1.22, 0.98, 0.97 |
+| `rough-phones` | 1.07, 0.58, 0.99 | 1.21, 0.60, 0.99 |
