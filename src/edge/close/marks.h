@@ -10,8 +10,10 @@ class Marks {
  public:
   explicit Marks(Audience& audience);
 
-  // The door has ignored or refused a client.
-  void turned_away() { (node_.hearing().heard_again(node_.now()) ? turned_away_ : shut_) = node_.now(); }
+  // The door has ignored or refused a client. It counts those only some time later.
+  void turned_away() {
+    (node_.hearing().heard_again(node_.now() - 500ms) ? turned_away_ : shut_) = node_.now();
+  }
 
  private:
   // One battle's marks that said `well`.
