@@ -56,6 +56,8 @@ Behind nginx at 900 kbit/s, the size returned to 1.2 Mbit/s in 4 of 6 runs on th
 The edge then scaled up a chain's smallest picture, or one of two rungs below, and that error with it. It now also goes by the largest picture of the last 2 s. After a step down, it counts the unproven part of the round trip as delay.
 With both, the size returned in none of 6 runs. We did not time them apart.
 Later, with three copies of that test on three cores, it failed 2 of 9 times. The one whose log we read had most likely had a tap refused. That was not traced.
+Another run never stepped down. The top rung's chain can take only 750 kbit/s, which fits that link, as it did in 1 of 12 further runs. The other 11 took 1.2 to 3.1 s to step down.
+Tapping until plain segments overfill the link failed 3 of 14 runs, one on a second connection and one on bridges, so the test is unchanged. A quicker step down is left to try.
 
 ## On phones' paths
 
