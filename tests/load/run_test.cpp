@@ -269,10 +269,13 @@ class FleetRun : public LoadRun {
   }
 
   json::value rehearse(const std::string& shape, const std::string& program = DUELCAST_BINARY) {
-    return expect_promises_kept(test::shell(fmt::format(
+    return expect_promises_kept(play_in_namespaces(shape, program));
+  }
+  test::Ran play_in_namespaces(const std::string& shape, const std::string& program) const {
+    return test::shell(fmt::format(
         "unshare --net --pid --fork --kill-child --mount-proc {0}/bench/machines/play '{1}' '{2}' {3} "
         "'{2}/test.toml' --report '{2}/report.json'",
-        DUELCAST_SOURCE_DIR, program, folder_.path().string(), shape)));
+        DUELCAST_SOURCE_DIR, program, folder_.path().string(), shape));
   }
 
   std::string network_ = fmt::format("127.252.{}", getpid() % 256);
@@ -350,6 +353,23 @@ TEST_F(FleetRun, ViewersWhomTheirMachineTurnsAwayLeaveIt) {
       R"(zcat m*-out/seconds.jsonl.gz | tr , '\n' | awk -F: '/ link /{seen = 1} /client syn/{sum += $NF} )"
       R"(END {print seen ? sum + 0 : -1}')");
   EXPECT_THAT(std::stoi(dials.output), testing::AllOf(testing::Ge(0), testing::Lt(700)));
+}
+
+// Each new dial is one journey at most. Going back for the older attempt would make 4,000.
+TEST_F(FleetRun, AViewerWhoDialsTwoMachinesDoesNotGoToAndFro) {
+  if (geteuid() != 0) GTEST_SKIP() << "namespaces with links need root";
+  std::ofstream(folder_ / "test.toml") << R"(
+    duration_s = 5
+    battles = {count = 1, top_hosts = 2, timed_share = 0}
+    viewers = {count = 200, switches_per_s = 10}
+    votes = {per_s = 50}
+    event = [
+      {kind = "kill", at_s = 1, battles = [1, 1], role = "edge"},
+      {kind = "pause", at_s = 1, role = "edge", for_s = 3},
+      {kind = "pause", at_s = 1, role = "edge", for_s = 3}])";
+  SCOPED_TRACE(play_in_namespaces("--machines 5", DUELCAST_BINARY).output);
+  const json::value report = json::parse(read_whole_file(folder_ / "report.json"));
+  EXPECT_LT(report.at("incidents").at(kWelcomes).to_number<int>(), 1500);
 }
 
 TEST_F(FleetRun, AMachineThatNeverCallsIsReported) {

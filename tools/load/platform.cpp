@@ -54,6 +54,7 @@ Platform::Platform(client::Network& network, const FleetFile& fleet, const Scena
 
 void Platform::set_lost(Region region, bool lost) {
   offices_.at(region).lost = lost;
+  offices_[region].was_lost |= lost;
   for (Region each = 0; each < regions(); ++each) {
     offices_[each].viewers_api.hand_to(serving(each) == each ? nullptr : &offices_[serving(each)].viewers_api,
                                        scenario_.regions.round_trip);

@@ -53,6 +53,7 @@ class Platform {
   // As a health check would tell it. The next region then stands in for that one.
   void set_lost(Region region, bool lost);
   Region serving(Region region) const;
+  bool was_lost(Region region) const { return offices_[region].was_lost; }
 
   // Another part has seen that it exists.
   void note_created(BattleNumber battle) {
@@ -85,6 +86,7 @@ class Platform {
     // A back end's calls do not queue behind those of phones.
     Api viewers_api;
     bool lost = false;
+    bool was_lost = false;
   };
 
   // When the whole network fails, every client would leave at once. So only those who are sent away do.

@@ -120,7 +120,6 @@ class Reporter {
         failures_(std::move(evidence.failures)) {
     for (const Notice& notice : evidence.notices) {
       if (const auto* fault = std::get_if<Fault>(&notice)) faults_.push_back(*fault);
-      if (const auto* health = std::get_if<RegionHealth>(&notice)) lost_regions_.insert(health->region);
     }
     struck_ = std::ranges::any_of(
         evidence.notices, [](const Notice& notice) { return !std::holds_alternative<Start>(notice); });
@@ -253,10 +252,8 @@ class Reporter {
             {"vote_ack", to_json(timings.vote_ack)}, {"final", to_json(timings.final_on_screen)}};
   }
 
-  // The viewers of a region that was lost have no way but straight across, so it is left out.
   json::object add_crossings(double limit) {
     std::map<Entry, uint64_t>& watched = all_.watched_abroad;
-    std::erase_if(watched, [this](const auto& entry) { return lost_regions_.contains(entry.first.first); });
     uint64_t straight = 0;
     for (const auto& [entry, times] : watched) straight += times;
     uint64_t crossings = straight;
@@ -455,7 +452,6 @@ class Reporter {
   std::vector<Fault> faults_;
   // Whether any fault was carried out, a blackout or a lag included.
   bool struck_ = false;
-  std::set<Region> lost_regions_;
   check::Findings findings_;
   RegionalTaps regional_;
   json::array where_;

@@ -57,7 +57,7 @@ bool ScriptedViewer::can_travel() const {
 }
 
 void ScriptedViewer::connect(client::Slot slot, client::EdgeNumber edge) {
-  if (journey_ || !can_travel() || !pool_.book(weak_from_this(), edge))
+  if (unpacking_ || journey_ || !can_travel() || !pool_.book(weak_from_this(), edge))
     return transport().connect(slot, edge);
   journey_ = {slot, edge};
 }
@@ -81,7 +81,9 @@ void ScriptedViewer::carry(client::Luggage& luggage) {
   luggage(random_, wish_, move_on_at_, widen_at_, battle_, layout_, state_, served_, index_, had_picture_,
           held_, tapped_, lost_, has_link, witness_);
   if (has_link) luggage(link());
+  unpacking_ = luggage.unpacks();
   luggage(viewer_);
+  unpacking_ = false;
   // It counts as seated where it began.
   if (!luggage.unpacks() && !served_ && !is_guest_) ++pool_.served_;
   if (!luggage.unpacks()) return;
@@ -274,9 +276,12 @@ void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
 }
 
 void ScriptedViewer::note_watched_abroad(const client::Arrival& segment) {
+  const bool straight = context_.platform.region_of(viewer_.edge()) != region_;
+  // The loss of its region has left it no other way.
+  if (straight && context_.platform.was_lost(region_)) return;
   const Rendition rendition{viewer_.battle(), segment.chained ? segment.layout.chain() : segment.layout};
   context_.record.watched_abroad[{region_, delivery::Crossings::key_of(rendition, segment.index)}] +=
-      context_.platform.region_of(viewer_.edge()) == region_ ? 0 : 1;
+      straight ? 1 : 0;
 }
 
 void ScriptedViewer::receive_from(Time now, std::optional<Outlet> outlet, bool chained) {

@@ -115,6 +115,8 @@ class ScriptedViewer final : public client::ViewerListener,
   std::optional<std::pair<uint16_t, uint64_t>> lost_;
   Action arrival_;
   bool is_guest_ = false;
+  // An older attempt that it has brought must not send it back.
+  bool unpacking_ = false;
   std::optional<std::pair<client::Slot, client::EdgeNumber>> journey_;
 };
 
