@@ -40,6 +40,9 @@ At full bitrates, a VM's link slowed down while all its loops were idle, so noth
 Twelve such runs had 7,804 bridges, and 131 once an edge shed for as long as its ways to two thirds of its neighbours were slow. In the run that we looked at, it shed four fifths of its viewers, far more than it had to.
 We did not use the sign of [a jam](jams.md): TCP smooths its round trips over eight packets, and these links carry a few each second.
 
+A model-made review then played lags of 45 to 150 ms each way between all nodes. On real processes, three of four healthy edges handed on 327 of 600 viewers, and in the simulator edges shed in 8 of 15 cases.
+The other edge's word that its ways were quick could be a second old, or rest on a round trip just under the limit. It now times its way to a third machine first, and says nothing for 3 s after several ways were slow. None of the 15 sheds.
+
 ## What went wrong
 
 - **Shunning a slow node for 30 s.** After a hiccup some subscribers stayed away and others did not, so renditions were mixed twice, and `Hiccups.Heal` failed. It is 4 s now, and four times longer with each repeat.

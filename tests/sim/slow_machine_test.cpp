@@ -160,5 +160,30 @@ TEST_P(StolenCores, CostNoPictureThoughTheLinkSuddenlyCarriesAThirdOfItsTraffic)
 INSTANTIATE_TEST_SUITE_P(SegmentMs, StolenCores, testing::Values(250, 500),
                          testing::PrintToStringParamName());
 
+// Edges notice its start and its end one after another. At the shortest lag, only some ways count as slow.
+TEST(LagForAll, PassesForNoMachinesFullLink) {
+  constexpr size_t kEdges = 6;
+  for (const size_t machines : {0, 3}) {
+    Cluster cluster(Shape{.edges = kEdges,
+                          .relays = 3,
+                          .mixers = 3,
+                          .stage_cells = 1,
+                          .tally_cells = 1,
+                          .cell_size = 3,
+                          .machines = machines});
+    const BattleId battle = cluster.create();
+    for (size_t i = 0; i < 20 * kEdges; ++i) cluster.add_viewer(i % kEdges).join(battle, {});
+    for (const Duration lag : {45ms, 60ms, 100ms, 150ms}) {
+      cluster.run_for(14330ms);
+      cluster.lag(lag);
+      for (int i = 0; i < 200; ++i, cluster.run_for(30ms))
+        cluster.sim().network().lag = cluster.sim().between(lag, lag + 9ms);
+      cluster.lag(0us);
+    }
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.total(Role::edge, "viewers_shed_total"), 0) << machines;
+  }
+}
+
 }  // namespace
 }  // namespace duelcast::test

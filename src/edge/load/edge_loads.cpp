@@ -21,6 +21,8 @@ constexpr double kLighterBy = 0.2;
 // A rise by so much is posted early, once it may leave the edge with no room.
 constexpr double kRise = 0.15;
 constexpr Duration kLeastPostGap = 100ms;
+// After a lag that all have shared, every edge has timed its ways anew by then.
+constexpr Duration kLagKept = 3 * kPostEvery;
 
 struct PostLoad {
   static constexpr uint16_t kType = 500 | kNotice;
@@ -30,12 +32,25 @@ struct PostLoad {
   bool firm = false;
   // The sender has of late missed the receiver.
   bool missed = false;
-  // Its ways are quick, but perhaps for that to the receiver.
-  bool prompt = false;
 };
 
 struct Knock {
   static constexpr uint16_t kType = 501;
+};
+
+struct TimeWay {
+  static constexpr uint16_t kType = 504 | kNotice;
+  int64_t sent_us = 0;
+};
+
+struct WayTimed {
+  static constexpr uint16_t kType = 505 | kReply;
+  int64_t sent_us = 0;
+};
+
+// The sender's only slow way is that to the receiver's machine, and another has just proved quick.
+struct Blame {
+  static constexpr uint16_t kType = 506 | kNotice;
 };
 
 }  // namespace
@@ -50,8 +65,11 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
     // own.
     const bool stalls = !post.missed && node_.hearing().returns_of(node_.now(), from) > 1;
     firm_[from] = post.permille && post.firm && !stalls ? node_.now() : kLongAgo;
-    judge_link(from, post.prompt && post.firm);
+    judge_link(from, /*blamed=*/false);
   });
+  node.on<TimeWay>([this](NodeId from, TimeWay way) { node_.send(from, WayTimed{way.sent_us}); });
+  node.on<WayTimed>([this](NodeId, WayTimed way) { blame(node_.now() - Time(Duration(way.sent_us))); });
+  node.on<Blame>([this](NodeId from, Blame) { judge_link(from, /*blamed=*/true); });
   node.on<ClockRead>([this](NodeId from, ClockRead read) { take_clock(from, read.wall_ms); });
   node.on<Knock>([](NodeId, Knock) {});
   EdgeLoads::on_fleet_change();
@@ -202,14 +220,39 @@ std::set<MachineNumber> EdgeLoads::slow_machines() const {
   return slow;
 }
 
+// What is known of the other ways is up to a second old, so the first to turn slow proves nothing.
+void EdgeLoads::time_another_way() {
+  const std::set<MachineNumber> slow = slow_machines();
+  if (slow.size() > 1) lagged_at_ = node_.now();
+  if (slow.size() != 1) return;
+  const Homes& homes = node_.fleet().homes();
+  const auto other = std::ranges::find_if(peers_, [&](NodeId peer) {
+    return node_.healthy(peer) && !node_.hearing().is_abroad(peer) &&
+           !slow.contains(homes.machine_of(peer)) && homes.machine_of(peer) != homes.machine_of(node_.id());
+  });
+  if (other != peers_.end()) node_.send(*other, TimeWay{node_.now().time_since_epoch().count()});
+}
+
+// A way that is nearly slow may differ from a slow one only by chance.
+void EdgeLoads::blame(Duration another_way) {
+  const Time now = node_.now();
+  const std::set<MachineNumber> slow = slow_machines();
+  if (slow.size() > 1 || Hearing::slowness(2 * another_way) > 0us) lagged_at_ = now;
+  if (now < lagged_at_ + kLagKept || node_.hearing().footing(now) != Hearing::Footing::firm) return;
+  for (const NodeId peer : peers_) {
+    if (slow.contains(node_.fleet().homes().machine_of(peer)) && node_.healthy(peer))
+      node_.send(peer, Blame{});
+  }
+}
+
 // When all links are full, as after an outage, moves would only add to that. So it takes the word of another
 // machine, given after the trouble here began.
-void EdgeLoads::judge_link(NodeId poster, bool prompt) {
+void EdgeLoads::judge_link(NodeId poster, bool blamed) {
   const Time now = node_.now();
   const size_t slow = slow_machines().size();
   slow_since_ = slow > 1 && 3 * slow >= 2 * neighbours_ ? std::min(slow_since_, now) : kNever;
   const Duration way = node_.hearing().slowness_of(now, poster);
-  const bool proven = prompt && way > 0us && slow_since_ <= now - way / 2 - deadline::kLateUpstream &&
+  const bool proven = blamed && way > 0us && slow_since_ <= now - way / 2 - deadline::kLateUpstream &&
                       node_.hearing().footing(now) == Hearing::Footing::firm;
   if (choked_ ? slow_since_ != kNever : !proven) return;
   choked_ = !choked_;
@@ -229,12 +272,11 @@ void EdgeLoads::post() {
   const double load = posts_[node_.id()] = own_();
   PostLoad post{.wall_ms = node_.world().wall_ms(), .firm = footing == Hearing::Footing::firm};
   if (std::isfinite(load)) post.permille = static_cast<uint16_t>(std::min(load, 60.0) * 1000);
-  const std::set<MachineNumber> slow = slow_machines();
   for (const NodeId peer : peers_) {
-    post.prompt = slow.size() == slow.count(node_.fleet().homes().machine_of(peer));
     post.missed = node_.hearing().returns_of(node_.now(), peer) > 0;
     if (node_.healthy(peer)) node_.send(peer, post);
   }
+  time_another_way();
   ask_clocks();
 }
 

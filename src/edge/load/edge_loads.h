@@ -56,7 +56,9 @@ class EdgeLoads : public Part {
  private:
   void post();
   std::set<MachineNumber> slow_machines() const;
-  void judge_link(NodeId poster, bool prompt);
+  void time_another_way();
+  void blame(Duration another_way);
+  void judge_link(NodeId poster, bool blamed);
   void take_clock(NodeId from, WallMs wall_ms);
   void ask_clocks();
 
@@ -71,6 +73,8 @@ class EdgeLoads : public Part {
   // When each last posted, if it then was open, its links held and it did not stall.
   absl::btree_map<NodeId, Time> firm_;
   bool worse_off_ = false;
+  // When more than one of its ways was last slow.
+  Time lagged_at_ = kLongAgo;
   Time slow_since_ = kNever;
   bool choked_ = false;
   size_t neighbours_ = 0;
