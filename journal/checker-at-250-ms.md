@@ -10,10 +10,11 @@ A model that wrote none of the product extended [the checker](../tests/checker/R
 
 A wrong guess: the third first showed while two runs shared the cores, and was put down to that. Alone it came back in three runs of three. Grouping the stalls by the battle before them gave the cause.
 
-Five breaks were the checker's own:
+Six breaks were the checker's own:
 
 - A read has the points of its newest cut, so just after overtime begins it need not show the tie.
 - A banned viewer cannot learn whether its unanswered votes counted. That misled the check of the final, and that of answers' times.
+- A close may be over 65 s late while its own region is down.
 - A stored result has its battle's first tag again.
 - The bitrate's window looked at only 200 segments for the highest rung, and bridges used those up.
 
