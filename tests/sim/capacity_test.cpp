@@ -445,6 +445,18 @@ TEST_P(ASlowMember, LeadsAgainOnlyOnceItHasItsCoreAndRestsLongerEachTime) {
   EXPECT_EQ(led_by(victim), 2);
 }
 
+TEST_P(ASlowMember, HandsOnItsLogsThoughTheMembersAreFarApart) {
+  const NodeId victim = members.front();
+  keep_voting(1s);
+  cluster->lag(20ms);
+  EXPECT_EQ(handovers_in(3s), 0);
+  ASSERT_EQ(led_by(victim), 2);
+  waits_for_core(victim, 5s);
+  keep_voting(5s);
+  EXPECT_EQ(led_by(victim), 0);
+  cluster->lag(0ms);
+}
+
 TEST_P(ASlowMember, KeepsItsLogsIfAllAreAsSlow) {
   for (const NodeId member : members) waits_for_core(member, 10s);
   EXPECT_EQ(handovers_in(15s), 0);
