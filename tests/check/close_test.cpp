@@ -352,6 +352,32 @@ TEST_F(TimedClose, AFullDoorIsASpellOnlyAfterZeroAndALoss) {
   EXPECT_EQ(excess(), 14s);
 }
 
+TEST_F(TimedClose, AFullDoorIsNoSpellAfterAFaultOfTheTally) {
+  close_late_by(30s);
+  for (const Kind kind : {Kind::lanes, Kind::tally, Kind::spell}) add(kind, zero_ - 2s, 1s);
+  const Duration before = excess();
+  recorder_.turn_away(zero_ + 1s);
+  EXPECT_EQ(excess(), before);
+}
+
+TEST_F(TimedClose, AFullDoorIsASpellAfterTheLossOfTheStagesLeader) {
+  close_late_by(30s);
+  add(Kind::no_stage_leader, zero_ - 2s, 1s);
+  EXPECT_EQ(excess(), 26s);
+  recorder_.turn_away(zero_ + 1s);
+  EXPECT_EQ(excess(), 21s);
+}
+
+TEST_F(TimedClose, AFullDoorsMinuteCountsFromTheLossAndNotFromTheReturn) {
+  close_late_by(20s);
+  recorder_.turn_away(zero_ + 1s);
+  const WallMs zero = recorder_.wall(zero_);
+  recorder_.record().faults.push_back({Kind::watcher, zero - 61'000, zero - 2000});
+  EXPECT_EQ(excess(), 19s);
+  recorder_.record().faults.back().from = zero - 58'000;
+  EXPECT_EQ(excess(), 14s);
+}
+
 TEST_F(TimedClose, AnIgnoredDialIsAFullDoorOnlyAtAWorkingEdgeOfTheBattle) {
   recorder_.use_edge(kBattle, 7, zero_ - 3s);
   recorder_.use_edge(kBattle, 8, zero_ - 3s);

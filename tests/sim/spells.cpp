@@ -62,6 +62,7 @@ void Spells::extend(CellNumber cell, LogNumber log, bool stage) {
   check::Fault& spell = record.faults[open->second];
   spell.until = now + check::to_ms(kSpellStep);
   if (!stage) return;
+  spell.kind = check::Fault::Kind::no_stage_leader;
   spell.battles = {.all = false};
   for (const auto& [id, battle] : record.battles) {
     if (id.shard.cell == cell && id.shard.log == log) spell.battles.nonces.push_back(id.nonce);

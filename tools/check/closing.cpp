@@ -28,6 +28,12 @@ constexpr WallMs kLongestMoveMs = 3500;
 // A working edge has read a vote this long, and a round trip, after it was sent.
 constexpr WallMs kSurelyReadMs = 1000;
 
+// A blackout of only some battles stands for the loss of a zone, whose nodes have faults of their own.
+bool takes_stage_leader(const Fault& fault) {
+  return fault.kind == Fault::Kind::no_stage_leader || fault.kind == Fault::Kind::no_stage ||
+         (fault.kind == Fault::Kind::blackout && fault.battles.all);
+}
+
 }  // namespace
 
 Closing::Closing(const BattleId& id, const Record& record)
@@ -104,10 +110,9 @@ void Closing::find_spells(const Spans& turned_away) {
       add_spell(std::max(fault.from + kBeforeZeroMs, zero_) - kBeforeZeroMs,
                 std::min(fault.until, fault.from + kLostWatcherMs));
     }
-    if (!watcher && !stops) continue;
-    const WallMs troubled_until = (fault.until == kStillOpen ? fault.from : fault.until) + kAfterLossMs;
+    if (!watcher && !(stops && takes_stage_leader(fault))) continue;
     for (const auto& [from, until] : turned_away.ends) {
-      add_spell(std::max({from, zero_, fault.from}), std::min(until, troubled_until));
+      add_spell(std::max({from, zero_, fault.from}), std::min(until, fault.from + kAfterLossMs));
     }
   }
 }

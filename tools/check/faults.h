@@ -79,12 +79,14 @@ struct Fault {
     parted,
     // The rest are no outages. Every packet between machines is delayed.
     lag,
-    // These three count only for the close. A stage shard or a lane has no leader.
+    // These four count only for the close. A stage shard or a lane has no leader.
     spell,
     // A stage cell has no majority.
     no_stage,
     // A relay that watched these battles has failed.
     watcher,
+    // A spell in which it is these battles' stage shard that has no leader.
+    no_stage_leader,
     // Nodes fail, or cannot reach others, and every cell keeps its majority.
     minority,
     // Nodes are short of CPU. They have not failed.
@@ -102,7 +104,8 @@ struct Fault {
   bool is_outage() const { return kind < Kind::lag; }
   bool only_for_close() const { return kind > Kind::lag && kind < Kind::minority; }
   bool stops_voting() const {
-    return kind == Kind::spell || kind == Kind::no_stage || (is_outage() && kind != Kind::picture);
+    return kind == Kind::spell || kind == Kind::no_stage || kind == Kind::no_stage_leader ||
+           (is_outage() && kind != Kind::picture);
   }
   // Whether it, or the 5 s after it, overlaps the span.
   bool overlaps(WallMs first, WallMs last) const {

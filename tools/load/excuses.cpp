@@ -175,6 +175,9 @@ void add_faults(const std::vector<Notice>& notices, WallMs start_ms,
         std::min(until(check::kStillOpen), from + check::to_ms(check::kMinorityInterrupts));
     record.faults.push_back(
         {FaultKind::spell, from, led_again, shards_of(fault->led, fault->at, plan, nonces, record)});
+    if (fault->staged.empty()) continue;
+    record.faults.push_back({FaultKind::no_stage_leader, from, led_again,
+                             shards_of(fault->staged, fault->at, plan, nonces, record)});
   }
 }
 

@@ -43,6 +43,11 @@ std::vector<Rank> ranks_led(const FleetFile& fleet, const std::vector<std::strin
   return {ranks.begin(), ranks.end()};
 }
 
+std::vector<std::string> those_with(Role role, const FleetFile& fleet, std::vector<std::string> names) {
+  std::erase_if(names, [&](const std::string& name) { return fleet.node(name).member.role != role; });
+  return names;
+}
+
 // The loss of a zone is judged as a short blackout of the battles that any of its nodes serve.
 OutageChange blackout_from(const Fault& fault, const Loads& loads) {
   std::set<Rank> ranks;
@@ -191,10 +196,8 @@ void Faults::strike(const std::vector<const Event*>& events, const Loads& loads)
     if (!keeps_its_role(*event)) lost_.insert(names.begin(), names.end());
     Fault fault{began, names, ranks_served(fleet_, names, loads)};
     fault.led = ranks_led(fleet_, names, loads);
-    std::vector<std::string> relays = names;
-    std::erase_if(relays,
-                  [&](const std::string& name) { return fleet_.node(name).member.role != Role::relay; });
-    fault.watched = ranks_served(fleet_, relays, loads);
+    fault.staged = ranks_led(fleet_, those_with(Role::stage, fleet_, names), loads);
+    fault.watched = ranks_served(fleet_, those_with(Role::relay, fleet_, names), loads);
     if (event->kind != Kind::kill) {
       fault.until = event->at + event->outage;
       mends[*fault.until].push_back({event, names});

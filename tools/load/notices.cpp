@@ -37,6 +37,7 @@ json::object to_json(const Fault& fault) {
   json::object line{{"at_s", to_seconds(fault.at)}, {"failed", json::value_from(fault.nodes)}};
   if (fault.until) line["until_s"] = to_seconds(*fault.until);
   if (!fault.led.empty()) line["led"] = json::value_from(fault.led);
+  if (!fault.staged.empty()) line["staged"] = json::value_from(fault.staged);
   if (!fault.watched.empty()) line["watched"] = json::value_from(fault.watched);
   if (fault.slow) line["slow"] = true;
   put_battles(fault, line);
@@ -65,6 +66,7 @@ Notice from_json(const json::object& line) {
     Fault fault{at, json::value_to<std::vector<std::string>>(line.at("failed"))};
     if (line.contains("until_s")) fault.until = from_seconds(line.at("until_s").to_number<double>());
     if (line.contains("led")) fault.led = json::value_to<std::vector<Rank>>(line.at("led"));
+    if (line.contains("staged")) fault.staged = json::value_to<std::vector<Rank>>(line.at("staged"));
     if (line.contains("watched")) fault.watched = json::value_to<std::vector<Rank>>(line.at("watched"));
     fault.slow = line.contains("slow");
     return with_battles(fault, line);

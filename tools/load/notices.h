@@ -32,6 +32,8 @@ struct Fault {
   bool slow = false;
   // They can touch only the viewers and battles of this one.
   std::optional<Region> region{};
+  // Of `led`, the ranks whose stage shard it was.
+  std::vector<Rank> staged{};
 };
 
 struct OutageChange {
