@@ -65,12 +65,13 @@ TEST(Snapshots, AMemberLeadsNothingWhileItRestoresALargeOne) {
   Rig rig({.logs = 3});
   const NodeId leader = rig.leader(0);
   const NodeId late = rig.leader(1);
-  rig.recorder(leader).ballast = Bytes(std::string(40 * kMiB, 'b'));
+  rig.recorder(leader).ballast = Bytes(std::string(80 * kMiB, 'b'));
   rig.sim.crash(late);
   fill(rig, 100, 100'000);
 
   // The transfer outlasts the time after which a member that has returned gets its logs back.
-  rig.sim.latency = [&](NodeId from, NodeId) { return from == late ? 100ms : 1ms; };
+  // One that is much further away would get none at all.
+  rig.sim.latency = [&](NodeId from, NodeId) { return from == late ? 50ms : 1ms; };
   rig.sim.work_time = [&](NodeId id, Workers kind) { return id == late && kind == Workers::bulk ? 3s : 1ms; };
   rig.start(late);
   ASSERT_TRUE(rig.sim.run_until([&] { return !rig.recorder(late).ballast.empty(); }));
