@@ -40,3 +40,17 @@ The web player cuts the tapped layout from the playing picture. Two first versio
 
 - The video's clock can be several frames from its picture, so the new layout was cut up as the old one for a moment. Pixels and layout now come from one `VideoFrame`.
 - Without a GPU, Chromium converts the whole frame for each part that is drawn of it. That took 0.11 s from the touch at worst, and stalled the video: taps showed after up to 1.8 s. With one copy a frame, it is 0.076 and 0.57 s.
+
+## A rise that is not explained
+
+On thin `peak.toml` at 0.01, camera to screen rose from 1.03 to 1.05 s to 1.08 to 1.12 s by cc6013fc. The later runs shared the machine with a full-media run, on other cores.
+
+- The first guess was the first chunk's margin of 100 ms. It is wrong: only ingest nodes, the demo and the host's page have that, and the generator's hosts do not.
+- The second was `Transit::apart_at`, a new wait before each picture. The program ran with and without it at once, at 0.0005 on four cores that CI shared:
+
+| | p99, s |
+|---|---|
+| With | 1.139, 1.057, 1.032, 1.024. In the second, the generator fell behind |
+| Without | 1.065, 1.032, 1.122, 1.036 |
+
+Each won twice, and one program's runs differ by more than the rise. So it may be noise. Runs of both commits in turn on a quiet machine would tell.
