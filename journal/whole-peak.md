@@ -169,3 +169,9 @@ Over nine in ten of those bridges came after 59 s. That was the rig's doing: vie
 
 8fee1c5e played the TLS run on 16 machines a third time, for 5 core-hours. It failed on joins of 7.5 s, five bridges in the setup and `bitrate` once, the last two on a machine whose link carried 1.8 to 2.6 Gbit/s.
 So we had been wrong to blame full edges for the joins. They were those of the parts whose four nearest edges were cut off: their question for the next battle went round those four for the whole 8 s.
+
+A review found that a traveller with an attempt open at each of two machines went to and fro, so the counts of travellers above may be too high.
+
+## A question for 256 machines
+
+6. What fails only at the whole peak? No smaller fleet has the top battle's finale on top of 40,000 other battles, 1,000 parts that travel to each other, or 2,000 nodes in one fleet file.
