@@ -146,6 +146,7 @@ TEST_F(Door, AViewerThatResumesBehindTheLastSegmentLearnsOfTheNextBattle) {
   join.next_index = ok("GET", battle).at("newest_index").as_int64() + 1;
   Peer viewer = open_socket("/v1/watch", token({id_of(battle)}));
   viewer.send(client_frame(protocol::encode(join)));
+  EXPECT_GT(next<protocol::Terms>(viewer).silence_ms, 0);
   EXPECT_EQ(next<protocol::Joined>(viewer).request, 1);
   const auto ended = next<protocol::RunEnded>(viewer);
   EXPECT_EQ(ended.code, Code::ended);

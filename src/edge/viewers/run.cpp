@@ -140,8 +140,14 @@ Code Run::admit(Layout layout) const {
 void Run::end_in(Layout layout, Code code) {
   if (code == Code::ended && next_ && battle().newest) {
     if (*next_ <= *battle().newest) return end(Code::out_of_window);
-    if (*next_ == *battle().newest + 1 && !std::exchange(started_, true))
+    if (*next_ == *battle().newest + 1 && !std::exchange(started_, true)) {
+      const protocol::Terms terms =
+          terms_for(audience_.node().now(), outlet_.transit(), outlet_.steering(), media().segment(),
+                    media().segment_budget(layout.rung()), false, false);
+      outlet_.queue(terms);
+      outlet_.stated(terms);
       outlet_.queue(protocol::Joined{join_.request, layout, media()});
+    }
   }
   end(code);
 }
