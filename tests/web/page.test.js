@@ -294,16 +294,19 @@ test("a viewer who has been away for longer than the cuts are kept is not told t
     const server = socket.connectToServer();
     viewerSide = socket;
     server.onMessage((message) => holds || socket.send(message));
-    socket.onMessage((message) => (holds && message[0] === JOIN ? joinedAgain() : server.send(message)));
+    socket.onMessage((message) =>
+      holds && message[0] === JOIN ? joinedAgain(() => server.send(message)) : server.send(message),
+    );
   });
   const id = await cluster.create(["Ana", "Bo"], LIGHT);
   await open(id);
   holds = true;
   viewerSide.send(Buffer.from([RUN_ENDED, OUT_OF_WINDOW, 0]));
-  await rejoin;
+  const passOnJoin = await rejoin;
   await page.evaluate(() => new Promise(requestAnimationFrame));
   assert.notEqual(await page.textContent("#status"), "Time is up");
   holds = false;
+  passOnJoin();
   await sees(/\d:\d\d left/);
   await cluster.call("POST", `battles/${id}/take-down`);
 });
