@@ -17,6 +17,8 @@ constexpr Duration kHelloLimit = 5s;
 constexpr Duration kAbandonLimit = 15s;
 // The first machine may take this long over a step of its own.
 constexpr Duration kLongestStep = 60s;
+// For the slowest machines, once the others have answered.
+constexpr Duration kStragglersWait = 500ms;
 constexpr size_t kErrorsShown = 5;
 
 // A machine's name, and a digest of all that the machines must agree on.
@@ -73,6 +75,36 @@ std::vector<Answer> Crew::ask(const Order& order, const std::vector<std::string>
   return std::move(round.answers);
 }
 
+std::vector<Answer> Crew::ask_in_time(const Order& order) {
+  const auto spared = std::ssize(members_) / 10;
+  if (spared == 0) return ask(order);
+  const std::string message = wire::encode(order);
+  for (auto& [name, member] : members_) {
+    member.line.send(message);
+    ++member.answers_due;
+  }
+  Round round;
+  take(site_.obey(order), round);
+  const auto owing = [this](int least) {
+    return std::ranges::count_if(members_,
+                                 [least](const auto& entry) { return entry.second.answers_due >= least; });
+  };
+  // One that was behind already is not waited for again.
+  for (Time deadline = steady_now() + site_.options().patience(); steady_now() < deadline; site_.idle(2ms)) {
+    for (auto& [name, member] : members_) {
+      while (const auto answer = member.line.receive_if_whole()) take(member, *answer, round);
+    }
+    if (owing(1) <= spared)
+      deadline = std::min(deadline, steady_now() + (owing(1) > owing(2) ? kStragglersWait : 0s));
+  }
+  for (const auto& [name, member] : members_) {
+    if (member.answers_due == 1) spdlog::warn("{} is slow to answer, and the run goes on", name);
+  }
+  if (owing(1) > spared) round.errors.push_back(fmt::format("{} machines have left the run", owing(1)));
+  if (!round.errors.empty()) throw std::runtime_error(in_short(round.errors));
+  return std::move(round.answers);
+}
+
 std::vector<std::string> Crew::abandon() {
   Round round = go_round(order::Abandon{}, {}, std::min(kAbandonLimit, site_.options().patience()));
   for (Answer& answer : round.answers) std::ranges::move(answer.failures, std::back_inserter(round.errors));
@@ -103,10 +135,15 @@ Crew::Round Crew::go_round(const Order& order, const std::set<std::string>& mach
   take(site_.obey(order), round);
   const Time deadline = steady_now() + patience;
   with_each([&](Member& member) {
-    for (; member.answers_due > 0; --member.answers_due)
-      take(wire::decode<Answer>(std::string_view(member.line.receive(deadline - steady_now()))), round);
+    while (member.answers_due > 0) take(member, member.line.receive(deadline - steady_now()), round);
   });
   return round;
+}
+
+// Only the errors of earlier orders still matter.
+void Crew::take(Member& member, std::string_view answer, Round& round) {
+  take(wire::decode<Answer>(answer), round);
+  if (--member.answers_due > 0) round.answers.pop_back();
 }
 
 void Crew::take(Answer answer, Round& round) {

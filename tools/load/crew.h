@@ -15,6 +15,9 @@ class Crew {
   // Has all machines carry it out at once, or only those of these nodes. Throws if one cannot. A machine that
   // does not answer in time has left the run for good.
   std::vector<Answer> ask(const Order& order, const std::vector<std::string>& nodes = {});
+  // The same for all machines while the run plays. It leaves the slowest tenth behind if it must, so that one
+  // sick machine delays no fault. They still carry the order out, but their answers are missing.
+  std::vector<Answer> ask_in_time(const Order& order);
   // Ends a run that has broken down, on the machines that are left. Gives what they know to have failed.
   std::vector<std::string> abandon();
 
@@ -24,7 +27,7 @@ class Crew {
  private:
   struct Member {
     ControlLine line;
-    // More than one after an order that was interrupted.
+    // More than one after an order that was interrupted, or that it was too slow for.
     int answers_due = 0;
   };
   struct Round {
@@ -35,6 +38,7 @@ class Crew {
   // With no `machines`, all are asked.
   Round go_round(const Order& order, const std::set<std::string>& machines, Duration patience);
   void take(Answer answer, Round& round);
+  void take(Member& member, std::string_view answer, Round& round);
 
   Site& site_;
   boost::asio::io_context io_;

@@ -164,7 +164,8 @@ Loads Faults::survey(const std::vector<const Event*>& events, std::vector<std::s
                              .at_ms = static_cast<uint64_t>(std::max(clock_(), Duration::zero()) / 1ms),
                              .nodes = std::move(nodes)};
   Loads loads;
-  for (Answer& answer : crew_.ask(survey, survey.nodes)) loads.merge(answer.loads);
+  for (Answer& answer : survey.nodes.empty() ? crew_.ask_in_time(survey) : crew_.ask(survey, survey.nodes))
+    loads.merge(answer.loads);
   return loads;
 }
 
@@ -330,12 +331,12 @@ std::vector<Cut> Faults::all_cuts() const {
 void Faults::order_change(order::Change change) {
   change.failed.assign(failed_.begin(), failed_.end());
   change.cuts = all_cuts();
-  crew_.ask(change);
+  crew_.ask_in_time(change);
 }
 
 void Faults::announce(const Notice& notice) {
   notices_.push_back(notice);
-  crew_.ask(order::Tell{line_of(notice)});
+  crew_.ask_in_time(order::Tell{line_of(notice)});
 }
 
 void Faults::announce_briefly(OutageChange outage, Duration longest, const Fault& cause) {

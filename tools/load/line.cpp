@@ -56,6 +56,19 @@ std::string ControlLine::receive(Duration limit, uint32_t most_bytes) {
   return std::exchange(incoming_, {}).substr(sizeof size);
 }
 
+std::optional<std::string> ControlLine::receive_if_whole() {
+  const auto wanted = [this] {
+    return sizeof(uint32_t) +
+           (have_ < sizeof(uint32_t) ? 0 : wire::decode<uint32_t>(std::string_view(incoming_)));
+  };
+  for (pollfd input{socket_.native_handle(), POLLIN}; have_ < wanted();) {
+    if (poll(&input, 1, 0) <= 0) return std::nullopt;
+    incoming_.resize(wanted());
+    have_ += socket_.read_some(boost::asio::buffer(incoming_) + have_);
+  }
+  return receive(Duration::zero());
+}
+
 void ControlLine::read(size_t bytes, Duration limit) {
   incoming_.resize(std::max(incoming_.size(), bytes));
   for (auto heard = std::chrono::steady_clock::now(); have_ < bytes;) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/asio/ip/tcp.hpp>
+#include <optional>
 
 #include "base/time.h"
 
@@ -18,6 +19,8 @@ class ControlLine {
   // The limit is for the message's first byte. After `idle` has thrown, a later call goes on with the
   // message.
   std::string receive(Duration limit, uint32_t most_bytes = UINT32_MAX);
+  // Does not wait.
+  std::optional<std::string> receive_if_whole();
 
  private:
   void read(size_t bytes, Duration limit);

@@ -173,7 +173,7 @@ class Conductor {
       faults_.advance([this] { return elapsed(); });
       const Duration next = std::min(faults_.next_due(), until);
       if (elapsed() >= next_look && elapsed() + kLookEvery < next) {
-        look();
+        crew_.ask_in_time(order::Look{});
         next_look = elapsed() + kLookEvery;
       }
       site_.idle(std::min(next - elapsed(), kRest));
