@@ -57,7 +57,21 @@ The edge then scaled up a chain's smallest picture, or one of two rungs below, a
 With both, the size returned in none of 6 runs. We did not time them apart.
 Later, with three copies of that test on three cores, it failed 2 of 9 times. The one whose log we read had most likely had a tap refused. That was not traced.
 Another run never stepped down. The top rung's chain can take only 750 kbit/s, which fits that link, as it did in 1 of 12 further runs. The other 11 took 1.2 to 3.1 s to step down.
-Tapping until plain segments overfill the link failed 3 of 14 runs, one on a second connection and one on bridges, so the test is unchanged. A quicker step down is left to try.
+Tapping until plain segments overfill the link failed 3 of 14 runs, one on a second connection and one on bridges. A quicker step down is left to try.
+
+We then logged every message, with three copies on three cores beside a full CI run, whose load varied. There were three causes:
+
+- The top rung's chain fitted the link. The test now measures that over 16 pictures, and only then dips the link to 600 kbit/s until the step down.
+- Taps in full colour noise took a mixer's thread 0.4 to 0.55 cores, and it waited as long again for a core. The refused taps came with bridges, so we take them for a starved mixer. Grey noise of 96 levels fills plain segments too, and takes 0.05 to 0.07 cores. With 40 levels the step down took 19 s at 700 kbit/s, and 16 levels fill nothing. We did not trace why full noise costs so much.
+- Just after the link narrows, a gap often outlasts the terms' 550 ms, so the client dials a second connection, as the protocol says. Playwright seldom reported it. Such a dial is now allowed until the step down, but only one connection may ever be used.
+
+| Test | Failed |
+|---|---|
+| As it was | 3 of 14 |
+| With a dip to 700 kbit/s alone, under the heaviest load | 8 of 21 |
+| With all three changes | 0 of 36 |
+
+With the edge's two rules above taken out, the size went back up in 4 of 9 runs of the new test and 2 of 8 of the old. Each failed once for that.
 
 ## On phones' paths
 

@@ -30,9 +30,10 @@ export class Link {
     return run("nft", [`add element ip phone ${how} { ${hosts(edges)} }`]);
   }
 
-  /** Holds what a proxy sends to 900 kbit/s, behind a queue of over a second. */
-  narrow(proxy) {
-    return run("nft", [`add element ip phone narrow { ${new URL(proxy).port} }`]);
+  /** Holds what a proxy sends to so many kbit/s, behind a queue of 100 packets. */
+  async narrow(proxy, kbit) {
+    await run("tc", `class change dev lo parent 1: classid 1:2 htb rate ${kbit}kbit`.split(" "));
+    await run("nft", [`add element ip phone narrow { ${new URL(proxy).port} }`]);
   }
 
   /** All of them, unless some dark ones are named. */

@@ -37,9 +37,14 @@ async function startBattle(settings = {}) {
   return id;
 }
 
+const fullNoise = () => randomBytes(90 * 160 * 1.5);
+// It fills plain segments as well, with a seventh of the mixer's time. Taps in full noise take half a core.
+const greyNoise = () =>
+  Buffer.concat([randomBytes(90 * 160).map((byte) => 80 + (byte % 96)), Buffer.alloc(90 * 80, 128)]);
+
 /** Writes a video that fills any rung, as the test picture does not. */
-function noise() {
-  const frames = Array.from({ length: 10 }, () => [Buffer.from("FRAME\n"), randomBytes(90 * 160 * 1.5)]);
+function noise(frame = fullNoise) {
+  const frames = Array.from({ length: 10 }, () => [Buffer.from("FRAME\n"), frame()]);
   const path = join(cluster.folder, "noise.y4m");
   writeFileSync(path, Buffer.concat([Buffer.from("YUV4MPEG2 W90 H160 F10:1 Ip A1:1 C420\n"), ...frames.flat()]));
   return path;
@@ -51,6 +56,8 @@ const read = (id) => cluster.call("GET", `battles/${id}`);
 const points = async (id) => (await read(id)).hosts.map((host) => host.points);
 const vote = (seat) => page.tap(`#votes button[data-seat="${seat}"]`);
 const bridges = () => segments.filter(({ focus }) => focus === BRIDGE).length;
+const kbitOf = (some) =>
+  Math.round(some.reduce((sum, { bytes }) => sum + bytes * 8, 0) / some.length / SEGMENT_S / 1e3);
 
 async function sees(text, name) {
   await page.getByText(text).waitFor();
@@ -129,24 +136,39 @@ test("on a link of 450 kbit/s it plays the lowest rung, on one connection", asyn
   await until("48 segments", () => segments.length >= 48);
   await backToLive(noisy);
   await cluster.call("POST", `battles/${noisy}/take-down`);
-  const bytes = segments.reduce((sum, segment) => sum + segment.bytes, 0);
-  t.diagnostic(
-    `${Math.round((bytes * 8) / SEGMENT_S / segments.length / 1000)} kbit/s in sizes ${segments.map((s) => s.size)}`,
-  );
+  t.diagnostic(`${kbitOf(segments)} kbit/s in sizes ${segments.map((s) => s.size)}`);
   assert.ok(segments.filter(({ size }) => size === 0).length > segments.length / 2);
   assert.deepEqual([sockets.length, bridges()], [1, 0]);
 });
 
 test("behind nginx on a link of 900 kbit/s it keeps to the rungs that fit, and its taps are served", async (t) => {
   const noisy = await cluster.create(NAMES, { ...LIGHT, sizes: ["portrait0", "portrait1", "portrait2"] });
-  const video = noise();
+  const video = noise(greyNoise);
   for (const number of NAMES.keys()) cluster.feed(noisy, number, "--video", video);
+  const used = new Set();
+  page.on("websocket", (socket) => socket.on("framesent", () => used.add(socket)));
   const proxy = await startNginx(cluster, { http: oneNameRecipe(cluster) });
   await page.route("**/edges?*", (route) => route.fulfill({ json: { edges: [`${proxy}/edge0`] } }));
   await open(noisy, tokenFor(), `${proxy}/edge0`);
   await until("the top rung", () => segments.at(-1).size === 2);
-  await link.narrow(proxy);
-  await until("a lower rung", () => segments.at(-1).size < 2);
+  assert.equal(sockets.length, 1);
+  await link.narrow(proxy, 900);
+  const narrowed = segments.length;
+  const isLower = () => segments.at(-1).size < 2;
+  // Packets' headers leave 860 kbit/s. The top rung's plain segments take 1,100, but its chain fits and may stay.
+  const topFits = () => {
+    const last = segments.slice(narrowed).slice(-16);
+    return last.filter(({ focus }) => focus !== BRIDGE).length === 16 && kbitOf(last) < 860;
+  };
+  await until("a rung that fits", () => isLower() || topFits());
+  if (!isLower()) {
+    t.diagnostic(`the top rung fits with ${kbitOf(segments.slice(-16))} kbit/s, so the link dips`);
+    await link.narrow(proxy, 600);
+    await until("a lower rung", isLower);
+    await link.narrow(proxy, 900);
+  }
+  // A link that has just narrowed can outlast the terms' silence, upon which the protocol has a second dialled.
+  const dialled = sockets.length;
   await sleep(2000);
   const [from, stalls] = [segments.length, await page.evaluate(() => window.stalls)];
   for (const seat of [0, 1, 0, 1]) {
@@ -159,7 +181,7 @@ test("behind nginx on a link of 900 kbit/s it keeps to the rungs that fit, and i
   await backToLive(noisy);
   await cluster.call("POST", `battles/${noisy}/take-down`);
   assert.ok(later.filter(({ size }) => size < 2).length > later.length * 0.8);
-  assert.deepEqual([sockets.length, later.filter(({ focus }) => focus === BRIDGE).length], [1, 0]);
+  assert.deepEqual([used.size, sockets.length, later.filter(({ focus }) => focus === BRIDGE).length], [1, dialled, 0]);
 });
 
 test("on a link that loses packets, each frame has the big tile that its segment names", async () => {
