@@ -28,8 +28,10 @@ Each figure is the model's over the measured one.
 | Its finale | | 1.02 | 0.70 | 0.89 | 0.82 | 0.98 | 1.00 | 1.01 |
 | TLS at full bitrates, dfaf50a6 | 16 | 1.10 | 1.84 | 1.13 | 0.99 | 1.26 | 1.12 | 0.94 |
 | The same on more edges, 61b0a33a | 16 | 0.90 | 0.66 | 0.79 | 0.98 | 1.47 | 0.90 | 0.91 |
+| **The whole peak, f960726f** | 254 | 0.88 | 0.78 | 0.97 | 0.89 | 0.86 | 0.89 | 0.86 |
+| Its finale | | 0.87 | 0.71 | 0.96 | 0.86 | 0.88 | 0.88 | 0.88 |
 
-These are the runs that it was fitted to. Roles that take a few percent of the cores are off by more than 15% in places.
+The whole peak came after the fit, so it is the only test of it. Its machines lost twice as much to other tenants. Roles that take a few percent of the cores are off by more than 15% in places.
 
 ## What failed
 

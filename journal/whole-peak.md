@@ -175,3 +175,24 @@ A review found that a traveller with an attempt open at each of two machines wen
 ## A question for 256 machines
 
 6. What fails only at the whole peak? No smaller fleet has the top battle's finale on top of 40,000 other battles, 1,000 parts that travel to each other, or 2,000 nodes in one fleet file.
+
+f960726f played the quarter first, for 41 core-hours. Other tenants took 0.9 cores on average, and over 4 on three machines for long spans. It failed, with taps at 0.81 s, and 1.42 s if hit.
+Joins took 1.95 s and the final 3.1 s, three closes were up to 2.8 s too late, one viewer was live again 0.02 s too late, and there were 21 bridges.
+`bar_fresh` broke 30 times and `bitrate` 19, all in one battle on one edge, which fits [one viewer who is slow and also stalls](bitrate-cap.md).
+
+**The whole peak then gave no verdict,** for 333 core-hours. We grew the fleet although the quarter had failed, and although its last step had stood still for 80 s, which we had not traced. That was a mistake.
+
+- The first seating was too slow, which cost 75 s and the second another 50 s of waiting.
+- All 8 million viewers were seated. Through the storm, the finale and the move to the next battle, they got at least 94% of their pictures in every second. No fault was on then, and no promise was judged.
+- One machine had lost 5.5 cores from the setup on. Its link collapsed, and stayed so after its viewers had gone: it made about 3,000 dials and 5,000 resends a second to the end, its nodes' among them.
+- The first machine waited for that one at every step. So the faults came at about 60 and 122 s, in place of 32 and 40, and our own time limit ended the run.
+
+Faults now leave the slowest tenth of the machines behind. On 12 namespaces, with one machine's command stopped for 9 s, both faults came on time.
+
+| Left to try | Whose |
+|---|---|
+| A node whose dials keep failing must dial less, so that its link can drain | The product's |
+| A hand-over of a shard stops its battles' clocks for 0.5 to 1 s, and two make a close late | The product's |
+| A slow machine's edge that turns clients away holds up closes, and that is no spell | The product's |
+| A collapsed machine's hosts, newcomers and racing viewers cannot travel, and its record may never come | The rig's |
+| Leave out machines that are sick before the run starts | The rig's |

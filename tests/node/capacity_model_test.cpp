@@ -29,6 +29,7 @@ const WantedLoad kFullWithTls{5600, 28, 70, 1090, 2500, CodecKind::synthetic, 0.
 const FleetShape kOn14{50, 14, 28, 2, 1, 5};
 const FleetShape kOn16{64, 16, 32, 3, 1, 5};
 const FleetShape kOn62{242, 62, 124, 12, 4, 5};
+const FleetShape kOn254{1010, 254, 508, 50, 16, 5};
 
 TEST(CapacityModel, AgreesWithTheRunsWithin15Percent) {
   for (const MeasuredRun& run : std::initializer_list<MeasuredRun>{
@@ -36,6 +37,8 @@ TEST(CapacityModel, AgreesWithTheRunsWithin15Percent) {
            {"its finale", thin(4e5, 2000, 155e3), 14, kOn14, {21.5, 1.15, 7.88, 2.52, 0.85}, 1706},
            {"a quarter", thin(192e4, 9600, 24e3), 62, kOn62, {86.9, 5.24, 30.2, 11.4, 2.58}, 5520},
            {"its finale", thin(192e4, 9600, 744e3), 62, kOn62, {104.3, 6.25, 31.0, 12.6, 4.27}, 6494},
+           {"the whole peak", thin(8e6, 4e4, 1e5), 254, kOn254, {404, 30.9, 118, 51.8, 12.9}, 26774},
+           {"its finale", thin(8e6, 4e4, 31e5), 254, kOn254, {477, 33.9, 119, 53.9, 18.7}, 29907},
            {"the top battle", thin(11e5, 1, 14e3), 62, kOn62, {43.0, 2.37, 0.15, 0.98, 1.72}, 384},
            {"its finale", thin(11e5, 1, 3014e3), 62, kOn62, {101.3, 3.36, 0.19, 1.17, 6.90}, 3551},
            {"full bitrates", kFullWithTls, 16, kOn16, {1.99, 0.19, 0.58, 1.13, 0.27}, 7652, true},
