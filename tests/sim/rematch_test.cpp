@@ -62,6 +62,8 @@ class Evening : public testing::TestWithParam<uint64_t> {
   void make_trouble() { GetParam() % 3 == 0 ? mischief.cause_outage() : mischief.run_wild(); }
   BattlePtr read(const BattleId& battle) { return *cluster.command(battle, command::Read{}); }
 
+  // The edges know of her until they go.
+  std::optional<RoomHost> room_host;
   Cluster cluster{shape(), GetParam()};
   Crowd crowd{cluster};
   Mischief mischief{cluster, crowd, false};
@@ -76,7 +78,7 @@ TEST_P(Evening, AHostWithHerRoomsTokenIsInTheRematchFromZeroOnAndMovesThere) {
   ASSERT_TRUE(cluster.command(rematch, command::Create{spec}));
   ASSERT_TRUE(cluster.command(first, command::NameNext{rematch}));
   cluster.run_for(1s);
-  RoomHost host(cluster, "host0", first, rematch);
+  const RoomHost& host = room_host.emplace(cluster, "host0", first, rematch);
   cluster.run_for(3s);
   EXPECT_EQ(read(rematch)->on_air.feeding, 0);
 

@@ -49,7 +49,7 @@ class StolenCores : public testing::TestWithParam<uint16_t> {
     cluster->run_for(1s);
     for (const NodeId id : victims) {
       Hardware& hardware = cluster->sim().hardware(id);
-      hardware.slowness = kUsuallyBusy / hardware.work_s;
+      if (hardware.work_s > 0) hardware.slowness = kUsuallyBusy / hardware.work_s;
     }
     usual_bytes_per_s_ = static_cast<double>(link().bytes - before);
     keep_tapping();
