@@ -6,8 +6,8 @@
 
 namespace duelcast::raft {
 
-// How long a member that was too slow to lead is given no logs. Each change of leader costs cuts, and a member
-// that only follows may seem well for that reason alone.
+// How long a member that was too slow to lead is given no logs. Each change of leader costs cuts, and a
+// member that only follows may seem well for that reason alone.
 class Rest {
  public:
   bool lasts(Time now) const { return now < until_; }
