@@ -1,0 +1,141 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the system as it was when it was written, and a later one may replace its design.
+[The manual](../README.md#docs) describes the system as it is. Start with [Agreed cuts](agreed-cuts.md), on which the rest builds.
+
+All reviews and studies that the entries mention were made by models. A *study* is a throwaway prototype that came before the real work, and is not in this repository.
+
+[bugs/](bugs/) has a short entry for each bug, with its cause, its fix and its test.
+
+## The picture
+
+- [Agreed cuts](agreed-cuts.md)
+- [Where a switch may happen](switch-alignment.md)
+- [How long a segment is](segment-duration.md)
+- [Boundaries every 250 ms, with chains](chains.md)
+- [Chains on phones' paths](chains-on-phones.md)
+- [Bridge the gap](bridges.md)
+- [Old cuts, and how old they are](cut-ages.md)
+- [Needless waits](needless-waits.md)
+- [Taps that a fault hits](hit-taps.md)
+
+## Mixing and sound
+
+- [Real video as a function of the cut](stateless-video.md)
+- [Mixing on demand](mixing-on-demand.md)
+- [Sharing short mixers](fair-mixing.md)
+- [Effort follows the audience](effort.md)
+- [An H.264 encoder of our own](lean-encoder.md)
+- [A review of chains and the lean encoder](review-of-chains.md)
+- [Sound](sound.md)
+- [The panel and the player's page](the-panel.md)
+
+## Hosts
+
+- [Chunks in the log, or beside it](chunk-replication.md)
+- [A battle is led from its home](chunks-at-home.md)
+- [The hosts' way in](ingest.md)
+- [Live sources](live-sources.md)
+- [One rule for a live sender's timing](playout.md)
+
+## Sending to viewers
+
+- [Push transport](push-transport.md)
+- [Sending to phones](sending.md)
+- [The bitrate cap through delays](bitrate-cap.md)
+- [Pacing a connection before its first segment](opening-bytes.md)
+- [Reports from the viewer](viewer-reports.md)
+- [Slow and stalling viewers](slow-viewers.md)
+- [Rough paths](rough-paths.md)
+- [How long a client waits for its edge](client-patience.md)
+- [The edge says what it has read](receipts.md)
+- [TLS, and a rush at the front door](tls.md)
+- [A segment's way out: TLS records and the heap](tls-records.md)
+
+## Votes
+
+- [Vote striping](vote-striping.md)
+- [How many tally cells a battle uses](tally-cells.md)
+- [A hot battle spills](spill.md)
+- [Votes wait at their edge](vote-window.md)
+- [Slow votes on a full link](slow-votes.md)
+- [What a vote costs](cheaper-votes.md)
+- [What names a vote](vote-names.md)
+- [Limits on a token's and a battle's votes](vote-limits.md)
+- [An exact limit on each viewer's free votes](free-votes.md)
+- [Knowing a gift's fate for as long as the result](gift-ledger.md)
+
+## The close
+
+- [The close that the stage decides alone](the-close.md)
+- [A clock that is fair to viewers](fair-clock.md)
+- [The close calls the edges](calls.md)
+- [The close hears the voters](hearing-the-voters.md)
+- [A roster makes the close's answer true](roster.md)
+- [Why a final is late after a lost edge](late-finals.md)
+- [The close fixes the winners](winners.md)
+
+## The platform's calls
+
+- [Only the stage says no](authority.md)
+- [The caller orders its calls](conditional-calls.md)
+- [A match's life](matches.md)
+- [A ban that follows the battle](bans.md)
+- [What is kept of a battle](records.md)
+- [Outgoing HTTP calls](http-calls.md)
+- [Every call at the usual size and ten times that](calls-at-ten-times.md)
+
+## Storage
+
+- [The replicated log](replicated-log.md)
+- [A log knows its own members](roll.md)
+- [A majority of damaged logs](log-damage.md)
+- [The log on a full or slow link](log-flow.md)
+- [The log decides which results are dropped](result-retention.md)
+- [Upgrading a running fleet](upgrades.md)
+
+## Placement
+
+- [Placing nodes and battles on a ring](ring-placement.md)
+- [A home machine for each battle](homes.md)
+- [Surviving the loss of a zone](zones.md)
+- [Regions in the server](regions.md)
+- [What grew with the fleet](fleet-growth.md)
+- [Reading a large fleet file](large-fleet-files.md)
+
+## Faults and overload
+
+- [Links between nodes](links.md)
+- [Ask a second upstream](second-upstream.md)
+- [Nodes that are alive but starved](starved-nodes.md)
+- [Suspicion starts a race](doubt.md)
+- [Work waits where it is](flows.md)
+- [A full edge](overload.md)
+- [When a finale jams an edge](jams.md)
+- [Load follows capacity](load-follows-capacity.md)
+- [A machine whose cores are stolen](stolen-cores.md)
+
+## Speed and scale
+
+- [The baseline](baseline.md)
+- [Figures beside release 0.1.0](release-figures.md)
+- [The figures that the manual of 0.3.0 gave](figures-0.3.0.md)
+- [More viewers on a core](wake-ups.md)
+- [The peak's CPU: mostly cold memory and the kernel](cold-memory.md)
+- [The capacity model](capacity-model.md)
+- [Many machines](many-machines.md)
+- [Fleet runs](fleet-runs.md)
+- [The whole peak, through faults](whole-peak.md)
+
+## Testing
+
+- [Checking the promises, and the whole-cluster simulation](simulation.md)
+- [A simulated network that can fill](simulated-network.md)
+- [Checking faults from outside](fault-checks.md)
+- [The checker with matches, regions and 250 ms segments](checker-at-250-ms.md)
+- [The load generator](load-generator.md)
+- [The rig is neither the fault nor the excuse](load-rig.md)
+- [Playing regions on one machine](region-rig.md)
+- [Where the documents contradicted each other](contradictions.md)
+- [Build and lint time](build-time.md)
+- [One schedule for all checks](ci-schedule.md)
