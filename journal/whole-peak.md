@@ -1,6 +1,6 @@
 # The whole peak, through faults
 
-The brief's target is `peak-machines.toml`, unscaled, on at most 2,048 cores. [fleet-runs.md](fleet-runs.md) has the runs of earlier releases, none of which passed it.
+The target is `peak-machines.toml`, unscaled, on at most 2,048 cores. [fleet-runs.md](fleet-runs.md) has the runs of earlier releases, none of which passed it.
 Media is thin here, there is no TLS unless a row says so, and nearly all segments stay on loopback. Waits are p99.
 
 ## Questions that one machine cannot answer
