@@ -34,7 +34,7 @@ void decode_file(const std::string& file, const std::function<void(const AVFrame
   const auto frame = av::own(av_frame_alloc());
   while (const auto packet = demuxer.next()) {
     av::check(avcodec_send_packet(decoder.get(), packet.get()), "decode a segment");
-    while (avcodec_receive_frame(decoder.get(), frame.get()) == 0) take(*frame);
+    while (av::got(avcodec_receive_frame(decoder.get(), frame.get()), "decode a segment")) take(*frame);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <boost/asio/ip/udp.hpp>
 #include <boost/asio/write.hpp>
 #include <csignal>
+#include <fstream>
 #include <future>
 
 #include "base/files.h"
@@ -75,6 +76,17 @@ TEST_F(VideoFileTest, AnySizeAndFormatBecomesAChunkThatEdgesTake) {
     decode_chunk(kSlowVideo, chunk.view(), 3, false, [&](const Picture&) { ++pictures; });
     EXPECT_EQ(pictures, 3) << name;
   }
+}
+
+TEST_F(VideoFileTest, AHoleInAFileIsNotItsEnd) {
+  const std::string part = "-f lavfi -i color=s=32x32:d=8:c=";
+  std::ofstream(folder_ / "both.ts")
+      << std::ifstream(made("dark.ts", part + "black")).rdbuf() << std::string(188'000, '\0')
+      << std::ifstream(made("light.ts", part + "white -output_ts_offset 8")).rdbuf();
+  ingest::Demuxer file(folder_ / "both.ts");
+  size_t frames = 0;
+  while (file.next()) ++frames;
+  EXPECT_EQ(frames, 2 * 8 * 25);
 }
 
 TEST_F(VideoFileTest, AnyFrameRatePlaysAtItsOwnSpeedAndRepeats) {

@@ -1,19 +1,64 @@
 #include "demo/recording.h"
 
-#include <absl/strings/escaping.h>
-
 namespace duelcast::tools {
 namespace {
 
-av::Ptr<AVFormatContext> open_track(const std::string& mp4) {
-  AVFormatContext* track = nullptr;
-  const std::string address = "data:video/mp4;base64," + absl::Base64Escape(mp4);
-  av::check(avformat_open_input(&track, address.c_str(), av_find_input_format("mp4"), nullptr),
-            "read a segment");
-  av::Ptr<AVFormatContext> owned(track);
-  if (track->nb_streams != 1) throw Refusal(Code::malformed, "an init segment must have one track");
-  return owned;
-}
+// An MP4 file of one track, in memory. FFmpeg reads all its boxes, and then seeks back to the frames.
+class TrackReader {
+ public:
+  explicit TrackReader(std::string mp4) : mp4_(std::move(mp4)) {
+    auto* buffer = static_cast<uint8_t*>(av_malloc(kBufferBytes));
+    reader_ = av::own(avio_alloc_context(buffer, kBufferBytes, 0, this, read, nullptr, seek));
+    if (buffer == nullptr) throw std::bad_alloc();
+    AVFormatContext* format = av::own(avformat_alloc_context()).release();
+    format->pb = reader_.get();
+    av::check(avformat_open_input(&format, "", av_find_input_format("mp4"), nullptr), kReading);
+    format_.reset(format);
+    if (format->nb_streams != 1) throw Refusal(Code::malformed, "an init segment must have one track");
+  }
+  TrackReader(const TrackReader&) = delete;
+  TrackReader& operator=(const TrackReader&) = delete;
+
+  const AVStream& stream() const { return *format_->streams[0]; }
+
+  // Null at the end.
+  av::Ptr<AVPacket> next() {
+    auto packet = av::own(av_packet_alloc());
+    if (!av::got(av_read_frame(format_.get(), packet.get()), kReading)) {
+      if (whole_ == avformat_index_get_entries_count(&stream())) return nullptr;
+      throw Refusal(Code::malformed, "a segment lacks some of its frames");
+    }
+    if ((packet->flags & AV_PKT_FLAG_CORRUPT) != 0) av::check(AVERROR_INVALIDDATA, kReading);
+    ++whole_;
+    return packet;
+  }
+
+ private:
+  static constexpr int kBufferBytes = 32 << 10;
+  static constexpr std::string_view kReading = "read a segment";
+
+  static int read(void* self, uint8_t* room, int size) {
+    auto& track = *static_cast<TrackReader*>(self);
+    if (track.place_ >= track.mp4_.size()) return AVERROR_EOF;
+    const size_t count = track.mp4_.copy(reinterpret_cast<char*>(room), size, track.place_);
+    track.place_ += count;
+    return static_cast<int>(count);
+  }
+
+  // Told the size, FFmpeg counts every place from the start.
+  static int64_t seek(void* self, int64_t place, int whence) {
+    auto& track = *static_cast<TrackReader*>(self);
+    if (whence == AVSEEK_SIZE) return std::ssize(track.mp4_);
+    track.place_ = place;
+    return place;
+  }
+
+  std::string mp4_;
+  size_t place_ = 0;
+  int whole_ = 0;
+  av::Ptr<AVIOContext> reader_;
+  av::Ptr<AVFormatContext> format_;
+};
 
 }  // namespace
 
@@ -30,10 +75,10 @@ Recording::Recording(const std::filesystem::path& path, Tracks inits)
   av::check(avformat_alloc_output_context2(&file, nullptr, "mp4", nullptr), writing_);
   file_.reset(file);
   for (const std::string& init : inits_) {
-    const auto track = open_track(init);
+    const TrackReader track(init);
     AVStream* stream = avformat_new_stream(file, nullptr);
-    av::check(avcodec_parameters_copy(stream->codecpar, track->streams[0]->codecpar), writing_);
-    stream->time_base = track->streams[0]->time_base;
+    av::check(avcodec_parameters_copy(stream->codecpar, track.stream().codecpar), writing_);
+    stream->time_base = track.stream().time_base;
   }
   av_opt_set(file->priv_data, "movflags", "frag_keyframe+empty_moov+default_base_moof", 0);
   file->flush_packets = 1;
@@ -42,13 +87,12 @@ Recording::Recording(const std::filesystem::path& path, Tracks inits)
 }
 
 void Recording::add(const Tracks& fragments, Duration start, Duration duration) {
-  const auto packet = av::own(av_packet_alloc());
   for (size_t number = 0; number < fragments.size(); ++number) {
-    const auto track = open_track(inits_[number] + fragments[number]);
+    TrackReader track(inits_[number] + fragments[number]);
     const AVRational unit = file_->streams[number]->time_base;
     const int64_t shift = av_rescale_q((length_ - start) / 1ms, {1, 1000}, unit);
-    for (; av_read_frame(track.get(), packet.get()) >= 0; av_packet_unref(packet.get())) {
-      av_packet_rescale_ts(packet.get(), track->streams[0]->time_base, unit);
+    while (const auto packet = track.next()) {
+      av_packet_rescale_ts(packet.get(), track.stream().time_base, unit);
       packet->pts += shift;
       packet->dts += shift;
       packet->stream_index = static_cast<int>(number);
@@ -61,6 +105,10 @@ void Recording::add(const Tracks& fragments, Duration start, Duration duration) 
   length_ += duration;
 }
 
-void Recording::finish() { av::check(av_write_trailer(file_.get()), writing_); }
+void Recording::finish() {
+  av::check(av_write_trailer(file_.get()), writing_);
+  // Some file systems tell only now that the disk is full.
+  av::check(avio_closep(&file_->pb), writing_);
+}
 
 }  // namespace duelcast::tools

@@ -1,6 +1,9 @@
 #include "ingest/media/demuxer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <filesystem>
+#include <utility>
 
 #include "ingest/media/source.h"
 
@@ -39,19 +42,13 @@ Demuxer::Demuxer(std::shared_ptr<Pipe> pipe, const char* format)
     return count > 0 ? static_cast<int>(count) : AVERROR_EOF;
   };
   auto* buffer = static_cast<uint8_t*>(av_malloc(kPipeBufferBytes));
-  pipe_reader_ = avio_alloc_context(buffer, kPipeBufferBytes, 0, this, read, nullptr, nullptr);
-  if (buffer == nullptr || pipe_reader_ == nullptr) throw std::bad_alloc();
-}
-
-Demuxer::~Demuxer() {
-  format_.reset();
-  if (pipe_reader_ != nullptr) av_freep(static_cast<void*>(&pipe_reader_->buffer));
-  avio_context_free(&pipe_reader_);
+  pipe_reader_ = av::own(avio_alloc_context(buffer, kPipeBufferBytes, 0, this, read, nullptr, nullptr));
+  if (buffer == nullptr) throw std::bad_alloc();
 }
 
 void Demuxer::open(const std::string& url, const AVInputFormat* container, const std::string& name) {
   AVFormatContext* format = av::own(avformat_alloc_context()).release();
-  format->pb = pipe_reader_;
+  format->pb = pipe_reader_.get();
   // FFmpeg calls it at each read of an address.
   format->interrupt_callback = {[](void* self) {
                                   auto& demuxer = *static_cast<Demuxer*>(self);
@@ -88,11 +85,17 @@ av::Ptr<AVPacket> Demuxer::next() {
   if (!format_) open("", container_ != nullptr ? av_find_input_format(container_) : nullptr, "the stream");
   auto packet = av::own(av_packet_alloc());
   int result = AVERROR(EAGAIN);
-  // Damage in a pipe ends nothing, since a failed read has moved on.
-  while (!closed_ && (result = av_read_frame(format_.get(), packet.get())) < 0 && pipe_ &&
-         (result == AVERROR(EAGAIN) || result == AVERROR_INVALIDDATA) && avio_feof(format_->pb) == 0)
-    continue;
+  // Damage ends nothing, since a failed read has moved on. Only a live address is opened again instead.
+  for (int64_t place = -1; !closed_;) {
+    result = av_read_frame(format_.get(), packet.get());
+    const bool damaged = result == AVERROR(EAGAIN) || result == AVERROR_INVALIDDATA;
+    if (!damaged || format_->pb == nullptr || avio_feof(format_->pb) != 0) break;
+    const int64_t before = std::exchange(place, avio_tell(format_->pb));
+    if (!pipe_ && (live_ || place <= before)) break;
+  }
   if (result < 0 || overgrown_) check_pipe();
+  if (result < 0 && result != AVERROR_EOF && !live_ && !closed_ && !stop_.stop_requested())
+    spdlog::warn("the rest of the video cannot be read: {}", av::cause_of(result));
   read_at_ = steady_now();
   return result >= 0 ? std::move(packet) : nullptr;
 }

@@ -20,7 +20,6 @@ class Demuxer {
   Demuxer(std::shared_ptr<Pipe> pipe, const char* format);
   Demuxer(const Demuxer&) = delete;
   Demuxer& operator=(const Demuxer&) = delete;
-  ~Demuxer();
 
   // Whether a sender sets the pace.
   bool live() const { return live_; }
@@ -58,7 +57,7 @@ class Demuxer {
   Time read_at_;
   // FFmpeg gives out what it has read while opening before it reads on.
   std::atomic<bool> past_probe_ = false;
-  AVIOContext* pipe_reader_ = nullptr;
+  av::Ptr<AVIOContext> pipe_reader_;
   av::Ptr<AVFormatContext> format_;
 };
 

@@ -98,7 +98,7 @@ std::vector<std::string> encode_aac(std::span<const int32_t> samples, uint32_t b
     std::ranges::transform(samples.subspan(at, kFrameSamples), reinterpret_cast<float*>(frame->data[0]),
                            limited);
     av::check(avcodec_send_frame(encoder.get(), frame.get()), "encode sound");
-    while (avcodec_receive_packet(encoder.get(), packet.get()) == 0) {
+    while (av::got(avcodec_receive_packet(encoder.get(), packet.get()), "encode sound")) {
       if (packet->pts >= kFramesBefore * kFrameSamples)
         packets.emplace_back(packet->data, packet->data + packet->size);
     }

@@ -1,0 +1,75 @@
+#include "demo/recording.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "common/media/h264/cmaf.h"
+#include "ingest/media/demuxer.h"
+
+namespace duelcast::tools {
+namespace {
+
+class ARecording : public testing::Test {
+ protected:
+  static constexpr size_t kFrames = 8;
+
+  ~ARecording() override { remove(path_); }
+
+  std::string fragment(Index index, size_t frame_bytes) const {
+    const size_t unit = frame_bytes - 4;
+    std::string frame{0, static_cast<char>(unit >> 16), static_cast<char>(unit >> 8),
+                      static_cast<char>(unit)};
+    frame.resize(frame_bytes, '\x65');
+    return h264::cmaf_fragment(media_, index, encoding_, std::vector(kFrames, frame));
+  }
+
+  void add(const std::string& video) { recording_.add({video, ""}, recording_.length(), media_.segment()); }
+
+  Media media_;
+  h264::Encoding encoding_{.width = 288, .height = 512};
+  std::filesystem::path path_ = testing::TempDir() + "recording-" + std::to_string(getpid()) + ".mp4";
+  Recording recording_{path_, {h264::cmaf_init(encoding_), h264::cmaf_sound_init()}};
+};
+
+TEST_F(ARecording, HasEveryFrameOfSegmentsOfAnySize) {
+  std::vector<size_t> added;
+  for (const size_t bytes : {100, 4'000, 5'000, 20'000, 200'000, 100}) {
+    add(fragment(added.size() / kFrames, bytes));
+    added.insert(added.end(), kFrames, bytes);
+  }
+  recording_.finish();
+
+  std::vector<size_t> read;
+  ingest::Demuxer file(path_.string());
+  while (const auto packet = file.next()) read.push_back(packet->size);
+  EXPECT_EQ(read, added);
+}
+
+TEST_F(ARecording, RefusesASegmentThatIsCutShort) {
+  const std::string whole = fragment(0, 100);
+  for (const size_t missing : {1, 100, 350})
+    EXPECT_THROW(add(whole.substr(0, whole.size() - missing)), Refusal) << missing;
+}
+
+// A limit on the file's size stands in for a full disk.
+TEST_F(ARecording, SaysThatItCannotBeWritten) {
+  const auto fill = [&] {
+    for (Index index = 0; index < 4; ++index) add(fragment(index, 20'000));
+    recording_.finish();
+  };
+  rlimit usual{};
+  getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit small{100'000, usual.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &small);
+  const bool said = testing::Value(
+      fill, testing::ThrowsMessage<Refusal>(testing::HasSubstr(path_.string() + ": File too large")));
+  setrlimit(RLIMIT_FSIZE, &usual);
+  std::signal(SIGXFSZ, handler);
+  EXPECT_TRUE(said);
+}
+
+}  // namespace
+}  // namespace duelcast::tools
