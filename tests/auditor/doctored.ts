@@ -377,6 +377,12 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
   terms: {
     "a run with no terms": each("terms", (terms, record) => drop(record, terms)),
     "a silence of 2 s to bear": set("terms", { silenceMs: 2000 }),
+    "a silence that grows to 1.41 s, though nothing held up a round trip": (record) => {
+      const isLater = ({ link, at }: Entry<"terms">) =>
+        record.all("terms").some((first) => first.link === link && first.at < at);
+      set("terms", { silenceMs: 1410 }, isLater)(record);
+      for (const cause of [...record.all("stall"), ...record.all("fault")]) drop(record, cause);
+    },
     "a Goodbye that names a stranger": set("goodbye", { unknown: ["http://elsewhere"] }),
   },
   bridge_cause: {

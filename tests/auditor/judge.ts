@@ -69,15 +69,16 @@ export function report(findings: Finding[]) {
   const kept = ({ checked, violations }: Finding) => checked > 0 && violations === 0;
   const row = (name: string, ...cells: unknown[]) =>
     name.padEnd(18) + cells.map((cell) => String(cell).padStart(12)).join("");
-  const lines = findings.flatMap(({ promise, checked, violations, excuses, examples }) => [
-    `${row(promise, checked, violations, excuses.length)}  ${checked ? counts(excuses) : "NOT CHECKED"}`.trimEnd(),
-    ...examples.map((example) => `    ${example}`),
-  ]);
-  const passed = findings.every(kept);
-  return {
-    passed,
-    text: [row("promise", "checked", "violations", "excused"), ...lines, passed ? "PASSED" : "FAILED"].join("\n"),
-  };
+  const line = ({ promise, checked, violations, excuses }: Finding) =>
+    `${row(promise, checked, violations, excuses.length)}  ${checked ? counts(excuses) : "NOT CHECKED"}`.trimEnd();
+  // What failed comes last, where a log that is cut short still shows it.
+  const failed = findings.filter((finding) => !kept(finding));
+  const evidence = failed.flatMap(({ promise, examples }) => examples.map((example) => `${promise} ${example}`));
+  const names = failed.map(({ promise, checked }) => (checked ? promise : `${promise} (not checked)`));
+  const passed = failed.length === 0;
+  const verdict = passed ? "PASSED" : `FAILED: ${names.join(", ")}`;
+  const heading = row("promise", "checked", "violations", "excused");
+  return { passed, text: [heading, ...findings.map(line), ...evidence, verdict].join("\n") };
 }
 
 /** What the run held, and how much of it the auditor's own stalls hid from the checks of time. */

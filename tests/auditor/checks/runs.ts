@@ -15,8 +15,10 @@ import { AUTOMATIC, Flag, Focus, isBridge, isTransient, type Layout, startsGroup
 
 const JOIN_MS = 2000;
 const ISOLATED_MS = 1500;
-/** 1.3 s and a round trip, which is short here. */
+/** 1.3 s and a round trip, which is short here unless something holds it up. */
 const LONGEST_SILENCE_MS = 1400;
+/** Terms allow for that round trip, and for one of TCP's slow start. */
+const TRIPS_IN_TERMS = 2;
 /** The docs give the automatic size no deadline, so this stands for "never". */
 const STEP_UP_MS = 15_000;
 /** A client blames its edge only after reading its sockets, which takes about this long. */
@@ -133,6 +135,22 @@ function isStarved(history: History, link: number, from: number, to: number): fa
   return spans.some((span) => overlaps(span, from, to)) && "a starved edge";
 }
 
+/**
+ * Whether Terms ask for no longer a silence than the round trips that the edge can have measured. It times reports and
+ * pongs, and cannot see that one was sent twice or read late. Before the first Terms, only TCP has timed anything.
+ */
+function fitsRoundTrip(history: History, { link, client, at, silenceMs }: Entry<"terms">, first: boolean) {
+  const heldUpMs = (silenceMs - LONGEST_SILENCE_MS) / TRIPS_IN_TERMS;
+  if (heldUpMs <= 0) return true;
+  const from = need(history.links, link)[0].at;
+  const own = history.ownTrouble(client, from, at - heldUpMs);
+  if (own || first) return own;
+  return (
+    history.edgeFailed(link, from, at - heldUpMs) ||
+    (history.stalledMs(from, at) >= heldUpMs && "the auditor's own stall")
+  );
+}
+
 export const runChecks: Record<string, Check> = {
   gapless: continuity(() => true),
   resume: { ...continuity(({ resumed }) => resumed), exercised: playsSeasons },
@@ -174,7 +192,7 @@ export const runChecks: Record<string, Check> = {
         );
         const terms = entries.filter((entry) => entry.kind === "terms");
         if (start) expect(terms.length > 0 && terms[0].at <= start.at, start.at, { start, terms });
-        for (const each of terms) expect(each.silenceMs <= LONGEST_SILENCE_MS, each.at, each);
+        for (const each of terms) expect(fitsRoundTrip(history, each, each === terms[0]), each.at, each);
       }
       for (const goodbye of history.all("goodbye")) expect(goodbye.unknown.length === 0, goodbye.at, goodbye);
     },
