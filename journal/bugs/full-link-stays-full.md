@@ -90,3 +90,20 @@ Seed 1 needs 1.01 times its level without a budget, and has a queue for 4 s with
 
 The replacement was not as strict: its budget was larger, its rest could fall anywhere, and a mean over 16 seeds hid any one seed's rise. It also failed on seed 1 a quarter of an hour later, after changes that had nothing to do with links.
 That none of 32 seeds had stayed full was chance. Both old tests are back, and `FullLinks.*TheirBusiestSecondsLeftRoom` adds the larger budget. All three are expected to fail. Which packets keep those links full was not traced.
+
+## Dials that grow with the fleet
+
+- **Found by** [the whole peak](../whole-peak.md#a-question-for-256-machines), on a machine that had lost 5.5 of 8 cores.
+- **Showed:** after the load had ended, its link still had 33,000 packets a second, nearly all SYNs, their answers and resets. 47% were on the nodes' ports, 40% on the clients' and 13% on neither. By the resets' direction, three quarters of the nodes' share came from its own dials.
+- **Cause:** each failed link was dialled every 1 to 2 s, so the rate grew with the peers. We infer that the queue outlasted a dial's 1.5 s. No dial then connects, so none measures the round trip that would lengthen its life.
+- **Fix:** a node repeats at most 32 unanswered dials for each prompt answer from another machine, and one for each late answer. Beyond that it repeats ten a second, in turn over its links. First dials and refused ones are free, and so are those to another region in the first minute, unless the node is strained.
+- **Other options,** by reasoning only. A fixed number in flight lets dead peers take all the places. Lifting the limit at the first answer lets a drained link fill again at once.
+- **Measured** in `ManyPeers.*`, with 400 peers:
+
+| | Before | After |
+|---|---|---|
+| Packets a second while cut off | 400 | Under 25 |
+| A link of 200 packets a second that starts with a queue of 4 s | Still full after 50 s | All links up within 40 s, and no queue |
+| All links up after a cut | Within 1 s | Within 1.01 s |
+
+- **Left:** the other machines still dial a full one, each link every 0.2 to 2 s. The three tests at 85% fail as before: their nodes have too few peers for this rule.

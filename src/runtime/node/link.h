@@ -31,6 +31,8 @@ class Link : public LinkEnd::Listener {
   // Takes a connection on which the peer has proved itself, unless another wins. `sessions_at_hello` is
   // `sessions()` as of its hello.
   bool admit(LinkEndPtr connection, uint64_t sessions_at_hello);
+  // For the set, once a repeated dial has its turn.
+  void dial(Time now);
   void end_session(const std::string& cause);
   bool take_loss();
   Duration queue_delay() const { return connection_ ? connection_->queue_delay() : 0us; }
@@ -49,6 +51,7 @@ class Link : public LinkEnd::Listener {
   bool listed() const;
   bool abroad() const { return node_.hearing().is_abroad(peer_); }
   size_t queued() const { return connection_ ? connection_->queued() : waiting_bytes_; }
+  Time last_dial() const { return last_dial_; }
   uint64_t sessions() const { return sessions_; }
 
  private:
@@ -63,7 +66,10 @@ class Link : public LinkEnd::Listener {
   void signal(LinkEnd::Signal signal, Time now);
   void send_probe(Time now);
   void time_way(Duration round_trip);
-  void dial_if_due(Time now);
+  // Whether the peer is on another machine.
+  bool is_afar() const;
+  // False if one is due, but has to wait for its turn.
+  bool dial_if_due(Time now);
   void forget(const Dial& dial);
   void drop_dials(const std::function<bool(const DialPtr&)>& which);
   bool has_dial(Dial::Step at_least) const;
@@ -85,6 +91,8 @@ class Link : public LinkEnd::Listener {
   bool healthy_ = true;
   bool needs_flush_ = false;
   bool overflowed_ = false;
+  // The last dial has led neither to a session nor to a refusal.
+  bool dial_unanswered_ = false;
   LinkUse use_;
   Time last_heard_;
   Time last_sent_;

@@ -131,7 +131,23 @@ void LinkSet::check() {
   Time next = kNever;
   // NOLINTNEXTLINE(modernize-loop-convert): the deque can grow meanwhile.
   for (size_t i = 0; i < links_.size(); ++i) next = std::min(next, links_[i].check(now, stalled));
+  redial(now);
   if (!check_timer_.pending() || next < check_due_) check_timer_.set(check_due_ = next);
+}
+
+// Links with messages go first. The scouts go round all, since the peers of those may be dead.
+void LinkSet::redial(Time now) {
+  if (redials_.size() > ration_.left()) {
+    std::ranges::stable_sort(redials_, {}, &Link::last_dial);
+    if (ration_.take_scout(now)) {
+      redials_.front()->dial(now);
+      redials_.erase(redials_.begin());
+    }
+    std::ranges::stable_partition(redials_, [](const Link* link) { return link->queued() > 0; });
+  }
+  for (Link* link : std::exchange(redials_, {})) {
+    if (ration_.take()) link->dial(now);
+  }
 }
 
 void LinkSet::watch() {

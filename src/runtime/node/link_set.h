@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "runtime/node/dial_ration.h"
 #include "runtime/node/link.h"
 
 namespace duelcast {
@@ -44,6 +45,7 @@ class LinkSet {
   // Has `Link::check` called from now on.
   void watch();
   void check();
+  void redial(Time now);
   void take_own_messages();
   Duration lag() const;
   size_t sum(size_t (*of)(const Link&)) const;
@@ -56,6 +58,9 @@ class LinkSet {
   // Grows while it is walked, as a link's events lead to sends on others.
   std::deque<Link> links_;
   std::vector<Link*> unflushed_;
+  DialRation ration_;
+  // Those that have asked to repeat a dial in this check.
+  std::vector<Link*> redials_;
   Timer check_timer_;
   Time check_due_;
   // When `take_lossy_peers` last found one.
