@@ -196,3 +196,15 @@ Faults now leave the slowest tenth of the machines behind. On 12 namespaces, wit
 | A slow machine's edge that turns clients away holds up closes, and that is no spell | The product's |
 | A collapsed machine's hosts, newcomers and racing viewers cannot travel, and its record may never come | The rig's |
 | Leave out machines that are sick before the run starts | The rig's |
+
+## Making one run fit the budget
+
+**The 80 s were the rig's own wait.** Since viewers began to travel, every part stayed until the last moment at which a final could come, lest another part still send it somebody.
+That moment added up the outages of all eight faults, although they come in two groups: 154 s after time 0. So our time limit had ended the whole peak at 156 s, probably seconds before its verdict.
+Parts now say when they rest, and how many viewers they have sent and received. Two equal looks with nobody on a road end the run. On 13 namespaces, `peak-machines.toml` then finished 61.9 s after time 0.
+
+**Steal stays with a machine.** The six that lost 4.6 to 5.6 cores in that run had all lost 1.9 or more in its first seconds, three minutes earlier, against a mean of 0.4. Three that lost 4.0 to 4.4 had shown nothing.
+On the one that collapsed, half of the packets before the collapse were on no node's port. We take those for ferries, which save nothing when each part has a line to 255 docks.
+A generator on 2.5 cores is no fair stand-in for 30,000 phones, so `--spare` leaves out the machines that are slowest in a trial of 2 s. A run with it says less about slow machines than one without.
+
+A second setup cost 125 s, which is 70 core-hours. With `--one-setup` the run fails instead, and is still judged. We tried that on 12 namespaces, with one machine's parts stopped across time 0.

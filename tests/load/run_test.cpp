@@ -336,6 +336,17 @@ TEST_F(FleetRun, APackedProgramPlaysALostMachineOverTlsAndEachMachineKeepsItsRec
   EXPECT_THAT(in_folder("zcat m2-out/nodes.log.gz").output, testing::HasSubstr("[relay1]"));
 }
 
+// The viewers would wait for a late final until 22 s.
+TEST_F(FleetRun, TheSlowestMachineSitsOutAndTheRestFinishOnceNoViewerTravels) {
+  if (geteuid() != 0) GTEST_SKIP() << "namespaces with links need root";
+  write_scenario(R"({kind = "restart", at_s = 1, role = "mixer", for_s = 1})");
+  const test::Ran ran = play_in_namespaces("--machines 6 --spare 1", DUELCAST_BINARY);
+  EXPECT_THAT(ran.output, testing::HasSubstr("this machine is spare"));
+  EXPECT_THAT(ran.output, testing::ContainsRegex("all parts have finished, 1?[0-9]\\."));
+  EXPECT_THAT(ran.output, testing::Not(testing::HasSubstr("between its parts")));
+  EXPECT_EQ(json::parse(read_whole_file(folder_ / "report.json")).at_pointer("/machines/count"), 5);
+}
+
 // The generator seats them all on the home of so small a battle, which has room for 2,800.
 TEST_F(FleetRun, ViewersWhomTheirMachineTurnsAwayLeaveIt) {
   if (geteuid() != 0) GTEST_SKIP() << "namespaces with links need root";

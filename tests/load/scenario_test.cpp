@@ -21,6 +21,10 @@ TEST(Scenario, AnEmptyFileIsThePeakAndScales) {
   EXPECT_THAT(scenario.media.rung_bits_per_s, testing::ElementsAre(10'000, 15'000, 20'000, 40'000));
 }
 
+TEST(Scenario, FaultsThatComeTogetherStopTheClocksOnce) {
+  EXPECT_EQ(read_scenario(kScenarios / "peak-machines.toml", 0.001).calm_from(), 60s + (3s + 5s) + (8s + 5s));
+}
+
 TEST(Scenario, ScalingKeepsTheTopRanksAndHasFloors) {
   const Scenario scenario = scenario_of(R"(
     battles = {count = 108}

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "load/roster.h"
+#include "load/spares.h"
 #include "scenarios.h"
 
 namespace duelcast::load {
@@ -38,6 +39,12 @@ TEST_F(PlannedFleet, IsTheSameOnEveryMachineThatHasTheSecret) {
   EXPECT_EQ(std::ranges::count(file.nodes, "m5", &NodeEntry::machine), 0);
   fleet_.secret += ".";
   EXPECT_NE(file.secrets.node, plan().secrets.node);
+}
+
+TEST_F(PlannedFleet, ASparePlayerIsReplacedByTheLastMachineThatStays) {
+  leave_out(fleet_, {"m5", "m11"});
+  EXPECT_THAT(fleet_.players, testing::ElementsAre("m0", "m10"));
+  EXPECT_EQ(plan().edge_urls().size(), 32);
 }
 
 TEST_F(PlannedFleet, AMachineThatWillFailKeepsOneEdgeAndTheFirstMachineStillLeads) {

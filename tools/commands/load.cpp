@@ -1,6 +1,5 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <ranges>
@@ -13,7 +12,7 @@
 #include "load/keepsakes.h"
 #include "load/run.h"
 #include "load/sizing.h"
-#include "load/test_fleet.h"
+#include "load/spares.h"
 
 namespace duelcast {
 namespace {
@@ -37,16 +36,13 @@ struct LoadOptions {
 
   load::TestFleet fleet;
   size_t index = 0;
+  // So many of the slowest machines sit the run out. None do by default, as a fleet should be tried with its
+  // slow ones. Use it on rented machines, where some never get their cores. See journal/whole-peak.md.
+  uint16_t spare = 0;
   fs::path secret;
 
   load::RunOptions run;
 };
-
-size_t usable_cores() {
-  cpu_set_t cores;
-  sched_getaffinity(0, sizeof cores, &cores);
-  return CPU_COUNT(&cores);
-}
 
 // Found out now, and not after the run.
 void require_writable(const fs::path& file) {
@@ -85,12 +81,13 @@ void size_unless_given(const CLI::App& command, LoadOptions& options, const load
 void plan_locally(const CLI::App& command, LoadOptions& options, const load::Scenario& scenario) {
   // Several times what a core can carry. A forgotten --scale would otherwise start a thousand processes.
   constexpr size_t kHopelessViewersPerCore = 50'000;
-  if (scenario.viewers.count > kHopelessViewersPerCore * usable_cores() && command.count("--parts") == 0) {
+  if (scenario.viewers.count > kHopelessViewersPerCore * load::usable_cores() &&
+      command.count("--parts") == 0) {
     throw Refusal(Code::malformed,
                   fmt::format("{} cores cannot carry {} viewers: lower --scale, or insist with --parts",
-                              usable_cores(), scenario.viewers.count));
+                              load::usable_cores(), scenario.viewers.count));
   }
-  size_unless_given(command, options, load::size_for(scenario, usable_cores()));
+  size_unless_given(command, options, load::size_for(scenario, load::usable_cores()));
   load::RunOptions& run = options.run;
   run.fleet_path = run.folder / "fleet.toml";
   LocalCluster::Options cluster{.folder = run.folder, .shape = options.sizing.shape, .own_tls = options.tls};
@@ -105,19 +102,28 @@ void plan_locally(const CLI::App& command, LoadOptions& options, const load::Sce
   if (options.tls) run.ca = run.fleet.client_tls->cert;
 }
 
-void plan_test_fleet(const CLI::App& command, LoadOptions& options, const load::Scenario& scenario) {
+// False if this machine is spare.
+bool plan_test_fleet(const CLI::App& command, LoadOptions& options, const load::Scenario& scenario) {
   load::RunOptions& run = options.run;
-  load::TestFleet& fleet = options.fleet;
+  load::TestFleet fleet = options.fleet;
   if (options.secret.empty()) throw Refusal(Code::malformed, "--machines needs a --secret");
   fleet.players = run.roster.players;
   fleet.secret = read_whole_file(options.secret);
   fleet.tls = options.tls;
-  size_unless_given(command, options, {.shape = fleet.shape()});
-  const FleetFile planned = fleet.plan(scenario, options.sizing.shape, run.folder);
   run.machine = fleet.name_of(options.index);
+  if (options.spare > 0) {
+    const auto slowest =
+        load::slowest_machines(fleet, options.spare, options.index, run.port, run.patience());
+    if (std::ranges::count(slowest, run.machine) > 0) return false;
+    load::leave_out(fleet, slowest);
+  }
+  size_unless_given(command, options, {.shape = fleet.shape()});
+  run.roster.players = fleet.players;
+  const FleetFile planned = fleet.plan(scenario, options.sizing.shape, run.folder);
   run.fleet_path = run.folder / "fleet.toml";
   planned.save(run.fleet_path);
   if (options.tls) run.ca = planned.link_tls->ca;
+  return true;
 }
 
 void join_fleet(load::RunOptions& run, const load::Scenario& scenario) {
@@ -164,7 +170,7 @@ void run(const CLI::App& command, LoadOptions& options) {
       spdlog::error("the logs are not kept: {}", error.what());
     }
   };
-  if (own_fleet) plan_test_fleet(command, options, scenario);
+  if (own_fleet && !plan_test_fleet(command, options, scenario)) return spdlog::info("this machine is spare");
   options.local ? plan_locally(command, options, scenario) : join_fleet(options.run, scenario);
   if (auto result = load::play_run(scenario, options.run)) report(options, scenario, std::move(*result));
 }
@@ -192,6 +198,8 @@ void add_places(CLI::App& command, LoadOptions& options) {
             ->allow_extra_args(false)
             ->delimiter(',');
         command.add_option("--index", options.index, "This machine's place among them, from 0");
+        command.add_option("--spare", options.spare,
+                           "Leave out so many of them, the slowest in a short trial");
         command.add_option("--edges-each", options.fleet.edges_each, "Edges on each machine")
             ->check(CLI::Range(1, 100))
             ->capture_default_str();
@@ -225,6 +233,7 @@ void add_places(CLI::App& command, LoadOptions& options) {
   const auto any_fleet = add_group(command, "With --machines or --machine", [&] {
     command.add_option("--port", run.port, "Where the first node's machine waits for the others")
         ->capture_default_str();
+    command.add_flag("--one-setup", run.one_setup, "Play on, and fail, if the setup misses time 0");
     command.add_flag("--across", run.roster.across, "No machine plays the viewers of its own edges");
     command.add_option("--players", run.roster.players, "The machines that play others' viewers")
         ->delimiter(',');

@@ -4,15 +4,13 @@
 #include <spdlog/spdlog.h>
 
 #include "base/wire.h"
-#include "fleet/admin_client.h"
+#include "load/meeting.h"
 
 namespace duelcast::load {
 namespace {
 
-using boost::asio::ip::tcp;
 using client::steady_now;
 
-constexpr Duration kHelloLimit = 5s;
 // For the machines' last words in a run that has broken down.
 constexpr Duration kAbandonLimit = 15s;
 // The first machine may take this long over a step of its own.
@@ -21,11 +19,13 @@ constexpr Duration kLongestStep = 60s;
 constexpr Duration kStragglersWait = 500ms;
 constexpr size_t kErrorsShown = 5;
 
-// A machine's name, and a digest of all that the machines must agree on.
-using Hello = std::pair<std::string, uint64_t>;
-
-tcp::endpoint meeting_point(const RunOptions& options) {
-  return {boost::asio::ip::make_address(options.fleet.nodes.front().address), options.port};
+Meeting meeting_of(Site& site) {
+  const RunOptions& options = site.options();
+  return {{boost::asio::ip::make_address(options.fleet.nodes.front().address), options.port},
+          options.fleet.secrets.node,
+          site.digest(),
+          options.patience(),
+          [&site] { site.idle(); }};
 }
 
 std::string in_short(const std::vector<std::string>& errors) {
@@ -42,29 +42,13 @@ void Crew::assemble() {
   std::set<std::string> missing = options.machines();
   missing.erase(options.machine);
   if (missing.empty()) return;
-  tcp::acceptor acceptor(io_, meeting_point(options));
-  spdlog::info("waiting for {} other machines", missing.size());
-  for (const Time deadline = steady_now() + options.patience(); !missing.empty(); site_.idle()) {
-    if (steady_now() > deadline)
-      throw std::runtime_error(fmt::format("{} never called", fmt::join(missing, ", ")));
-    if (!readable(acceptor.native_handle())) continue;
-    ControlLine line(acceptor.accept(), [this] { site_.idle(); });
-    Hello hello;
-    try {
-      line.prove(options.fleet.secrets.node, false);
-      hello = wire::decode<Hello>(std::string_view(line.receive(kHelloLimit)));
-    } catch (const Interrupted&) {
-      throw;
-    } catch (const std::exception& error) {
-      spdlog::warn("a caller is passed over: {}", error.what());
-      continue;
-    }
-    if (hello.second != site_.digest() || missing.erase(hello.first) == 0) {
-      throw Refusal(Code::malformed,
-                    hello.first + " called twice, or has another scenario, fleet file or other options");
-    }
-    members_.emplace(hello.first, Member{std::move(line)});
-  }
+  for (auto& [name, line] : meeting_of(site_).await(io_, missing))
+    members_.emplace(name, Member{std::move(line)});
+}
+
+void Crew::Member::send(std::string_view order) {
+  line.send(order);
+  if (answers_due++ == 0) silent_since = steady_now();
 }
 
 std::vector<Answer> Crew::ask(const Order& order, const std::vector<std::string>& nodes) {
@@ -79,10 +63,7 @@ std::vector<Answer> Crew::ask_in_time(const Order& order) {
   const auto spared = std::ssize(members_) / 10;
   if (spared == 0) return ask(order);
   const std::string message = wire::encode(order);
-  for (auto& [name, member] : members_) {
-    member.line.send(message);
-    ++member.answers_due;
-  }
+  for (auto& [name, member] : members_) member.send(message);
   Round round;
   take(site_.obey(order), round);
   const auto owing = [this](int least) {
@@ -99,10 +80,18 @@ std::vector<Answer> Crew::ask_in_time(const Order& order) {
   }
   for (const auto& [name, member] : members_) {
     if (member.answers_due == 1) spdlog::warn("{} is slow to answer, and the run goes on", name);
+    if (member.answers_due > 0 && steady_now() >= member.silent_since + site_.options().patience())
+      round.errors.push_back(name + " has left the run: no word came in time");
   }
-  if (owing(1) > spared) round.errors.push_back(fmt::format("{} machines have left the run", owing(1)));
   if (!round.errors.empty()) throw std::runtime_error(in_short(round.errors));
   return std::move(round.answers);
+}
+
+PartsState Crew::look() {
+  ask_in_time(order::Look{});
+  PartsState all;
+  for (const auto& [name, parts] : parts_) all.add(parts);
+  return all;
 }
 
 std::vector<std::string> Crew::abandon() {
@@ -128,10 +117,7 @@ Crew::Round Crew::go_round(const Order& order, const std::set<std::string>& mach
     });
   };
   const std::string message = wire::encode(order);
-  with_each([&](Member& member) {
-    member.line.send(message);
-    ++member.answers_due;
-  });
+  with_each([&](Member& member) { member.send(message); });
   take(site_.obey(order), round);
   const Time deadline = steady_now() + patience;
   with_each([&](Member& member) {
@@ -143,6 +129,7 @@ Crew::Round Crew::go_round(const Order& order, const std::set<std::string>& mach
 // Only the errors of earlier orders still matter.
 void Crew::take(Member& member, std::string_view answer, Round& round) {
   take(wire::decode<Answer>(answer), round);
+  member.silent_since = steady_now();
   if (--member.answers_due > 0) round.answers.pop_back();
 }
 
@@ -150,6 +137,7 @@ void Crew::take(Answer answer, Round& round) {
   const std::string name = answer.machine.name;
   machines_[name].seconds.merge(answer.machine.seconds);
   answer.machine.seconds.swap(machines_[name].seconds);
+  if (answer.parts) parts_[name] = *answer.parts;
   if (!answer.error.empty())
     round.errors.push_back(site_.options().local() ? answer.error : name + ": " + answer.error);
   machines_[name] = std::exchange(answer.machine, {name});
@@ -158,25 +146,9 @@ void Crew::take(Answer answer, Round& round) {
 
 void follow_orders(Site& site) {
   boost::asio::io_context io;
-  std::optional<ControlLine> called;
   const Duration patience = site.options().patience();
-  repeat_until_done(patience, [&]() -> std::string {
-    site.idle();
-    try {
-      tcp::socket socket(io);
-      socket.connect(meeting_point(site.options()));
-      // The first machine hangs up on a caller that is slow to answer, as one may be that has only just
-      // started.
-      called.emplace(std::move(socket), [&site] { site.idle(); })
-          .prove(site.options().fleet.secrets.node, true);
-      return "";
-    } catch (const boost::system::system_error& error) {
-      return "cannot call the first machine: " + error.code().message();
-    }
-  });
-  ControlLine& line = *called;
+  ControlLine line = meeting_of(site).call(io, site.options().machine);
   try {
-    line.send(wire::encode(Hello{site.options().machine, site.digest()}));
     for (Order order; !std::holds_alternative<order::Finish>(order);) {
       order = wire::decode<Order>(std::string_view(line.receive(2 * patience + kLongestStep)));
       line.send(wire::encode(site.obey(order)));

@@ -1,7 +1,6 @@
 // The machines of a run. The first one gives the orders, and each of the others keeps a line to it.
 #pragma once
 
-#include "load/line.h"
 #include "load/site.h"
 
 namespace duelcast::load {
@@ -18,6 +17,8 @@ class Crew {
   // The same for all machines while the run plays. It leaves the slowest tenth behind if it must, so that one
   // sick machine delays no fault. They still carry the order out, but their answers are missing.
   std::vector<Answer> ask_in_time(const Order& order);
+  // Of all parts. A machine that is left behind counts with what it last said.
+  PartsState look();
   // Ends a run that has broken down, on the machines that are left. Gives what they know to have failed.
   std::vector<std::string> abandon();
 
@@ -29,6 +30,10 @@ class Crew {
     ControlLine line;
     // More than one after an order that was interrupted, or that it was too slow for.
     int answers_due = 0;
+    // Since when it has owed an answer and given none.
+    Time silent_since;
+
+    void send(std::string_view order);
   };
   struct Round {
     std::vector<Answer> answers;
@@ -42,9 +47,10 @@ class Crew {
 
   Site& site_;
   boost::asio::io_context io_;
-  // Both by machine.
+  // All by machine.
   std::map<std::string, Member> members_;
   std::map<std::string, MachineUsage> machines_;
+  std::map<std::string, PartsState> parts_;
 };
 
 // Calls the first machine, and does as it says until the run is over. Throws if that breaks down.

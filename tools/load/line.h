@@ -7,6 +7,11 @@
 
 namespace duelcast::load {
 
+// The process was told to stop.
+struct Interrupted : std::runtime_error {
+  Interrupted() : std::runtime_error("interrupted") {}
+};
+
 // A connection between two machines of a run, which carries whole messages. Every call blocks, and throws if
 // the line fails. `idle` is called several times a second while it waits, and may throw too.
 class ControlLine {

@@ -10,8 +10,27 @@
 
 namespace duelcast::load {
 
-// How far a part has come.
-enum class Progress : uint8_t { starting, prepared, seated, finished };
+// How far a part has come. One that rests has nothing open, but another part's viewers may still come to it.
+enum class Progress : uint8_t { starting, prepared, seated, resting, finished };
+
+// Of several parts together.
+struct PartsState {
+  // The slowest part's, and the longest that one took to be prepared.
+  Progress progress = Progress::finished;
+  double preparing_s = 0;
+  // The viewers who have left for another part, and those who have come from one.
+  uint64_t departures = 0;
+  uint64_t welcomes = 0;
+
+  void add(const PartsState& other) {
+    progress = std::min(progress, other.progress);
+    preparing_s = std::max(preparing_s, other.preparing_s);
+    departures += other.departures;
+    welcomes += other.welcomes;
+  }
+  bool at_rest() const { return progress >= Progress::resting && departures == welcomes; }
+  bool operator==(const PartsState&) const = default;
+};
 
 namespace order {
 
@@ -69,16 +88,18 @@ struct Change {
 struct Isolate {
   std::vector<Region> regions;
 };
+// No viewer travels any more, so the parts that rest may finish.
+struct Dismiss {};
 struct Finish {};
 // Ends the parts and the nodes of a run that has broken down.
 struct Abandon {};
 
 }  // namespace order
 
-using Order =
-    std::variant<order::Clear, order::StartNodes, order::AwaitNodes, order::StartParts, order::Look,
-                 order::SetZero, order::CopyDisks, order::Tell, order::Sample, order::Meter, order::Survey,
-                 order::Weigh, order::Slow, order::Change, order::Isolate, order::Finish, order::Abandon>;
+using Order = std::variant<order::Clear, order::StartNodes, order::AwaitNodes, order::StartParts, order::Look,
+                           order::SetZero, order::CopyDisks, order::Tell, order::Sample, order::Meter,
+                           order::Survey, order::Weigh, order::Slow, order::Change, order::Isolate,
+                           order::Dismiss, order::Finish, order::Abandon>;
 
 struct Answer {
   // Why the order could not be carried out, or empty.
@@ -86,9 +107,8 @@ struct Answer {
   // Its seconds are those since the last answer.
   MachineUsage machine;
 
-  // To Look: the slowest part, and the longest that one took to be prepared.
-  Progress progress = Progress::finished;
-  double preparing_s = 0;
+  // To Look and Clear.
+  std::optional<PartsState> parts;
   // To Survey.
   Loads loads;
   // To Finish. The records are as their files.

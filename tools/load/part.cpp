@@ -166,7 +166,7 @@ class Part {
     board_.pictures = recorder_.record().segments_received - recorder_.record().bridges_received;
   }
 
-  // `advance` gives how many of the `total` are ready.
+  // `advance` gives how many of the `total` are ready. The schedule waits for none that are not.
   void set_up(std::string_view what, size_t total, const std::function<size_t(Time)>& advance) {
     size_t best = 0;
     Time deadline = steady_now() + kSetupPatience;
@@ -178,7 +178,7 @@ class Part {
                                              network_.lacked_descriptors() ? " for want of descriptors" : "",
                                              ready, total, what, record_.incidents));
       }
-      return ready >= total;
+      return ready >= total || now >= context_.zero;
     });
   }
 
@@ -196,6 +196,7 @@ class Part {
       while (opened < std::min(own.size(), ready + kBattlesAtOnce)) battles_.start(own[opened++]);
       return ready;
     });
+    while (opened < own.size()) battles_.start(own[opened++]);
     std::vector<Action> arrivals;
     std::ranges::copy_if(arrivals_, std::back_inserter(arrivals),
                          [&](const Action& arrival) { return context_.plan[arrival.battle].timed == timed; });
@@ -228,6 +229,7 @@ class Part {
       }
       return pool_.served() - before;
     });
+    while (arrived < total) pool_.perform(steady_now(), arrivals[arrived++]);
   }
 
   void await_zero() {
@@ -332,9 +334,13 @@ class Part {
     run_until(kReviewEvery, [&](Time now) {
       read_notices(now);
       pool_.wind_down(now, now >= calm + kLastWatch);
-      // Another part's viewers may still come.
-      if (!options_.roads.empty() && now < calm + kLastWatch) return false;
-      return now >= calm + kLastAnswers || (pool_.idle() && pool_.open_votes() + battles_.reading() == 0);
+      const bool rests = pool_.idle() && pool_.open_votes() + battles_.reading() == 0;
+      pool_.keep_viewers(rests);
+      board_.departures = pool_.departures();
+      board_.welcomes = pool_.welcomes();
+      board_.progress = rests ? Progress::resting : Progress::seated;
+      const bool others_may_come = !options_.roads.empty() && !board_.dismissed && now < calm + kLastWatch;
+      return now >= calm + kLastAnswers || (rests && !others_may_come);
     });
     pool_.dismiss_all(steady_now());
     battles_.read_finals_again();

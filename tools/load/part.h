@@ -1,4 +1,4 @@
-// One process's share of a run. It needs no word from the other parts.
+// One process's share of a run.
 #pragma once
 
 #include <atomic>
@@ -34,6 +34,11 @@ struct PartBoard {
   std::atomic<Progress> progress = Progress::starting;
   std::atomic<double> preparing_s = 0;
   std::atomic<WallMs> zero_ms = 0;
+  // See order::Dismiss.
+  std::atomic<bool> dismissed = false;
+  // See PartsState.
+  std::atomic<uint64_t> departures = 0;
+  std::atomic<uint64_t> welcomes = 0;
   // Faults have taken all the edges of the part's machine.
   std::atomic<bool> own_edges_failed = false;
   // The part renews these several times a second. Pictures are the segments received, bridges aside.

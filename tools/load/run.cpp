@@ -61,21 +61,33 @@ class Conductor {
  private:
   Evidence conduct() {
     for (int slack = 1; !set_up(slack); slack *= 2) {
+      if (options_.one_setup) {
+        failures_.emplace_back("some viewers of the timed battles were not seated before time 0");
+        faults_.copy_disks();
+        break;
+      }
       spdlog::warn(
           "the viewers of the timed battles were not seated in time: starting again with twice as long");
     }
-    crew_.ask(order::Tell{line_of(Start{zero_ms_})});
+    crew_.ask_in_time(order::Tell{line_of(Start{zero_ms_})});
     run_until(0s);
     spdlog::info("time 0: playing for {} s", to_seconds(scenario_.duration));
-    crew_.ask(order::Meter{true});
+    crew_.ask_in_time(order::Meter{true});
     run_until(scenario_.duration);
-    crew_.ask(order::Meter{false});
-    while (look().progress != Progress::finished) {
+    crew_.ask_in_time(order::Meter{false});
+    await_parts();
+    spdlog::info("all parts have finished, {:.1f} s after time 0", to_seconds(elapsed()));
+    return gather();
+  }
+
+  // The parts are not looked at in one instant, so only two equal looks show that nobody is on a road.
+  void await_parts() {
+    for (PartsState parts, before; (parts = crew_.look()).progress != Progress::finished; before = parts) {
+      if (parts.at_rest() && parts == before) crew_.ask_in_time(order::Dismiss{});
       if (elapsed() > scenario_.calm_from() + kLongestWindDown + options_.patience())
         throw std::runtime_error("some parts never finished");
       run_until(elapsed() + kFleetRest);
     }
-    return gather();
   }
 
   RunResult abandon(const std::string& reason) {
@@ -126,8 +138,8 @@ class Conductor {
   // They come last, and get twice as long as the others took. False if that was not enough.
   bool set_up(int slack) {
     start();
-    Answer parts;
-    for (; (parts = look()).progress < Progress::prepared; site_.idle(rest())) {
+    PartsState parts;
+    for (; (parts = crew_.look()).progress < Progress::prepared; site_.idle(rest())) {
     }
     const size_t count = options_.local() ? options_.parts : options_.fleet.edge_urls().size();
     const std::optional<Duration> least = setup_time(scenario_, count, options_.local());
@@ -140,11 +152,13 @@ class Conductor {
     if (setup > Platform::kLongestSetup / 2) throw std::runtime_error("the setup takes too long");
     fix_zero(setup + kLeadIn);
     spdlog::info("the timed battles have {:.1f} s to seat their viewers", to_seconds(setup));
-    for (; look().progress < Progress::seated; site_.idle(rest())) {
+    for (; crew_.look().progress < Progress::seated; site_.idle(rest())) {
       if (elapsed() > -kLeadIn / 2) return false;
     }
+    // From time 0 on, a part no longer waits for its viewers.
+    if (elapsed() >= 0s) return false;
     spdlog::info("all viewers are seated, {:.1f} s before time 0", -to_seconds(elapsed()));
-    for (; elapsed() < -kLeadIn - kLookEvery; look()) site_.idle(kLookEvery);
+    for (; elapsed() < -kLeadIn - kLookEvery; crew_.look()) site_.idle(kLookEvery);
     site_.idle(-elapsed() - kLeadIn);
     faults_.copy_disks();
     return true;
@@ -155,16 +169,7 @@ class Conductor {
     const WallMs now = site_.wall_now();
     zero_ms_ = (now + ahead / 1ms + 999) / 1000 * 1000;
     zero_ = steady_now() + 1ms * static_cast<int64_t>(zero_ms_ - now);
-    crew_.ask(order::SetZero{zero_ms_});
-  }
-
-  Answer look() {
-    Answer all;
-    for (const Answer& answer : crew_.ask(order::Look{})) {
-      all.progress = std::min(all.progress, answer.progress);
-      all.preparing_s = std::max(all.preparing_s, answer.preparing_s);
-    }
-    return all;
+    crew_.ask_in_time(order::SetZero{zero_ms_});
   }
 
   // No look comes just before a fault, which a slow machine would then hold up.
@@ -173,7 +178,7 @@ class Conductor {
       faults_.advance([this] { return elapsed(); });
       const Duration next = std::min(faults_.next_due(), until);
       if (elapsed() >= next_look && elapsed() + kLookEvery < next) {
-        crew_.ask_in_time(order::Look{});
+        crew_.look();
         next_look = elapsed() + kLookEvery;
       }
       site_.idle(std::min(next - elapsed(), kRest));
@@ -182,6 +187,7 @@ class Conductor {
 
   Evidence gather() {
     Evidence evidence{.notices = faults_.notices(), .failures = faults_.failures(), .ids = site_.ids().all()};
+    std::ranges::copy(failures_, std::back_inserter(evidence.failures));
     std::ranges::copy(hiccups_of(scenario_), std::back_inserter(evidence.notices));
     std::map<std::string, Reading> waits;
     for (Answer& answer : crew_.ask(order::Finish{})) {
@@ -209,6 +215,7 @@ class Conductor {
   Site& site_;
   Crew crew_;
   Faults faults_;
+  std::vector<std::string> failures_;
   Time zero_;
   // 0 until it is fixed.
   WallMs zero_ms_ = 0;

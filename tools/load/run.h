@@ -19,6 +19,9 @@ struct RunOptions {
   uint16_t port = 6900;
   // For a machine to call or to answer, and for a part to show that it lives.
   double patience_s = 120;
+  // A setup that misses time 0 is not made again. The run then fails, but is played and judged in a known
+  // time. Turn it on where machines are paid by the second. See journal/whole-peak.md.
+  bool one_setup = false;
   // The nodes already run, and are left alone.
   bool running = false;
   // For the nodes' logs and disks, and the parts' records.

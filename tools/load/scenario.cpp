@@ -246,14 +246,15 @@ Region Scenario::Regions::residence(Rank rank, uint64_t draw) const {
 
 Duration Scenario::calm_from() const {
   Duration calm = duration;
-  // A fault can stop a battle's clock, and a grace follows.
-  Duration stopped{};
+  // A fault can stop a battle's clock, and a grace follows. Those that come together stop it once.
+  std::map<Duration, Duration> stops;
   for (const Event& event : events) {
     if (!event.is_fault() && !event.is_hiccup()) continue;
     if (event.kind != Kind::kill) calm = std::max(calm, event.at + event.outage);
-    if (battles.timed_share > 0) stopped += event.outage + deadline::kGrace;
+    if (battles.timed_share > 0) stops[event.at] = std::max(stops[event.at], event.outage + deadline::kGrace);
   }
-  return calm + stopped;
+  for (const auto& [at, stop] : stops) calm += stop;
+  return calm;
 }
 
 Scenario read_scenario(const std::filesystem::path& file, double scale) {

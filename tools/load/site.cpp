@@ -62,6 +62,11 @@ void Site::clear() {
   if (ocean_) ocean_->stop();
 }
 
+void Site::take(const order::Clear& /*order*/, Answer& answer) {
+  clear();
+  answer.parts = PartsState{Progress::starting};
+}
+
 void Site::take(const order::StartNodes& /*order*/, Answer& /*answer*/) {
   if (scenario_.has_hiccups()) hiccups_.emplace(scenario_, options_.fleet, interface());
   if (ocean_) ocean_->start();
@@ -191,10 +196,12 @@ std::string Site::interface() const {
 
 void Site::take(const order::Look& /*order*/, Answer& answer) {
   if (ocean_) meter_->keep_up_with_crossings(healthy());
+  PartsState all;
   for (PartProcess& part : parts_) {
-    answer.progress = std::min(answer.progress, part.progress(options_.patience()));
-    answer.preparing_s = std::max<double>(answer.preparing_s, part.board().preparing_s);
+    const PartBoard& board = part.board();
+    all.add({part.progress(options_.patience()), board.preparing_s, board.departures, board.welcomes});
   }
+  answer.parts = all;
 }
 
 void Site::take(const order::SetZero& order, Answer& /*answer*/) {
@@ -290,6 +297,10 @@ void Site::take(const order::Change& order, Answer& /*answer*/) {
   }
   lower_edges();
   for (const std::string& name : own(order.resume)) cluster_->pause(name, false);
+}
+
+void Site::take(const order::Dismiss& /*order*/, Answer& /*answer*/) {
+  for (PartProcess& part : parts_) part.board().dismissed = true;
 }
 
 void Site::take(const order::Finish& /*order*/, Answer& answer) {

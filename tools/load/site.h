@@ -6,6 +6,7 @@
 #include "fleet/local_cluster.h"
 #include "load/dock.h"
 #include "load/hiccups.h"
+#include "load/line.h"
 #include "load/machine_meter.h"
 #include "load/ocean.h"
 #include "load/orders.h"
@@ -14,11 +15,6 @@
 #include "load/throttle.h"
 
 namespace duelcast::load {
-
-// The process was told to stop.
-struct Interrupted : std::runtime_error {
-  Interrupted() : std::runtime_error("interrupted") {}
-};
 
 // One machine's side of a run: its nodes, its parts, and what is done to them. Make it before any thread.
 class Site {
@@ -44,7 +40,7 @@ class Site {
     std::map<pid_t, double> cpu_s;
   };
 
-  void take(const order::Clear& /*order*/, Answer& /*answer*/) { clear(); }
+  void take(const order::Clear& order, Answer& answer);
   void take(const order::StartNodes& order, Answer& answer);
   void take(const order::AwaitNodes& order, Answer& answer);
   void take(const order::StartParts& order, Answer& answer);
@@ -59,6 +55,7 @@ class Site {
   void take(const order::Slow& order, Answer& answer);
   void take(const order::Change& order, Answer& answer);
   void take(const order::Isolate& order, Answer& /*answer*/) { ocean_.value().isolate(order.regions); }
+  void take(const order::Dismiss& order, Answer& answer);
   void take(const order::Finish& order, Answer& answer);
   void take(const order::Abandon& order, Answer& answer);
 

@@ -1,6 +1,7 @@
 #include "load/sizing.h"
 
 #include <fmt/format.h>
+#include <sched.h>
 
 #include "load/ocean.h"
 #include "load/plan.h"
@@ -197,6 +198,12 @@ void lay_out_regions(FleetFile& file, const Scenario& scenario, const FleetShape
         member.zone = fmt::format("{}-zone{}", member.region, machine % kLocalZones);
     }
   }
+}
+
+size_t usable_cores() {
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof cores, &cores);
+  return CPU_COUNT(&cores);
 }
 
 std::optional<Duration> setup_time(const Scenario& scenario, size_t parts, bool local) {

@@ -15,6 +15,9 @@ struct Sizing {
   size_t parts = 1;
 };
 
+// Those that this process may run on.
+size_t usable_cores();
+
 // Enough nodes and parts for a scenario's connections and bytes, and more as far as the cores make them
 // useful.
 Sizing size_for(const Scenario& scenario, size_t cores);

@@ -107,7 +107,7 @@ void ViewerPool::open_roads(Agenda& agenda, const std::vector<Roads::Endpoint>& 
 }
 
 bool ViewerPool::book(std::weak_ptr<ScriptedViewer> viewer, client::EdgeNumber edge) {
-  if (!roads_ || !roads_->lead_to(edge) || !agenda_->can_withdraw() ||
+  if (!roads_ || keeps_viewers_ || !roads_->lead_to(edge) || !agenda_->can_withdraw() ||
       context_.elapsed(client::steady_now()) + kLongestJourney >= context_.scenario.calm_from() + kLastWatch)
     return false;
   booked_.push_back(std::move(viewer));
@@ -128,7 +128,7 @@ void ViewerPool::send_off() {
     roads_->send(*edge, packed);
     viewers_.erase(arrival.slot);
     travelled_.insert(context_.plan[arrival.battle].rank);
-    context_.note(kDepartures);
+    context_.record.incidents[kDepartures] = ++departures_;
   }
 }
 
@@ -141,7 +141,7 @@ void ViewerPool::welcome(std::string_view packed) {
   arrival.slot = agenda_->adopt(actions);
   luggage(*(viewers_[arrival.slot] = std::make_shared<ScriptedViewer>(*this, arrival)));
   travelled_.insert(context_.plan[arrival.battle].rank);
-  context_.note(kWelcomes);
+  context_.record.incidents[kWelcomes] = ++welcomes_;
 }
 
 void ViewerPool::wind_down(Time now, bool overdue) {

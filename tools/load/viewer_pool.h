@@ -33,6 +33,10 @@ class ViewerPool {
 
   // From now on viewers travel. The arguments are as for Roads.
   void open_roads(Agenda& agenda, const std::vector<Roads::Endpoint>& parts, client::EdgeNumber own);
+  // While this is set, none leaves that way.
+  void keep_viewers(bool keep) { keeps_viewers_ = keep; }
+  uint64_t departures() const { return departures_; }
+  uint64_t welcomes() const { return welcomes_; }
   // Whether a viewer of the rank has come or gone that way.
   bool has_shared(Rank rank) const { return travelled_.contains(rank); }
 
@@ -82,6 +86,9 @@ class ViewerPool {
   std::vector<std::weak_ptr<ScriptedViewer>> booked_;
   client::Alarm departure_{context_.network, [this](Time) { send_off(); }, client::Alarm::at_once};
   std::set<Rank> travelled_;
+  bool keeps_viewers_ = false;
+  uint64_t departures_ = 0;
+  uint64_t welcomes_ = 0;
 };
 
 }  // namespace duelcast::load
