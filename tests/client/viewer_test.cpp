@@ -144,6 +144,91 @@ TEST_F(ViewerTest, StaysWhileTheEdgeHoldsOrItStallsItself) {
   EXPECT_THAT(attempts, ElementsAre(7));
 }
 
+// The edge has sent on through a stall of 4 s, and each picture takes so long to read.
+class Backlog : public ViewerTest, public testing::WithParamInterface<int> {
+ protected:
+  void stall() {
+    viewer_.set_stalled(now, true);
+    wait(4s);
+    viewer_.set_stalled(now, false);
+  }
+  Duration read_until_it_dials() {
+    const Time began = now;
+    for (Index index = 11; index < 40 && attempts.size() == 1; ++index) {
+      wait(GetParam() * 1ms);
+      edge_sends(index);
+    }
+    return now - began;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(ViewerTest, Backlog, testing::Values(90, 170, 290));
+
+TEST_P(Backlog, ThatItCannotReadAtOnceIsLeftBehind) {
+  watch();
+  stall();
+  ASSERT_LT(read_until_it_dials() / 1ms, 600);
+  EXPECT_THAT(attempts, ElementsAre(7, 7));
+  accept(viewer_);
+  EXPECT_EQ(take<Join>().next_index, indexes_.back() + 1);
+}
+
+TEST_P(Backlog, IsLeftBehindThoughAJoinIsOpen) {
+  watch();
+  stall();
+  viewer_.join(now, kBattle, kBig, {now});
+  EXPECT_LT(read_until_it_dials() / 1ms, 600);
+}
+
+TEST_F(Backlog, ThatIsReadAtOnceOrBridgedOrFollowedByANewRunCostsNoDial) {
+  watch();
+  Index index = 11;
+  const auto read = [&](int segments, Duration each, Layout layout = kGrid) {
+    for (; segments > 0; --segments) {
+      wait(each);
+      edge_sends(index++, layout);
+    }
+  };
+  stall();
+  read(8, 0ms);
+  read(4, 500ms);
+  stall();
+  read(2, 0ms);
+  read(6, 150ms, {kBridgeFocus, 1});
+  read(4, 500ms);
+  stall();
+  read(2, 0ms);
+  sent.clear();
+  viewer_.join(now, kBattle, kGrid, {now});
+  edge_says(Joined{take<Join>().request, kGrid, {.segment_ms = 500}});
+  read(4, 500ms);
+  EXPECT_THAT(attempts, ElementsAre(7));
+  EXPECT_EQ(indexes_.size(), index - 10);
+}
+
+TEST_F(ViewerTest, LeavesAnEdgeThatCannotKnowItsNarrowLinkTheTimeForAPicture) {
+  watch();
+  const auto age_of_tap = [&](Duration way) {
+    sent.clear();
+    viewer_.switch_to(now, kBig, {now});
+    const auto tap = take<Switch>();
+    edge_says(Switched{tap.tap, Code::ok});
+    wait(way);
+    edge_sends(indexes_.back() + 1, kBig);
+    return tap.age_ms;
+  };
+  EXPECT_EQ(age_of_tap(200ms), 0);
+  EXPECT_EQ(age_of_tap(450ms), 0);
+  EXPECT_EQ(age_of_tap(450ms), 250);
+  edge_says(Terms{800, 0, 1});
+  EXPECT_EQ(age_of_tap(450ms), 0);
+
+  viewer_.switch_to(now, kGrid, {now});
+  viewer_.reconnect(now);
+  accept(viewer_);
+  take<Join>();
+  EXPECT_LT(deadline::kTapAtEdge - take<Switch>().age_ms * 1ms + 450ms, deadline::kTapAtClient);
+}
+
 TEST_F(ViewerTest, CountsDownFromItsJoinIfItStalledBeforeItsFirstSegment) {
   viewer_.join(now, kBattle, kGrid, {now});
   accept(viewer_);
