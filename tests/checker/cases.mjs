@@ -12,6 +12,7 @@ const UNEVEN = [
   { viewers: 0, votesPerS: 20, voting: [1, 5] },
 ];
 const LIGHT = UNEVEN.map((chain) => ({ ...chain, votesPerS: Math.min(chain.votesPerS, 100) }));
+const CLOSING = range(16).map(() => ({ viewers: 7, votesPerS: 2, voting: [2, 7], plain: true }));
 const QUICK = { keep_vote_ids_s: 15, log_snapshot_bytes: 65536 };
 
 // `lanes` faults at once. A member counts as out until it is ready again. Unless `majority`, a cell keeps its majority. Always, its bad disks are a minority.
@@ -374,7 +375,7 @@ export const CASES = {
       roundTripMs: process.env.ROUND_TRIP_MS && Number(process.env.ROUND_TRIP_MS),
     },
     seconds: 150,
-    chains: range(16).map(() => ({ viewers: 7, votesPerS: 2, voting: [2, 7], plain: true })),
+    chains: CLOSING,
     faults: async ({ cluster, dice, end }) => {
       for (await sleep(5000); now() < end; await sleep(dice.int(5000, 7000))) {
         const kind = dice.pick(
@@ -415,6 +416,41 @@ export const CASES = {
       }
     },
   }),
+  // Nodes stand still for about as long as a close takes to call them lost, while many battles close. A paused VM also drops its packets, and some nodes die as they wake.
+  stalls: (d) => ({
+    cluster: { settings: QUICK, machines: 4, size: 3, stages: 1, tallies: 1 },
+    spread: d.chance(0.5),
+    seconds: 120,
+    chains: CLOSING,
+    faults: async ({ cluster, dice, end }) => {
+      for (await sleep(5000); now() < end; await sleep(dice.pick([50, 300, 5000, 7000]))) {
+        const node = dice.pick(cluster.all(dice.pick(["edge", "edge", "relay", "stage"]))),
+          nodes = dice.pick([[node], cluster.nodes.filter((n) => n.machine === node.machine), cluster.all(node.role)]),
+          more = { whole: nodes.length > 1 && nodes.every((n) => n.role === node.role) };
+        const light = dice.chance(0.5) && (await cluster.fail(dice.pick(["dark", "door"]), nodes, more)),
+          wake = await cluster.fail("pause", nodes, more);
+        await sleep(dice.int(600, 4000));
+        await wake();
+        await sleep(dice.pick([0, 50, 400]));
+        if (light) await light();
+        if (!more.whole && dice.chance(0.2)) await (await cluster.fail("kill", nodes))();
+      }
+    },
+  }),
+  // The edges that are left have no room for all viewers of one that fails, while many battles close.
+  doors: (d) => ({
+    cluster: { settings: { ...QUICK, edge_viewers: d.pick([42, 48]) }, machines: 3, size: 3, stages: 1, tallies: 1 },
+    seconds: 120,
+    chains: CLOSING,
+    faults: async ({ cluster, dice, end }) => {
+      for (await sleep(5000); now() < end; await sleep(dice.int(5000, 8000))) {
+        const kind = dice.pick(["kill", "term", "power", "pause", "door"]),
+          heal = await cluster.fail(kind, [dice.pick(cluster.all("edge"))], { whole: true });
+        await sleep(dice.int(2000, 12000));
+        await heal();
+      }
+    },
+  }),
   // From 16 edges on, relays merge votes, and a battle's news and calls go down a tree.
   wide: (d) => ({
     cluster: {
@@ -435,6 +471,24 @@ export const CASES = {
       long: [2000, 9000],
       pick: ["node", "machine", "machine", "leader"],
     }),
+  }),
+  // Nodes have many silent peers for a long time: one machine, half of them, or all are cut off.
+  "wide-cuts": () => ({
+    cluster: { settings: { log_snapshot_bytes: 65536 }, machines: 20, size: 3, tallies: 2 },
+    spread: true,
+    seconds: 95,
+    chains: range(10).map(() => ({ viewers: 6, votesPerS: 10, plain: true })),
+    faults: async ({ cluster, dice }) => {
+      for (const count of [1, 10, 20]) {
+        await sleep(14000);
+        const machines = dice.some(range(20), count).map((m) => `m${m}`),
+          nodes = cluster.nodes.filter((node) => machines.includes(node.machine)),
+          others = cluster.nodes.filter((node) => !nodes.includes(node));
+        const heal = await cluster.fail(others.length ? "split" : "blackout", nodes, { others, whole: count > 1 });
+        await sleep(15000);
+        await heal();
+      }
+    },
   }),
   // Cells of one member, and edges that are nearly full.
   small: () => ({

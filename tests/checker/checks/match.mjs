@@ -192,9 +192,11 @@ function checkSignOff({ T, judge, near }, { b, B, votes, final, closed, byCall }
       );
 }
 
-/** The visits that had a vote counted while the countdown surely showed time, and never signed off. */
+/** The voters over HTTP who had a vote counted while the countdown surely showed time, and never signed off. */
 export function silentVisits({ votes, calls, segments }) {
   const shown = Math.max(...segments.filter((s) => s.phase === 0 && s.countdown > 0).map((s) => s.cut));
-  const visits = votes.filter((v) => v.visit && v.answers.some((a) => saved(a[1]) && a[0] < shown)).map((v) => v.visit);
+  const visits = votes
+    .filter((v) => (v.visit || v.sub === "by-http") && v.answers.some((a) => saved(a[1]) && a[0] < shown))
+    .map((v) => v.visit ?? v.sub);
   return [...new Set(visits)].filter((visit) => !calls.some((c) => c.path.endsWith(`sign-off?visit=${visit}`)));
 }
