@@ -36,6 +36,10 @@ const set =
 const drop = (record: History, entry?: Entry) => record.entries.splice(record.entries.indexOf(some(entry)), 1);
 const repeat = (record: History, entry?: Entry) =>
   record.entries.splice(record.entries.indexOf(some(entry)), 0, some(entry));
+/** On a busy machine, the auditor's own stalls would rightly excuse a delay that is added there. */
+const dropStalls = (record: History, from: number, to: number) => {
+  for (const stall of record.all("stall")) if (stall.at > from && stall.from < to) drop(record, stall);
+};
 const delivered = (record: History) => [...deliveries(record)];
 const middle = <T>(items: T[]) => some(items[items.length >> 1]);
 const taken = (answer: { code: string }) => answer.code === "ok";
@@ -69,8 +73,7 @@ const bridgeOfAge =
     const { entry, content } = some(delivered(record).find(({ before }) => before));
     const cut = { ...content.cut, cutMs: entry.at - ms };
     entry.hash = "bridge";
-    // The auditor may have stalled while the cluster started, which would be a cause.
-    for (const stall of record.all("stall")) if (stall.from < entry.at) drop(record, stall);
+    dropStalls(record, 0, entry.at);
     record.entries.push({ ...content, hash: "bridge", layout: { ...content.layout, focus: Focus.bridge }, cut });
   };
 
@@ -90,6 +93,7 @@ const starveOf =
   (record) => {
     const { from } = halfCut(record);
     for (const entry of record.all(kind)) if (entry.at > from) entry.at = Math.max(entry.at, from + 4000);
+    dropStalls(record, from, from + 4000);
   };
 
 /** Moves a timed battle's creation back, so that its close is this much later than its spells allow. */
@@ -99,6 +103,15 @@ const closeLateBy =
     const { battle, lateMs, allowedMs } = some(pick([...timedCloses(record).values()]));
     for (const { body } of record.all("answer")) if (body.id === battle) body.created_ms -= allowedMs - lateMs + ms;
   };
+
+/** Makes a battle's answers and cuts prompt, which a busy machine may have held up. */
+function removeHitches(record: History, battle: string) {
+  const answeredAt = new Map(record.all("verdict").map(({ ballot, at }) => [ballot, at]));
+  for (const vote of record.all("vote")) if (vote.battle === battle) vote.at = some(answeredAt.get(vote.ballot));
+  const cuts = record.all("content").flatMap((content) => (content.battle === battle ? content.cut : []));
+  const firstMs = Math.min(...cuts.map(({ cutMs, index }) => cutMs - index * record.plan.segmentMs));
+  for (const cut of cuts) cut.cutMs = firstMs + cut.index * record.plan.segmentMs;
+}
 
 const calm = (closes: TimedClose[]) => closes.find(({ spellsMs }) => spellsMs.length === 0);
 const troubled = (closes: TimedClose[]) => closes.find(({ spellsMs }) => spellsMs.length > 0);
@@ -138,7 +151,7 @@ const holdUpAfter =
     const { client, link, at } = delivered(record)[0].entry;
     for (const entry of some(record.viewers.get(client))) if (entry.at > at + 100) entry.at += ms;
     for (const trouble of record.all("trouble")) if (trouble.client === client) drop(record, trouble);
-    for (const stall of record.all("stall")) if (stall.from < at + ms + 1000) drop(record, stall);
+    dropStalls(record, 0, at + ms + 1000);
     fault(record, some(record.edgeOf(link)), at + 100);
   };
 
@@ -283,9 +296,10 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     "a close with no spell that is 1.1 s late": closeLateBy(100, calm),
     "a close that is later than its spells allow": closeLateBy(100, troubled),
     "a close that a member's fault delays, though no vote or cut waited": (record) => {
-      const { at } = some(calm([...timedCloses(record).values()]));
+      const { battle, at } = some(calm([...timedCloses(record).values()]));
       closeLateBy(100, calm)(record);
       addFault(record, "stage9", "pause", at - 1, at);
+      removeHitches(record, battle);
     },
     "a close that waits for one broken link, while votes take 0.2 s": (record) => {
       const { battle, at } = some(calm([...timedCloses(record).values()]));
@@ -417,6 +431,7 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
     "a viewer who is back 4 s later": (record) => {
       const { client, at: to } = some(record.all("trouble")[0]);
       shift("segment", 4000, (segment) => segment.client === client && segment.at > to)(record);
+      dropStalls(record, to, to + 8000);
     },
   },
   vote_limit: {

@@ -19,6 +19,8 @@ const ISOLATED_MS = 1500;
 const LONGEST_SILENCE_MS = 1400;
 /** Terms allow for that round trip, and for one of TCP's slow start. */
 const TRIPS_IN_TERMS = 2;
+/** Whatever is held up for longer is a silence, and no round trip. */
+const LONGEST_TRIP_MS = 2000;
 /** The docs give the automatic size no deadline, so this stands for "never". */
 const STEP_UP_MS = 15_000;
 /** A client blames its edge only after reading its sockets, which takes about this long. */
@@ -142,6 +144,7 @@ function isStarved(history: History, link: number, from: number, to: number): fa
 function fitsRoundTrip(history: History, { link, client, at, silenceMs }: Entry<"terms">, first: boolean) {
   const heldUpMs = (silenceMs - LONGEST_SILENCE_MS) / TRIPS_IN_TERMS;
   if (heldUpMs <= 0) return true;
+  if (heldUpMs > LONGEST_TRIP_MS) return false;
   const from = need(history.links, link)[0].at;
   const own = history.ownTrouble(client, from, at - heldUpMs);
   if (own || first) return own;
