@@ -216,8 +216,8 @@ TEST_F(ViewerTest, LeavesAnEdgeThatCannotKnowItsNarrowLinkTheTimeForAPicture) {
     edge_sends(indexes_.back() + 1, kBig);
     return tap.age_ms;
   };
-  EXPECT_EQ(age_of_tap(200ms), 0);
-  EXPECT_EQ(age_of_tap(450ms), 0);
+  EXPECT_EQ(age_of_tap(100ms), 0);
+  EXPECT_EQ(age_of_tap(350ms), 0);
   EXPECT_EQ(age_of_tap(450ms), 250);
   edge_says(Terms{800, 0, 1});
   EXPECT_EQ(age_of_tap(450ms), 0);
