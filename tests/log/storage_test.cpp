@@ -79,6 +79,35 @@ TEST(Snapshots, AMemberLeadsNothingWhileItRestoresALargeOne) {
   EXPECT_TRUE(rig.sim.run_until([&] { return rig.leader(1) == late; }));
 }
 
+// A member this far away is given logs only by leaders that cannot keep them.
+TEST(Snapshots, AFarMemberLeadsNothingWhileItRestoresALargeOneThoughNoOtherIsFit) {
+  Rig rig({.logs = 3});
+  const std::array others{rig.leader(0), rig.leader(2)};
+  const NodeId late = rig.leader(1);
+  rig.recorder(others[0]).ballast = Bytes(std::string(40 * kMiB, 'b'));
+  rig.sim.crash(late);
+  fill(rig, 100, 100'000);
+
+  rig.sim.latency = [&](NodeId from, NodeId) { return from == late ? 100ms : 1ms; };
+  Time transferred = kNever;
+  rig.sim.work_time = [&](NodeId id, Workers kind) {
+    if (id != late || kind != Workers::bulk) return 1ms;
+    transferred = std::min(transferred, rig.sim.now());
+    return 3000ms;
+  };
+  rig.start(late);
+  double most_led = 0;
+  ASSERT_TRUE(rig.sim.run_until([&] {
+    // By then they have heard that it is restoring.
+    const bool unfit = rig.sim.now() - 200ms > transferred;
+    for (const NodeId id : others) rig.replica(id).set_unfit(unfit ? "it is told so" : "");
+    most_led = std::max(most_led, rig.metric(late, "log_leading"));
+    return !rig.recorder(late).ballast.empty();
+  }));
+  EXPECT_EQ(most_led, 0);
+  EXPECT_TRUE(rig.sim.run_until([&] { return rig.leader(1) == late; }));
+}
+
 TEST(Replication, ProposalsShareASyncAndTheLeaderDoesNotWaitForItsOwn) {
   Rig rig({.logs = 3});
   rig.sim.run_for(100ms);
