@@ -12,11 +12,16 @@ namespace {
 constexpr Duration kSpareAfter = 125ms;
 constexpr uint8_t kSpareCuts = 4;
 
+// The newest cut may have waited for the election. If it overran only one slot, that gets a late cut.
+Time first_slot(const Staged& staged) {
+  const int64_t overrun = (staged.cut_at - staged.slot) / staged.period();
+  return staged.slot + (overrun > 1 ? overrun + 1 : 1) * staged.period();
+}
+
 }  // namespace
 
 Cutter::Clock::Clock(Cutter& cutter, const Staged& staged)
-    : slot(staged.cut_at + staged.period() - (staged.battle.newest == 0 ? staged.head_start() : 0s)),
-      cut(cutter.term_.node, [&, this] { cutter.propose_cut(staged, *this); }) {
+    : slot(first_slot(staged)), cut(cutter.term_.node, [&, this] { cutter.propose_cut(staged, *this); }) {
   cut.set(Term::tick_from(slot));
   if (staged.battle.phase == Phase::voting) voting.emplace(cutter.term_, staged, cutter.watchers_, slot);
 }

@@ -10,6 +10,7 @@ namespace duelcast::stage {
 //
 // A battle has a slot in every period. A late cut is made at once, and the slots that it overran stay empty,
 // so the cadence neither drifts nor builds a backlog, and the timeline never runs ahead of real time.
+// A new leader keeps the slots, since the countdown would lose any time by which they moved.
 //
 // A cut names only chunks that the leader holds. A new leader first looks for those that it lacks.
 class Cutter : public Observer {

@@ -357,11 +357,13 @@ class ShardState::Applier {
       earlier_voters::enroll(staged->roster, roster::stamp_of(staged->age()));
     const uint64_t version = staged->battle.version;
     const Duration age = staged->age();
+    const bool showed_time = staged->battle.on_air.countdown > 0;
     cut(*staged, step, cut_ms);
     if (format_ >= 9)
       staged->chronicle.note_cut(staged->battle, staged->timeline.cuts.rbegin()->second.header,
                                  staged->age() - age);
-    staged->cut_at = now_;
+    const bool shows_zero = showed_time && staged->battle.on_air.countdown == 0;
+    staged->note_cut(now_, shows_zero || staged->battle.newest == staged->clock_start.cut);
     staged->cut_proposed = proposed_;
     tell(&Observer::on_cut, *staged);
     if (staged->battle.version != version) changed(*staged);
@@ -644,10 +646,17 @@ const Staged* ShardState::find(uint64_t serial) const { return look_up(by_serial
 
 const Staged* ShardState::find_result(uint64_t sequence) const { return look_up(by_sequence_, sequence); }
 
+// A slot stays empty only if the cut before has overrun it.
+void Staged::note_cut(Time now, bool anew) {
+  const Time reached = std::min(now, std::exchange(cut_at, now) + period());
+  slot = anew ? now : std::min(now, slot + std::max<int64_t>(1, (reached - slot) / period()) * period());
+}
+
 Staged& ShardState::add(BattleState state, Time now) {
   if (state.battle.window_ms == 0) state.battle.window_ms = state.timeline.window_ms(state.battle.spec.media);
   Staged& staged = battles_[state.serial()];
   staged = {std::move(state), now, now};
+  staged.slot = now - (staged.battle.newest == 0 ? staged.head_start() : 0s);
   by_serial_.emplace(staged.serial(), &staged);
   by_id_.emplace(staged.battle.id, &staged);
   if (staged.sequence != 0) by_sequence_.emplace(staged.sequence, &staged);

@@ -21,11 +21,15 @@ struct Staged : BattleState {
   Time final_at;
   // When the newest cut was proposed, if a running member remembers.
   Time cut_proposed = kLongAgo;
+  // The newest cut's slot, by the cut of which this replica learnt most promptly. See Cutter.
+  Time slot{};
   // By seat, for stills. A blanked host's is in no cut.
   std::array<std::optional<Digest>, kSeats> newest_chunks{};
 
   // Whether a member that has kept running told this one when the newest cut was made.
   bool is_dated(Time now) const { return cut_proposed > now - deadline::kCutsKept; }
+  // After each cut but the first. The slots begin `anew` at one from which a promised time counts.
+  void note_cut(Time now, bool anew);
 };
 
 // Hears what committed steps did. Most are a leader's duties.
