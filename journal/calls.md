@@ -42,8 +42,22 @@ A load run now also records the dials that a battle's working edges ignore, and 
 
 Not mended: a lag of 220 ms in the grace still puts edges in doubt, so they ration dials. That made a close 4.4 s late without a spell, in a run from before ignored dials were recorded.
 
-Nor is a fleet with five of 64 machines at 30% of their speed, where 20 and 98 closes were too late. Most waited for full doors, and ignoring those would lose the votes of viewers who are locked out.
-Others had gathered over a second of missed cuts in hand-overs. The countdown could jump over those, which needs new state in the log, and was not tried.
+## Doors, hand-overs and old jams
+
+With five of 64 machines at 30% of their speed, 20 and 98 closes were too late, and three in a later run. The stages' logs gave three causes. Each row is one change, measured by itself in the simulator.
+
+| Cause | Late by, before | Now |
+|---|---|---|
+| After any loss in the last minute, one full door held the close, though all voters were connected | 7.4 s | Under 0.3 s. Once the roster has nobody unheard, only the witness's door counts |
+| A new leader began its slots when it had learnt of the last cut | 0.84 s after eleven hand-overs and their returns, and 2.4 s with a lag of 20 ms | Under 0.1 s, and 0.38 s. It takes the slots from the battle's age |
+| A newcomer in the grace brought its edge's old jam into the close, and only then was a witness sought | It missed 0.3 s | Under 0.3 s. A jam that ended 4.5 s before the battle came to the edge is no loss |
+
+The third is our reading of two closes that awaited a witness with no fault near. The log does not prove it.
+
+We had blamed missed cuts for the second, and planned to let the countdown jump over them. But the stages had counted hardly any, while their clocks fell a second behind. A jump would also break the rule that a countdown falls by one with each cut.
+
+Never counting a full door, if a witness's is open, would have been simpler. But a wide battle's viewers fall back on other edges than its witnesses, and the close awaits no fewer than four missing voters.
+So doors still count while one voter is unheard or anybody has asked for a playlist. A sender whom no node knows still gets 4.5 s, in which one of the five named edges takes every client.
 
 ## The countdown
 

@@ -159,18 +159,74 @@ TEST(Close, IsNotHeldUpByIdleEdgesThatFlap) {
   EXPECT_LE(contest.judge(), kClose + 1s);
 }
 
-TEST(Close, WaitsWhileADoorIsFullButOnlyAfterALoss) {
-  for (const bool loss : {false, true}) {
-    Contest contest(1, 0s, kSixEdges);
+void fill_door(Cluster& cluster, NodeId edge) {
+  for (int tick = 0; tick < 100; ++tick)
+    cluster.sim().after(tick * 100ms, edge, [&cluster, edge] { cluster.edge(edge)->edge.turned_away(); });
+}
+
+TEST(Close, IsNotHeldUpByFullDoorsWithoutALoss) {
+  Contest contest(1, 0s, kSixEdges);
+  SimViewer& unheard = contest.cluster.join(contest.battle, {}, 3);
+  contest.run_to(kVoting - 2s);
+  unheard.go_offline(true);
+  for (const NodeId edge : contest.cluster.with_role(Role::edge)) fill_door(contest.cluster, edge);
+  EXPECT_NEAR(contest.judge() / 1ms, kClose / 1ms, 300);
+}
+
+// An edge is lost, and another's door is full for the next 10 s.
+class AFullDoor : public testing::Test {
+ protected:
+  AFullDoor() {
     contest.run_to(kVoting - 2s);
-    if (loss) contest.cluster.crash(node_id("edge0"));
-    for (int tick = 0; tick < 100; ++tick) {
-      contest.cluster.sim().after(tick * 100ms, node_id("edge1"),
-                                  [&] { contest.cluster.edge(node_id("edge1"))->edge.turned_away(); });
-    }
-    const Duration due = loss ? kVoting + 8s + deadline::kQuietAfterLoss : kClose;
-    EXPECT_NEAR(contest.judge() / 1ms, due / 1ms, 300);
+    cluster.crash(node_id("edge0"));
+    fill_door(cluster, node_id("edge1"));
   }
+
+  void expect_wait() {
+    EXPECT_NEAR(contest.judge() / 1ms, (kVoting + 8s + deadline::kQuietAfterLoss) / 1ms, 300);
+  }
+  void expect_wait_for(SimViewer& viewer) {
+    viewer.go_offline(true);
+    contest.run_to(kVoting + 8s);
+    viewer.go_offline(false);
+    EXPECT_NEAR(contest.judge() / 1ms, (kVoting + 8s + deadline::kResent) / 1ms, 300);
+  }
+
+  Contest contest{1, 0s, kSixEdges};
+  Cluster& cluster = contest.cluster;
+};
+
+TEST_F(AFullDoor, HoldsUpNoCloseWhoseVotersAreAllHeard) {
+  EXPECT_NEAR(contest.judge() / 1ms, kClose / 1ms, 300);
+}
+
+TEST_F(AFullDoor, HoldsTheCloseForOneVoterOfTheLostEdge) { expect_wait_for(*contest.viewers[0]); }
+
+TEST_F(AFullDoor, HoldsTheCloseForOneVoterWhoseEdgeStillHasItsSocket) {
+  contest.run_to(kVoting - 600ms);
+  expect_wait_for(*contest.viewers[2]);
+}
+
+TEST_F(AFullDoor, HoldsTheCloseForAVoterWhoStaysUnheard) {
+  cluster.join(contest.battle, {}, 3).go_offline(true);
+  expect_wait();
+}
+
+TEST_F(AFullDoor, HoldsTheCloseForAnAudienceOverHls) {
+  cluster.edge(node_id("edge1"))->edge.note_poll(contest.battle, nullptr, {});
+  expect_wait();
+}
+
+// The sender of a first vote over HTTP is in no roster.
+TEST_F(AFullDoor, HoldsTheCloseIfNoOtherIsOpen) {
+  for (const char* edge : {"edge2", "edge3", "edge4", "edge5"}) fill_door(cluster, node_id(edge));
+  expect_wait();
+}
+
+void jam(Cluster& cluster, NodeId edge) {
+  cluster.black_out_machine(edge);
+  cluster.run_for(180ms);
+  cluster.black_out_machine(edge, false);
 }
 
 // Only an edge with many connections looks for jams, so the other shows that nothing else is a loss here.
@@ -182,12 +238,35 @@ TEST(Close, TakesAJamAtAnEdgeWithViewersForALoss) {
     cluster.sim().after(0s, edge,
                         [&] { cluster.edge(edge)->edge.count_connections(connections, 1'000'000, 0); });
     contest.run_to(kVoting + 3s);
-    cluster.black_out_machine(edge);
-    cluster.run_for(180ms);
-    cluster.black_out_machine(edge, false);
+    jam(cluster, edge);
     const Duration due = connections > 0 ? kVoting + 3300ms + deadline::kQuietAfterLoss : kClose;
     EXPECT_NEAR(contest.judge() / 1ms, due / 1ms, 300);
   }
+}
+
+TEST(Close, IsNotHeldUpByANewcomerAtAnEdgeThatWasJammedLongBefore) {
+  Shape shape = kSixEdges;
+  shape.edges = shape.machines = 12;
+  constexpr Duration kLength = 40s;
+  Contest contest(1, 0s, shape, kLength, 0);
+  Cluster& cluster = contest.cluster;
+  // No witness is called until there is a loss.
+  const auto named = cluster.edge(node_id("edge0"))->edge.find_edges(contest.battle, false);
+  std::vector<client::EdgeNumber> far;
+  const std::vector<NodeId> edges = cluster.with_role(Role::edge);
+  for (client::EdgeNumber edge = 0; edge < edges.size(); ++edge) {
+    if (std::ranges::count(named, cluster.member(edges[edge]).url) == 0) far.push_back(edge);
+  }
+  cluster.join(contest.battle, {}, far[0]);
+  const NodeId jammed = edges[far[1]];
+  for (int other = 0; other < 12; ++other) cluster.join(cluster.create(), {}, far[1]);
+  cluster.sim().after(0s, jammed, [&] { cluster.edge(jammed)->edge.count_connections(1000, 1'000'000, 0); });
+  contest.run_to(kLength - 10s);
+  jam(cluster, jammed);
+  contest.run_to(kLength + 3s);
+  cluster.join(contest.battle, {}, far[1]);
+  contest.run_to(kLength + deadline::kGrace + 300ms);
+  EXPECT_EQ((*cluster.command(contest.battle, command::Read{}))->outcome, Outcome::exact);
 }
 
 TEST(Close, WaitsWhileNoClientReachesAnyEdge) {

@@ -27,7 +27,9 @@ bool serves(const Battle& battle, const Grant* grant, const Battles::Test& test)
 }  // namespace
 
 Battles::Entry::Entry(Battles& battles, const BattleId& id)
-    : metered_from(battles.node_.now()), ask(battles.node_, [&battles, id] { battles.ask(id); }) {}
+    : since(battles.node_.now()),
+      metered_from(since),
+      ask(battles.node_, [&battles, id] { battles.ask(id); }) {}
 
 Battles::Battles(Node& node, Leaders& leaders, Listener* listener)
     : node_(node),
@@ -100,6 +102,11 @@ void Battles::add_viewers(const BattleId& id, int64_t more) {
 int64_t Battles::holders(const BattleId& id) const {
   const auto entry = entries_.find(id);
   return entry != entries_.end() ? entry->second.use_count() - 1 : 0;
+}
+
+Time Battles::watched_since(const BattleId& id) const {
+  const auto entry = entries_.find(id);
+  return entry != entries_.end() ? entry->second->since : kNever;
 }
 
 uint32_t Battles::viewers_here(const BattleId& id) const {

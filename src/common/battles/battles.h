@@ -59,6 +59,8 @@ class Battles : private BattleSource::Listener {
   // Counts viewers who hold no copy here. They must be taken off again.
   void add_viewers(const BattleId& id, int64_t more);
   int64_t holders(const BattleId& id) const;
+  // kNever if it is not watched here.
+  Time watched_since(const BattleId& id) const;
   // Those who hold a copy and those who were added.
   uint32_t viewers_here(const BattleId& id) const;
   // See Copy::viewers.
@@ -77,6 +79,7 @@ class Battles : private BattleSource::Listener {
   struct Entry : Copy {
     Entry(Battles& battles, const BattleId& id);
 
+    Time since;
     Time last_used;
     // Of `used`.
     Time metered_from;

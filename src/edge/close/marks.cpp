@@ -18,8 +18,12 @@ calls::Mark Marks::mark_for(const calls::Call& call) {
   Crowd* const crowd = audience_.voters.find(call.battle);
   const bool has_voters = watched || (crowd != nullptr && crowd->has_voters());
   const bool well = !votes.stalled && !audience_.draining() && now > shut_ + deadline::kCallEvery;
-  // A full network may hold up too few voters for the close to miss them.
-  const Time jammed = watched ? audience_.pressure().jams().links_jammed_at() : kLongAgo;
+  // A full network may hold up too few voters for the close to miss them. One that was long over when the
+  // battle came here has held up none.
+  const Time jam = audience_.pressure().jams().links_jammed_at();
+  const bool met_jam =
+      watched && audience_.battles.watched_since(call.battle) < jam + deadline::kQuietAfterLoss;
+  const Time jammed = met_jam ? jam : kLongAgo;
   calls::Mark mark{
       .battle = call.battle,
       .leader = call.leader,

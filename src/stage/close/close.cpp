@@ -141,8 +141,8 @@ void Close::take(const CallPost::Address& from, const calls::Mark& mark) {
   const Time echo = time_of(mark.echo);
   const Time now = term_.node.now();
   const Time since = takes_over() ? now - mark.well_for_ms * 1ms : now;
-  Streak& streak = streaks_.try_emplace(from.node, Streak{since, echo, now}).first->second;
-  streak = {now > streak.heard + deadline::kWatcherLost ? now : streak.from, echo, now};
+  Streak& streak = streaks_.try_emplace(from.node, Streak{since, echo, now, kLongAgo}).first->second;
+  streak = {now > streak.heard + deadline::kWatcherLost ? now : streak.from, echo, now, time_of(mark.full)};
 }
 
 // Witnesses may yet tell how long they have been well under the last leader.
@@ -254,6 +254,16 @@ bool Close::awaits_clearings() const {
          std::ranges::any_of(std::views::values(staged_.roster.lives), busy);
 }
 
+// An HLS audience behind a cache is in no roster.
+bool Close::nobody_is_unheard() const {
+  const Roster& roster = staged_.roster;
+  const auto polled = [](const Roster::Life& life) { return static_cast<bool>(life.summary.polled); };
+  if (term_.node.now() < hear_from_ || std::ranges::any_of(std::views::values(roster.lives), polled))
+    return false;
+  const std::optional<VoterCount> count = roster.count(age_at(hear_from_));
+  return count && count->unheard == 0;
+}
+
 bool Close::move_deadline(Time due) {
   const Time now = term_.node.now();
   const calls::Mark sum = roll_.sum();
@@ -261,13 +271,24 @@ bool Close::move_deadline(Time due) {
                  [&](const auto& entry) { return now > entry.second.heard + deadline::kWatcherLost; });
   const Time missed = time_of(sum.missed);
   lose(time_of(sum.lost), sum.blame);
-  extend(if_they_return_, due, lost_, blame_, sum);
   // A relay's stamps vary with each call's delay.
-  if (missed + deadline::kWatcherLost < std::exchange(missed_, missed)) quiet_ = if_they_return_;
-  return extend(quiet_, due, std::max(lost_, missed), missed > lost_ ? sum.blame : blame_, sum);
+  const bool returned = missed + deadline::kWatcherLost < std::exchange(missed_, missed);
+  const auto move = [&](Outlook& outlook) {
+    extend(outlook.if_they_return, outlook.doors, due, lost_, blame_, sum);
+    if (returned) outlook.quiet = outlook.if_they_return;
+    return extend(outlook.quiet, outlook.doors, due, std::max(lost_, missed),
+                  missed > lost_ ? sum.blame : blame_, sum);
+  };
+  const bool witnessed = move(while_unheard_);
+  const bool witnessed_sooner = move(once_heard_);
+  const bool sooner = once_heard_.quiet.deadline < while_unheard_.quiet.deadline;
+  if (!sooner || now >= next_hearing_) all_heard_ = sooner && nobody_is_unheard();
+  quiet_ = (all_heard_ ? once_heard_ : while_unheard_).quiet;
+  return all_heard_ ? witnessed_sooner : witnessed;
 }
 
-bool Close::extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, const calls::Mark& sum) const {
+bool Close::extend(Quiet& quiet, Doors doors, Time due, Time lost, calls::Blame blame,
+                   const calls::Mark& sum) const {
   const Time now = term_.node.now();
   const auto begin = [&](Time from, calls::Blame why) {
     if (from + deadline::kQuietAfterLoss > quiet.deadline)
@@ -277,14 +298,18 @@ bool Close::extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, const 
   quiet.deadline = std::max(quiet.deadline, due);
   begin(lost, blame);
   if (!quiet.troubled) return true;
-  if (time_of(sum.full) <= quiet.deadline) begin(time_of(sum.full), {Cause::door, sum.door});
+  if (doors == Doors::all && time_of(sum.full) <= quiet.deadline)
+    begin(time_of(sum.full), {Cause::door, sum.door});
   if (quiet.witnessed >= quiet.deadline) return true;
 
+  const auto well_from = [doors](const Streak& streak) {
+    return doors == Doors::all ? streak.from : std::max(streak.from, streak.full);
+  };
   Time from = now;
-  for (const Streak& streak : std::views::values(streaks_)) from = std::min(from, streak.from);
+  for (const Streak& streak : std::views::values(streaks_)) from = std::min(from, well_from(streak));
   if (!takes_over()) begin(from, {Cause::witness});
   for (const Streak& streak : std::views::values(streaks_)) {
-    if (streak.from + deadline::kQuietAfterLoss <= quiet.deadline && streak.to >= quiet.deadline)
+    if (well_from(streak) + deadline::kQuietAfterLoss <= quiet.deadline && streak.to >= quiet.deadline)
       quiet.witnessed = quiet.deadline;
   }
   return quiet.witnessed >= quiet.deadline;
