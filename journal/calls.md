@@ -49,12 +49,14 @@ With five of 64 machines at 30% of their speed, 20 and 98 closes were too late, 
 | Cause | Late by, before | Now |
 |---|---|---|
 | After any loss in the last minute, one full door held the close, though all voters were connected | 7.4 s | Under 0.3 s. Once the roster has nobody unheard, only the witness's door counts |
-| A new leader began its slots when it had learnt of the last cut | 0.84 s after eleven hand-overs and their returns, and 2.4 s with a lag of 20 ms | Under 0.1 s, and 0.38 s. It takes the slots from the battle's age |
+| A new leader began its slots when it had learnt of the last cut | 0.84 s after eleven hand-overs and their returns, and 2.4 s with a lag of 20 ms | 0.07 and 0.38 s. Each member follows the slots by the cut of which it learnt most promptly |
 | A newcomer in the grace brought its edge's old jam into the close, and only then was a witness sought | It missed 0.3 s | Under 0.3 s. A jam that ended 4.5 s before the battle came to the edge is no loss |
 
 The third is our reading of two closes that awaited a witness with no fault near. The log does not prove it.
 
 We had blamed missed cuts for the second, and planned to let the countdown jump over them. But the stages had counted hardly any, while their clocks fell a second behind. A jump would also break the rule that a countdown falls by one with each cut.
+
+Our first cure took the slots from the battle's age, and gained as much. But an age that crosses a link errs on the old side, so it could have made a close early. A member's own observations cannot.
 
 Never counting a full door, if a witness's is open, would have been simpler. But a wide battle's viewers fall back on other edges than its witnesses, and the close awaits no fewer than four missing voters.
 So doors still count while one voter is unheard or anybody has asked for a playlist. A sender whom no node knows still gets 4.5 s, in which one of the five named edges takes every client.
