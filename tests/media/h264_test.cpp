@@ -4,12 +4,14 @@ extern "C" {
 #include <libavutil/cpu.h>
 }
 
+#include "base/files.h"
 #include "base/hash.h"
 #include "common/media/h264/chunk.h"
 #include "common/media/h264/geometry.h"
 #include "common/media/h264/golden.h"
 #include "common/media/h264/scaler.h"
 #include "common/media/tracks.h"
+#include "support/system.h"
 #include "video.h"
 
 namespace duelcast::h264 {
@@ -197,6 +199,35 @@ TEST(H264, ChunksThatBreakTheFormatAreRefusedWithTheirCause) {
               is_refused(Code::bad_chunk, "one whole picture"));
   EXPECT_THAT(checking(huge), is_refused(Code::bad_chunk, "1920x1088"));
   EXPECT_THAT(checking({good[0], huge[0]}), is_refused(Code::bad_chunk, "SPS must not change"));
+}
+
+// Chromium's encoder lists the parameter sets of every size that it has had.
+TEST(H264, AChunkMayListParameterSetsThatItDoesNotUse) {
+  const TempFolder folder;
+  const auto keyframe = [&](int id, const std::string& size) {
+    const std::string file = folder / (std::to_string(id) + ".h264");
+    const std::string command =
+        "ffmpeg -nostdin -v error -f lavfi -i color=s=" + size + " -frames:v 1 -x264-params sps-id=";
+    EXPECT_EQ(test::shell(command + std::to_string(id) + " " + file).status, 0);
+    return read_whole_file(file);
+  };
+  const auto sets_of = [](const std::string& frame) {
+    return frame.substr(0, frame.find(std::string_view("\0\0\1\6", 4)));
+  };
+  const auto widths_of = [](const std::vector<std::string>& frames) {
+    std::vector<int> widths;
+    decode_chunk(kSlowVideo, video_chunk(wire::encode(frames)).view(), frames.size(), false,
+                 [&](const Picture& picture) { widths.push_back(picture.width()); });
+    return widths;
+  };
+  const std::string wide = keyframe(0, "128x64");
+  const std::string narrow = keyframe(1, "64x64");
+  const std::string huge = keyframe(31, "1920x1088");
+  const std::string all = sets_of(wide) + sets_of(narrow) + sets_of(huge);
+  EXPECT_THAT(widths_of({all + wide}), testing::ElementsAre(128));
+  EXPECT_THAT(widths_of({all + narrow, all + narrow}), testing::ElementsAre(64, 64));
+  EXPECT_THAT([&] { widths_of({all + huge}); }, is_refused(Code::malformed, "1920x1088"));
+  EXPECT_THAT(([&] { widths_of({all + narrow, huge}); }), is_refused(Code::malformed, "cannot decode"));
 }
 
 TEST(H264, ThinRungsAreRefused) {
