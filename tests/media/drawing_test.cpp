@@ -242,6 +242,18 @@ TEST(Backdrop, LongNamesAndHugeCountsFitEverySize) {
   for (Size size = 0; size < kSizes; ++size) EXPECT_FALSE(backdrop_of(cut, {seat_focus(0), size}).empty());
 }
 
+TEST(Panel, ShowsTheLastDigitOfAnyScore) {
+  for (Size size = 0; size < kSizes; ++size) {
+    for (const uint64_t points : {888'888ULL, 12'884'901'888ULL, 888'888'888'888'888ULL}) {
+      Cut cut = roster(2);
+      cut.header.counts = {points + 5, points};
+      const std::string before = backdrop_of(cut, {0, size});
+      cut.header.counts = {points + 6, points + 1};
+      EXPECT_TRUE(backdrop_of(cut, {0, size}) != before) << points << " at " << size_name(size);
+    }
+  }
+}
+
 TEST(Backdrop, EveryFactChangesThePicture) {
   Cut cut = roster(2);
   std::set<std::string> pictures = {backdrop_of(cut)};

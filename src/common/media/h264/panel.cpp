@@ -34,6 +34,14 @@ Mask shrunk_line(std::string_view text, int size, int room) {
   return set_line(text, std::clamp(size * (room - 1) / width, size * 2 / 3, size), room);
 }
 
+// A number without its last digits would mislead, so it shrinks until it fits.
+Mask whole_line(std::string_view text, int size, int room) {
+  size = std::clamp(size * (room - 1) / std::max(set_line(text, size).width, 1), 1, size);
+  Mask line = set_line(text, size);
+  while (line.width > room && size > 1) line = set_line(text, --size);
+  return line;
+}
+
 // Gives its width.
 int draw_clock(const Picture& box, const Cut& cut, bool centred) {
   const CutHeader& header = cut.header;
@@ -97,11 +105,11 @@ void draw_card(const Picture& card, const Cut& cut, const Card& of, bool leads, 
     const int split = even(top * 3 / 8);
     paint(card.part({0, 2, card.width(), split}), pad, set_line(of.name, split * 5 / 8, room), ink);
     paint(card.part({0, split, card.width(), top - split}), pad,
-          shrunk_line(number, (top - split) * 7 / 8, room), ink);
+          whole_line(number, (top - split) * 7 / 8, room), ink);
     return;
   }
   const Picture line = card.part({0, 0, card.width(), top});
-  const Mask figure = shrunk_line(number, top * 3 / 4, room * 2 / 3);
+  const Mask figure = whole_line(number, top * 3 / 4, room * 2 / 3);
   paint(line, pad + room - figure.width, figure, ink);
   paint(line, pad, set_line(of.name, std::min(top * 2 / 3, card.width() / 12), room - figure.width - pad),
         ink);
@@ -111,8 +119,7 @@ void draw_card(const Picture& card, const Cut& cut, const Card& of, bool leads, 
 void draw_half(const Picture& half, const Cut& cut, const Card& of, bool right) {
   const HostSet hosts = of.hosts.value_or(0);
   const int pad = half.height() / 4;
-  const Mask figure =
-      shrunk_line(number_of(cut.header, hosts), half.height() * 3 / 4, half.width() - 2 * pad);
+  const Mask figure = whole_line(number_of(cut.header, hosts), half.height() * 3 / 4, half.width() - 2 * pad);
   const auto draw = [&](int length, const Paint& with) {
     if (length == 0) return;
     const Picture part = half.part({right ? half.width() - length : 0, 0, length, half.height()});
