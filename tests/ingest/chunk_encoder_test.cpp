@@ -48,5 +48,20 @@ TEST(ChunkEncoder, EachChunkStandsAloneAndThePictureIsFineAgainSoonAfterNoise) {
   }
 }
 
+TEST(ChunkEncoder, ShrinksNoiseThatIsTooLargeAtEveryQuantiser) {
+  Take take = take_of(0, 1280, false);
+  take.pictures.resize(kMedia.frames_in(0));
+  std::mt19937 random(take.pictures.size());
+  for (const h264::Picture& picture : take.pictures) {
+    for (const h264::Plane& plane : picture.planes) {
+      for (int y = 0; y < plane.height; ++y)
+        std::generate_n(plane.row(y), plane.width, [&] { return random() % 2 * 255; });
+    }
+  }
+  const Bytes chunk = ChunkEncoder(kMedia).encode(take, feed_size_for(kMedia));
+  EXPECT_LE(chunk.size(), kMedia.max_chunk_bytes());
+  EXPECT_NO_THROW(find_codec(kMedia)->check_chunk(kMedia, 0, chunk.view()));
+}
+
 }  // namespace
 }  // namespace duelcast::ingest

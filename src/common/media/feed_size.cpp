@@ -31,7 +31,8 @@ protocol::FeedSize feed_size_for(const Media& media, size_t rung) {
           media.rung_bits_per_s[std::min(rung + 1, kRungs - 1)]};
 }
 
-Bytes chunk_within(Media media, protocol::FeedSize size, h264::Clip pictures, const sound::Samples& sound) {
+Bytes chunk_within(const Media& media, protocol::FeedSize size, h264::Clip pictures,
+                   const sound::Samples& sound) {
   constexpr int kShortestSide = 16;
   const int width = pictures.at(0).width();
   const int height = pictures[0].height();
@@ -46,9 +47,14 @@ Bytes chunk_within(Media media, protocol::FeedSize size, h264::Clip pictures, co
     h264::scale_to_fill(scale < 0.5 ? h264::halved(picture) : picture, smaller);
     picture = smaller;
   }
-  media.rung_bits_per_s.back() =
+  Media aim = media;
+  aim.rung_bits_per_s.back() =
       std::clamp(size.bits_per_s, media.rung_bits_per_s.front(), media.rung_bits_per_s.back());
-  return h264::make_chunk(media, pictures, sound);
+  Bytes chunk = h264::make_chunk(aim, pictures, sound);
+  // Heavy noise can be too large even at the coarsest quantiser.
+  size.short_side = std::min(pictures[0].width(), pictures[0].height()) / 2;
+  if (chunk.size() <= media.max_chunk_bytes() || size.short_side < kShortestSide) return chunk;
+  return chunk_within(media, size, std::move(pictures), sound);
 }
 
 }  // namespace duelcast

@@ -14,7 +14,7 @@ std::array<uint8_t, kSeats> feed_rungs_for(std::span<const Layout> layouts, cons
 protocol::FeedSize feed_size_for(const Media& media, size_t rung = kRungs - 1);
 
 // An H.264 chunk of the pictures, scaled down if they are larger than the size.
-Bytes chunk_within(Media media, protocol::FeedSize size, h264::Clip pictures,
+Bytes chunk_within(const Media& media, protocol::FeedSize size, h264::Clip pictures,
                    const sound::Samples& sound = {});
 
 }  // namespace duelcast
