@@ -272,7 +272,15 @@ struct Amendment {
   }
 
   bool operator()(const command::Ban& ban) const {
-    return battle.phase != Phase::ended && add_bans(battle.banned, ban.people);
+    if (battle.phase == Phase::ended) return false;
+    // The two lists share one limit, so a ban that holds here can always be completed.
+    std::vector<uint64_t> all = battle.banned;
+    add_bans(all, battle.banned_here);
+    bool grew = add_bans(all, ban.people);
+    if (!ban.here_only) grew = add_bans(battle.banned, ban.people);
+    battle.banned_here.clear();
+    std::ranges::set_difference(all, battle.banned, std::back_inserter(battle.banned_here));
+    return grew;
   }
 
   bool operator()(const command::NameNext& command) const {
@@ -416,7 +424,7 @@ bool add_bans(std::vector<uint64_t>& banned, std::span<const uint64_t> people) {
 
 std::optional<command::Legacy> legacy_of(const Battle& battle, const command::Command& command) {
   const auto* ban = std::get_if<command::Ban>(&command);
-  std::optional<BattleId> heir = ban != nullptr ? battle.next : std::nullopt;
+  std::optional<BattleId> heir = ban != nullptr && !ban->here_only ? battle.next : std::nullopt;
   if (const auto* naming = std::get_if<command::NameNext>(&command)) heir = naming->next;
   if (const auto* end = std::get_if<command::End>(&command)) heir = end->next;
   const std::vector<uint64_t>& people = ban != nullptr ? ban->people : battle.banned;

@@ -76,6 +76,8 @@ struct Ban {
   std::vector<uint64_t> people;
   // If the battle is unknown, it gets these bans when it is created.
   bool ahead = false;
+  // It waits for no next battle. See Battle::banned_here.
+  bool here_only = false;
 };
 
 // Bans that a battle which follows must have before a command may run.

@@ -289,6 +289,8 @@ struct Battle {
   std::optional<HostSet> fixed_winners{};
   // The viewers who are kept out, in rising order. See person_of.
   std::vector<uint64_t> banned{};
+  // Those who are kept out too, but are not shown as banned, since the next battle may lack their bans.
+  std::vector<uint64_t> banned_here{};
   // When it left its lobby, or 0.
   WallMs started_ms = 0;
   std::vector<Extension> extensions{};
@@ -320,7 +322,9 @@ struct Battle {
     }
     return all;
   }
-  bool bans(uint64_t person) const { return std::ranges::binary_search(banned, person); }
+  bool bans(uint64_t person) const {
+    return std::ranges::binary_search(banned, person) || std::ranges::binary_search(banned_here, person);
+  }
   HostSet removed_hosts() const {
     HostSet removed = 0;
     for (size_t host = 0; host < hosts.size(); ++host) removed |= hosts[host].removed ? only_host(host) : 0;

@@ -20,12 +20,22 @@ struct Errand {
 
 void pass_on(StageClient& stage, const command::Legacy& legacy, Path path, Reply<bool> reply);
 
+// A moderator cannot wait for the next battle's cell, so the viewer is kept out of this one meanwhile. The
+// call still fails, and its repeat completes the ban.
+void fail(const Errand& errand, const Error& error) {
+  if (const auto* ban = std::get_if<command::Ban>(&errand.command);
+      ban != nullptr && is_transient(error.code))
+    errand.stage.run(errand.battle, command::Ban{.people = ban->people, .here_only = true}, {},
+                     [](const Ruling& /*any*/) {});
+  errand.reply({error});
+}
+
 // The shard asks a second time only if another call has changed the bans or the next battle meanwhile.
 void run(const Errand& errand, std::optional<command::Legacy> passed = {}) {
   const auto ruled = [errand](const Ruling& ruling) {
     if (!ruling.owed) return errand.reply(ruling);
     pass_on(errand.stage, *ruling.owed, errand.path, [errand, owed = ruling.owed](const Result<bool>& any) {
-      any ? run(errand, owed) : errand.reply({any.error()});
+      any ? run(errand, owed) : fail(errand, any.error());
     });
   };
   errand.stage.run(errand.battle, errand.command, errand.seen, ruled, std::move(passed));
