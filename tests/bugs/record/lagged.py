@@ -1,9 +1,5 @@
 """Plays a scenario with a lag between nodes, and judges its timed closes. CONTROL=1 leaves the lag out."""
-import json
-import os
-import subprocess
-import sys
-import tempfile
+import rig
 
 SCENARIO = """
 seed = 7
@@ -38,17 +34,13 @@ delay_ms = {delay_ms}
 def play(votes_per_s, ends_at_s, **lag):
     scenario = SCENARIO.format(duration_s=max(ends_at_s) + 8, votes_per_s=votes_per_s)
     scenario += "".join(END.format(at_s, rank) for rank, at_s in enumerate(ends_at_s, 1))
-    with tempfile.TemporaryDirectory() as folder:
-        with open(f"{folder}/lag.toml", "w") as file:
-            file.write(scenario + ("" if os.environ.get("CONTROL") == "1" else LAG.format(**lag)))
-        options = ["--local", "--edges", "3", "--report", f"{folder}/report"]
-        subprocess.run(["build/duelcast", "load", f"{folder}/lag.toml", *options], check=False)
-        if not os.path.exists(f"{folder}/report"):
-            sys.exit(2)
-        with open(f"{folder}/report") as file:
-            report = json.load(file)
-    if report["promises"]["votes"]["violations"] > 0:
-        print("the promise of votes is broken")
-        sys.exit(1)
-    print(f"the latest close came {report['close_delay_s']} s late, {report['close_delay_excess_s']} s over its limit")
-    sys.exit(0 if report["close_delay_excess_s"] == 0 else 1)
+    scenario += "" if rig.CONTROL else LAG.format(**lag)
+
+    def story(folder):
+        report = rig.report_of(folder, scenario, "--edges", "3")
+        if report["promises"]["votes"]["violations"] > 0:
+            return False, "the promise of votes is broken"
+        late, excess = report["close_delay_s"], report["close_delay_excess_s"]
+        return excess == 0, f"the latest close came {late} s late, {excess} s over its limit"
+
+    rig.play(story)

@@ -1,12 +1,15 @@
 #!/usr/bin/env python3
 """The story of gift_lists.py must not delay the answers to votes. CONTROL=1: no battle ends."""
 # KNOWN BUG: votes were answered late
-import os
-import sys
-from gift_lists import play
+from gift_lists import report
+from rig import CONTROL, play
 
-waited = play("vote_ack_p99_s", gifts=True, ends=os.environ.get("CONTROL") != "1")
-if waited is None or waited > 0.25:
-    print(f"votes were answered late: after {waited} s at p99, and the limit is 0.25 s")
-    sys.exit(1)
-print(f"votes were answered after {waited} s at p99")
+
+def story(folder):
+    waited = report(folder, gifts=True, ends=not CONTROL)["vote_ack_p99_s"]
+    if waited is None or waited > 0.25:
+        return False, f"votes were answered late: after {waited} s at p99, and the limit is 0.25 s"
+    return True, f"votes were answered after {waited} s at p99"
+
+
+play(story)

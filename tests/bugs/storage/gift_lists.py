@@ -1,9 +1,6 @@
 """Eight battles with 2,000 gifts a second end together while four go on, on disks that write 150 kB/s."""
-import json
 import os
-import subprocess
-import sys
-import tempfile
+from rig import report_of, sh
 
 SCENARIO = """
 seed = 1
@@ -19,27 +16,12 @@ kind = "end"
 at_s = 20
 battles = [1, 8]
 """
-ALONE = ["unshare", "--net", "--map-root-user", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 
 
-def play(measure, gifts, ends=True):
-    """Gives that number of the load report."""
-    scenario = SCENARIO.format(gift_share=int(gifts)) + (ENDS if ends else "")
-    with tempfile.TemporaryDirectory() as folder:
-        for name, text in (("ends.toml", scenario), ("limits", "1 150000 0")):
-            with open(f"{folder}/{name}", "w") as file:
-                file.write(text)
-        library = f"{folder}/slow.so"
-        subprocess.run(
-            ["c++", "-std=c++20", "-shared", "-fPIC", "bench/hiccups/slow_node.cpp", "-o", library], check=False
-        )
-        slow = ["env", f"SLOW_LIMITS={folder}/limits", f"SLOW_USED={os.devnull}", f"LD_PRELOAD={library}"]
-        load = ["build/duelcast", "load", f"{folder}/ends.toml", "--local", "--report", f"{folder}/report"]
-        try:
-            os.stat(library)
-            subprocess.run([*ALONE, *slow, *load], check=False)
-            with open(f"{folder}/report") as file:
-                return json.load(file)[measure]
-        except (OSError, KeyError, ValueError) as error:
-            print(f"could not be run: {error}")
-            sys.exit(2)
+def report(folder, gifts, ends=True):
+    with open(f"{folder}/limits", "w") as file:
+        file.write("1 150000 0")
+    library = f"{folder}/slow.so"
+    sh("c++", "-std=c++20", "-shared", "-fPIC", "bench/hiccups/slow_node.cpp", "-o", library)
+    slow = ["env", f"SLOW_LIMITS={folder}/limits", f"SLOW_USED={os.devnull}", f"LD_PRELOAD={library}"]
+    return report_of(folder, SCENARIO.format(gift_share=int(gifts)) + (ENDS if ends else ""), prefix=slow)
