@@ -112,9 +112,11 @@ TEST_F(FleetCommand, FieldCaseTheSampleFleetHasTheThreadsForRealVideo) {
   // A battle takes a fifth of a core to decode. Each of its 20 layouts takes a sixth with x264, and a third
   // of that with the lean encoder.
   EXPECT_GT(threads(""), 20 * (0.2 + 20.0 / 18) / 0.6);
+  // With the peak's tastes, it takes 1,080 viewers to watch that many.
+  const WantedLoad twenty_layouts{.viewers = 1080, .battles = 20};
+  EXPECT_NEAR(renditions_of(twenty_layouts), 20 * 20, 2);
+  EXPECT_GT(mixing_threads(twenty_layouts, {.lean_encoder = 0}), 20 * (0.2 + 20.0 / 6) / 0.6);
   const WantedLoad load{.viewers = 1000, .battles = 20};
-  EXPECT_NEAR(renditions_of(load), 20 * 20, 80);
-  EXPECT_GT(mixing_threads(load, {.lean_encoder = 0}), (20 * 0.2 + renditions_of(load) / 6) / 0.6);
   EXPECT_LT(mixing_threads(load, {.viewers_for_540p = 100}), mixing_threads(load, {}) * 0.8);
   EXPECT_LT(threads("--viewer-kbit 300"), threads("") / 2);
   EXPECT_LT(threads("--codec synthetic"), 10);
@@ -357,7 +359,7 @@ TEST_F(FleetCommand, ASuccessorNeedsAnotherNameOrAddress) {
 TEST_F(FleetCommand, APlanLeavesRoomForTheHandshakesOfLostViewers) {
   const auto edges_for = [&](const std::string& words) {
     remove(folder / "fleet.toml");
-    return write(words + " --viewers 28500 --segment-ms 500 --viewer-kbit 20 --codec synthetic --cell-size 3")
+    return write(words + " --viewers 28500 --viewer-kbit 20 --codec synthetic --cell-size 3")
         .edge_urls()
         .size();
   };
@@ -365,7 +367,9 @@ TEST_F(FleetCommand, APlanLeavesRoomForTheHandshakesOfLostViewers) {
   const std::string zoned =
       "--machines a/m1=192.0.2.1,a/m2=192.0.2.2,b/m3=192.0.2.3,b/m4=192.0.2.4,c/m5=192.0.2.5,c/m6=192.0.2.6";
   // 9,500 viewers turn to two thirds of the edges, and there is a spare.
-  EXPECT_EQ(edges_for(three + " --plain"), 4);
+  EXPECT_EQ(edges_for(three + " --segment-ms 500 --plain"), 4);
+  EXPECT_EQ(edges_for(three + " --segment-ms 500"), 11);
+  EXPECT_EQ(edges_for(three + " --plain"), 5);
   EXPECT_EQ(edges_for(three), 11);
   EXPECT_GE(edges_for(zoned), 11);
   for (const auto& [key, edges] : {std::pair{"ec -pkeyopt ec_paramgen_curve:P-256", 7}, {"rsa:3072", 30}}) {
