@@ -131,6 +131,16 @@ TEST_F(OpenSockets, AnEdgeThatStopsFirstAnswersEachRequestUnderWay) {
   }
 }
 
+TEST_F(OpenSockets, AnEdgeThatStopsLeavesNoSocketToBeResetBehindItsGoodbye) {
+  Peer viewer = watch(token({id}));
+  drain();
+  EXPECT_EQ(next<protocol::Goodbye>(viewer).code, Code::draining);
+  for (int turn = 0; turn < 5; ++turn) loop.turn();
+  EXPECT_FALSE(drained());
+  viewer.stop_sending();
+  loop.until([&] { return drained(); });
+}
+
 TEST_F(OpenSockets, AFurtherBatchDoesNotCutOffTheAnswersThatAStoppingEdgeOwes) {
   Peer bulk = open_socket("/v1/votes", kKey);
   sim.pause(node_id("tally0"), true);

@@ -49,6 +49,7 @@ void Connection::finish() {
 
 void Connection::drop() {
   if (state_ == State::gone) return;
+  if (state_ == State::lingering) --poller_.traffic().lingering;
   state_ = State::gone;
   poller_.watch(*this, channel_.descriptor(), 0);
   poller_.revisit(*this);
@@ -133,6 +134,7 @@ void Connection::queue(Bytes piece) {
 
 void Connection::linger() {
   state_ = State::lingering;
+  ++poller_.traffic().lingering;
   channel_.end_writing();
   poller_.set_deadline(*this, kLingerTime);
 }

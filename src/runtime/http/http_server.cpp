@@ -155,7 +155,10 @@ void HttpServer::stop_listening() {
   parts_->options.keeps_alive = false;
 }
 
-bool HttpServer::owes_responses() const { return parts_->lobby->busy(); }
+// An exit would reset a lingering connection as soon as its client sends, which can cost that our last words.
+bool HttpServer::owes_responses() const {
+  return parts_->lobby->busy() || parts_->poller.traffic().lingering > 0;
+}
 
 void HttpServer::serve_waiting() { parts_->lobby->serve(); }
 

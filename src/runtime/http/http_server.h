@@ -117,7 +117,8 @@ class HttpServer {
   void press_resends(std::optional<Duration> outage);
   // Takes no further connection, and ends each HTTP one after its next response.
   void stop_listening();
-  // Whether a request has begun whose response has not been written whole.
+  // Whether a request has begun whose response has not been written whole, or a client may have yet to read
+  // the end of its connection.
   bool owes_responses() const;
   // Works for a moment on the handshakes and requests that wait, and closes connections that have waited too
   // long for a handshake.

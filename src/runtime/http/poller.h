@@ -47,6 +47,8 @@ class Poller {
     uint64_t& dropped_readers;
     size_t connections = 0;
     size_t backlog_bytes = 0;
+    // The connections that this side has ended, and the client not yet.
+    size_t lingering = 0;
   };
 
   // The longest that sockets hold the loop at a time, and so the most that a rush of them delays a due
