@@ -18,6 +18,8 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
 if(DUELCAST_SANITIZE)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all -Wno-maybe-uninitialized)
+  # g++ then collects its garbage less often. The code stays the same.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:--param=ggc-min-heapsize=786432>)
   add_link_options(-fsanitize=address,undefined)
 endif()
 

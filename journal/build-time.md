@@ -43,3 +43,13 @@ Each was timed once, on a busy machine. Batches now have at most 16 files, since
 
 It took 16 minutes in a fresh clone, against 32.5 for 0.8.0's seven phases. The builds ended after 3:51, the tests after 14:48, and the lint filled the rest. All used 341 core-minutes, of which the builds took 97 and the lint 63.
 One sanitized test failed. UBSan opens a pipe for its first check of a type, and that test's part has no descriptor left by then. Refusing the call without an exception did not help, but an early first check did.
+
+## Two gains that change no code
+
+The run had grown to 18.5 to 21 minutes, of which the builds took 4.6 to 6. These are CPU seconds for one sanitized batch of the tally, in turn, on a busy machine.
+
+| Option | Time | Memory | Outcome |
+|---|---|---|---|
+| As it was | 101 and 105 s | 2.0 GB | |
+| Huge pages for `malloc` | 94 s, in one run | 2.0 GB | Kept for the builds of `scripts/test`. One run of clang-tidy gained nothing by it |
+| The same, and no garbage collection below 768 MB | 89 and 86 s | 2.3 GB | Kept for the sanitized build, which ends last |

@@ -13,6 +13,8 @@ STEPS = ("plain", "clients", "sanitized", "long", "bugs", "upgrade", "simulated"
 SANITIZED_STEPS = {"sanitized", "long", "simulated"}
 # Builds share the compilers by this, so that they end together.
 BUILD_WORK = {"sanitized": 12, "plain": 6, "program": 3, "ahead": 2.5}
+# Huge pages for their memory: see journal/build-time.md.
+FASTER_COMPILERS = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 # A test with any other property is left to CTest, which takes longer to start than most tests run.
 SIMPLE_PROPERTIES = {"COST", "ENVIRONMENT", "LABELS", "PROCESSORS", "SKIP_REGULAR_EXPRESSION", "WORKING_DIRECTORY"}
 
@@ -34,8 +36,8 @@ def first_jobs(steps: set[str], compilers: int):
         builds.append(("ahead", ["tests/formats/build-ahead.py"], tuple))
     for name, command, then in builds:
         share = BUILD_WORK[name] / sum(BUILD_WORK[build[0]] for build in builds)
-        jobs = {"JOBS": str(math.ceil(share * compilers))}
-        yield Job(f"build:{name}", Kind.BUILD, command, seconds=0, environment=jobs, limit_s=math.inf, then=then)
+        settings = {"JOBS": str(math.ceil(share * compilers)), **FASTER_COMPILERS}
+        yield Job(f"build:{name}", Kind.BUILD, command, seconds=0, environment=settings, limit_s=math.inf, then=then)
     if "spec" in steps:
         for check in lines_of("spec/run", "--list"):
             yield Job(f"spec:{check.replace(' ', ',')}", Kind.UNTIMED, ["spec/run", *check.split()], seconds=4)
