@@ -644,7 +644,9 @@ export class Play {
       );
       if (dice.chance(0.08))
         sent.push(
-          dice.chance(0.6) ? this.httpVote(b, this.vote(b), host(), gift()) : this.voteAs(b, { sub: "by-http" }),
+          dice.chance(0.6) || this.o.allSignOff
+            ? this.httpVote(b, this.vote(b), host(), gift())
+            : this.voteAs(b, { sub: "by-http" }),
         );
     }
     await Promise.all(sent);
