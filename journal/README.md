@@ -46,6 +46,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Pacing a connection before its first segment](opening-bytes.md)
 - [Reports from the viewer](viewer-reports.md)
 - [Slow and stalling viewers](slow-viewers.md)
+- [Slow viewers who stall, or tap as their edge dies](stall-backlog.md)
 - [Rough paths](rough-paths.md)
 - [How long a client waits for its edge](client-patience.md)
 - [The edge says what it has read](receipts.md)

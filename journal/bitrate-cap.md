@@ -84,10 +84,10 @@ Each cell has tap to display p99 in seconds, stalls in percent, and `auto_bitrat
 | `weak-phones` | 1.11, 0.91, 0.96 | 1.22, 0.98, 0.97 |
 | `rough-phones` | 1.07, 0.58, 0.99 | 1.21, 0.60, 0.99 |
 
-## A stall on a link that barely fits (open)
+## A stall on a link that barely fits
 
 A model-made review played 800 viewers on rungs of 50 to 400 kbit/s. Half read at 1.08 times their bitrate, and three in ten stalled for 3 s. At 500 ms, `bar_fresh` broke 62 and 57 times in 28 s, and 80 times with 0.8.0.
 Each run also broke `switch` 2 to 5 times. With no stalls nothing broke, and at 250 ms only `switch` did, once.
 
 Most of the old pictures were cut before the stall ended, and took longer to read than the 1 s that the checker allows. Three of 28 were cut after it.
-Our guess is that the receive buffer acknowledges them all, so the edge learns nothing until the report of a 16th segment is due. More frequent reports would cost every viewer packets, and we did not try them.
+[The cause and its cure](stall-backlog.md) have an entry of their own.

@@ -21,8 +21,19 @@ The first and the last make a floor of 0.85 s.
 **The third is gone.** The client repeats its tap just behind the Join, but the edge had answered before it read that. A resumed run now waits 10 ms for a tap. In 24 simulated cuts, the mean of the worst taps fell from 1.52 to 1.31 s.
 One real run each at scale 0.0003 gave 1.19 and 1.14 s, which shows nothing.
 
-**The second is left.** An edge withholds Ready for 0.5 s after all its segments were late, so that viewers do not move after an outage that all shared. The same fault takes a mixer and a stage leader, and at these scales an edge has few other battles.
-The simulator's times fit that. We have not confirmed it with real processes.
+**The second is mostly gone.** An edge withholds Ready for 0.5 s after all its segments were late, so that viewers do not move after an outage that all shared. The same fault takes a relay and a mixer, and at these scales an edge has few other streams.
+In two of three real runs with ten edges, one edge did so, and the viewers who moved late showed their taps after 1.07 and 1.17 s.
+
+We simulated 36 such cuts, and 96 outages of all mixers or stage nodes for 0.15 to 0.95 s.
+
+| Ready is withheld | Cuts in which a move waited over 0.1 s | Outages in which viewers moved needlessly |
+|---|---|---|
+| Until 0.5 s after a gap of 0.12 s, as before | 27 | 0 |
+| Until 0.5 s after a gap of 0.3 s | 0 | 3 |
+| For as long again as the gap lasted | 14 | 0 |
+| During a gap of 0.12 s, and until 0.5 s after one of 0.3 s (chosen) | 9 | 0 |
+
+We had expected the needless moves at an outage's end. The last row suggests that they come at its start.
 
 Viewers whose edge lives take up to 1.2 s in the simulator, if their relay and their mixer are cut off together. The second relay first tries the dead mixer, and the edge then waits 0.12 to 0.18 s more before it moves.
 We did not try to shorten either wait, and did not test whether the chunks' beat adds anything.
