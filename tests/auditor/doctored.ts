@@ -38,7 +38,8 @@ const repeat = (record: History, entry?: Entry) =>
   record.entries.splice(record.entries.indexOf(some(entry)), 0, some(entry));
 /** On a busy machine, the auditor's own stalls would rightly excuse a delay that is added there. */
 const dropStalls = (record: History, from: number, to: number) => {
-  for (const stall of record.all("stall")) if (stall.at > from && stall.from < to) drop(record, stall);
+  for (const entry of [...record.entries])
+    if (entry.kind === "stall" && entry.at > from && entry.from < to) drop(record, entry);
 };
 const delivered = (record: History) => [...deliveries(record)];
 const middle = <T>(items: T[]) => some(items[items.length >> 1]);
@@ -485,6 +486,7 @@ export const DOCTORED: Record<string, Record<string, Doctor>> = {
       "tap",
       (tap, record) => {
         tap.at -= 3001;
+        dropStalls(record, tap.at, tap.at + 5000);
         record.entries.push({ kind: "trouble", client: tap.client, how: "stalled", from: tap.at, at: tap.at + 1 });
       },
       (tap) => tap.tap % 50 === 1,

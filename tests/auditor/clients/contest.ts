@@ -27,6 +27,7 @@ export class Contest {
   /** Hosts who have been seated, and so can be voted for. */
   #seated;
   #finished?: Promise<void>;
+  #moderating?: Promise<unknown>;
   #spec: Spec;
   #random;
   #final = false;
@@ -119,6 +120,8 @@ export class Contest {
   async #finish(next: string | null) {
     const { session, battle, ending } = this;
     const named = ending === "end" ? next : null;
+    // The checks take the first final's hosts for the last.
+    await this.#moderating;
     if (ending !== "timer") {
       session.record.add("ending", { battle, how: ending, next: named });
       await session.call(ending, "POST", battle, { path: `/${ending}`, body: named ? { next } : undefined });
@@ -186,7 +189,9 @@ export class Contest {
   /** New votes and old ones, and pairs that race through two edges for different hosts. */
   async #vote() {
     const { session } = this;
-    const sent = [];
+    // So that even a short battle has a gift that is repeated with other points.
+    const gift = { battle: this.battle, id: freshId(), host: 0, gift: 7 };
+    const sent: Promise<unknown>[] = [sendBulk(session, [gift, { ...gift, gift: 5 }], session.edges[0])];
     let open = 0;
     while (!this.#final) {
       const fresh = Array.from({ length: 10 }, () => this.#choose());
@@ -266,7 +271,10 @@ export class Contest {
     const deadline = now() + this.seconds * 1000 - 2500;
     for (const step of steps) {
       await sleep(this.seconds * 100);
-      if (now() < deadline) await step();
+      // A battle that was created late still ends on time.
+      if (now() >= deadline || this.#finished) return;
+      this.#moderating = step();
+      await this.#moderating;
     }
   }
 }

@@ -17,6 +17,8 @@ const GRACE_MS = 5000;
 const SHORTEST_INTERRUPTION_MS = 5000;
 /** Long enough to tell a trouble that spreads from one that does not. */
 const CELL_TROUBLE_MS = 4000;
+/** Chance can put all battles in one stage cell, which leaves none to spare. So many sets of them are tried. */
+const MOST_DEALS = 4;
 
 /** A timed close, with a blow between 2 s before zero and the last tap of the viewer who is furthest behind. */
 const timedClose =
@@ -145,18 +147,24 @@ const starve =
 
 /** A majority of one stage cell is slow or gone, and the other cells' battles close meanwhile. */
 const stageApart =
-  (slow: boolean): Drill =>
-  (scene) =>
-    scene.play({ battles: 2 * scene.session.plan.cells }, async (contests) => {
+  (slow: boolean, deals = MOST_DEALS): Drill =>
+  async (scene) => {
+    let struck = false;
+    await scene.play({ battles: 2 * scene.session.plan.cells }, async (contests) => {
       const { session, fleet, random } = scene;
       const homes = await Promise.all(contests.map(async (each) => (await scene.busiestOf("stage", each)).entry.cell));
       const members = fleet.ofRole("stage").filter(({ entry }) => entry.cell === homes[0]);
       const spared = contests.filter((_, place) => homes[place] !== homes[0]);
+      if (spared.length === 0) return;
+      struck = true;
       const blow: Blow = slow
         ? { victims: members, action: "slow" }
         : { victims: majorityOf(members), action: random.pick(KEEPS_DISK), outage: "stage cell" };
       await strike(session, blow, () => confine(scene, "stage", contests, spared, spared));
     });
+    if (struck || deals === 1) return;
+    await stageApart(slow, deals - 1)(new Scene(`${scene.name}-anew`, scene.session, scene.fleet, scene.contests));
+  };
 
 /** Each tally cell in turn loses its majority, so that chance has no say in how many battles are touched in all. */
 const tallyApart: Drill = (scene) =>
