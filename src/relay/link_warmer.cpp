@@ -6,9 +6,12 @@
 namespace duelcast {
 namespace {
 
-// The last step leaves TCP ready for 80 Mbit/s at a round trip of 200 ms.
-constexpr size_t kFirstStep = 32 << 10;
-constexpr size_t kLastStep = 2 << 20;
+// So many pieces are under way, and each that arrives asks for one of twice its size. A single one would
+// leave the link idle for half of the time. The last ones leave TCP ready for 80 Mbit/s at a round trip of
+// 200 ms.
+constexpr size_t kPieces = 4;
+constexpr size_t kFirstPiece = 8 << 10;
+constexpr size_t kLastPiece = 512 << 10;
 // A relay is ready after this, whatever has become of its twins.
 constexpr Duration kLongestStart = 6s;
 
@@ -24,16 +27,16 @@ struct Filler {
 
 }  // namespace
 
-LinkWarmer::LinkWarmer(Node& node, std::function<bool(NodeId)> serves) : Part(node) {
-  node.on<AskFiller>([this, serves = std::move(serves)](NodeId from, AskFiller ask) {
-    const size_t bytes = serves(from) ? 0 : std::min<uint64_t>(ask.bytes, kLastStep);
-    node_.send(from, Filler{Bytes(std::string(bytes, '\0'))});
+LinkWarmer::LinkWarmer(Node& node) : Part(node) {
+  node.on<AskFiller>([this](NodeId from, AskFiller ask) {
+    node_.send(from, Filler{Bytes(std::string(std::min<uint64_t>(ask.bytes, kLastPiece), '\0'))});
   });
   node.on<Filler>([this](NodeId from, const Filler& filler) {
     const auto twin = twins_.find(from);
-    if (twin == twins_.end()) return;
-    twin->second = {.carried = std::max(twin->second.carried, filler.bytes.size())};
-    if (!filler.bytes.empty() && twin->second.carried < kLastStep) ask(from, twin->second);
+    if (twin == twins_.end() || twin->second.awaited == 0) return;
+    const size_t size = filler.bytes.size();
+    if (size > 0 && size < kLastPiece) return node_.send(from, AskFiller{2 * size});
+    twin->second.warm = --twin->second.awaited == 0;
   });
   LinkWarmer::on_fleet_change();
 }
@@ -62,7 +65,7 @@ void LinkWarmer::on_peer_reset(NodeId peer) {
 
 // Twins that start together with it may not be listening yet, so it waits for unhealthy ones too.
 std::string LinkWarmer::waiting_for() const {
-  const auto cold = [](const auto& twin) { return twin.second.carried < kLastStep; };
+  const auto cold = [](const auto& twin) { return !twin.second.warm; };
   return node_.now() < began_ + kLongestStart && std::ranges::any_of(twins_, cold)
              ? "its links to other regions"
              : "";
@@ -70,8 +73,9 @@ std::string LinkWarmer::waiting_for() const {
 
 // An unhealthy link is dialled anyway.
 void LinkWarmer::ask(NodeId id, Twin& twin) {
-  if (!node_.healthy(id) || std::exchange(twin.asked, true)) return;
-  node_.send(id, AskFiller{twin.carried < kLastStep ? std::max(kFirstStep, 2 * twin.carried) : 0});
+  if (!node_.healthy(id) || twin.awaited > 0) return;
+  twin.awaited = twin.warm ? 1 : kPieces;
+  for (size_t i = 0; i < twin.awaited; ++i) node_.send(id, AskFiller{twin.warm ? 0 : kFirstPiece});
 }
 
 void LinkWarmer::renew() {

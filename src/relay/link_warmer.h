@@ -11,8 +11,7 @@ namespace duelcast {
 // session first carries some filler, in doubling steps that hold nothing else up for long.
 class LinkWarmer : public Part {
  public:
-  // `serves` tells whether a peer gets renditions from here. It then gets no filler.
-  LinkWarmer(Node& node, std::function<bool(NodeId)> serves);
+  explicit LinkWarmer(Node& node);
 
   void on_fleet_change() override;
   void on_peer_health(NodeId peer) override;
@@ -21,9 +20,9 @@ class LinkWarmer : public Part {
 
  private:
   struct Twin {
-    // Of the last step in this session.
-    size_t carried = 0;
-    bool asked = false;
+    // In this session.
+    bool warm = false;
+    size_t awaited = 0;
   };
 
   void ask(NodeId id, Twin& twin);

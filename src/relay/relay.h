@@ -41,7 +41,7 @@ class Relay : public Part {
   NewsRelay news_;
   delivery::Subscriber subscriber_;
   delivery::Publisher publisher_;
-  LinkWarmer warmer_{node_, [this](NodeId peer) { return publisher_.serves(peer); }};
+  LinkWarmer warmer_{node_};
 };
 
 }  // namespace duelcast

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "contracts/messages/delivery.h"
 #include "contracts/placement/homes.h"
 #include "sim/cluster.h"
 
@@ -32,6 +33,7 @@ class Regions : public testing::TestWithParam<uint64_t> {
   BattleId create(RegionNumber region = kHome, Duration voting = 300s) {
     BattleSpec spec = thin_battle(kHosts, voting, 600s);
     spec.media.segment_ms = 250;
+    if (full_bitrates) spec.media.rung_bits_per_s = Media().rung_bits_per_s;
     const BattleId battle = cluster.create(spec, region);
     cluster.run_for(1s);
     return battle;
@@ -104,6 +106,7 @@ class Regions : public testing::TestWithParam<uint64_t> {
     return findings;
   }
 
+  bool full_bitrates = false;
   Cluster cluster{shape(), GetParam()};
 };
 
@@ -261,6 +264,54 @@ TEST_P(Regions, ViewersWaitOutAShortIsolationInTheirPlacesAndAreSoonLiveAfterAny
     if (span > 15s) continue;
     for (const SimViewer* viewer : viewers) EXPECT_EQ(viewer->lost_connections, 0);
   }
+  expect_every_promise();
+}
+
+// The simulator's TCP has no slow start, so this counts what a real link would have to carry first.
+TEST_P(Regions, AfterAnIsolationBridgesCrossBeforePictures) {
+  full_bitrates = true;
+  const BattleId battle = create();
+  for (HostNumber host = 0; host < kHosts; ++host)
+    cluster.join(battle, {seat_focus(host), 2}, kAbroad * kMachines);
+  cluster.isolate_region(kAbroad);
+  cluster.run_for(15s);
+  Time first_subscription = kNever;
+  Time first_fetch = kNever;
+  size_t early_pictures = 0;
+  cluster.sim().tap = [&](NodeId from, NodeId to, const Bytes& message) {
+    if (!homes().is_abroad(from, to) || !cluster.sim().node(from).healthy(to)) return;
+    const auto type = wire::Reader(message).get<uint16_t>();
+    if (type == delivery::Subscribe::kType) first_subscription = std::min(first_subscription, cluster.now());
+    if (type == delivery::Fetch::kType) first_fetch = std::min(first_fetch, cluster.now());
+    const bool picture = type == delivery::Deliver::kType && message.size() > 10'000;
+    if (picture && cluster.now() - 1s < first_subscription) ++early_pictures;
+  };
+  cluster.isolate_region(kAbroad, false);
+  cluster.run_for(8s);
+  cluster.sim().tap = {};
+  ASSERT_NE(first_fetch, kNever);
+  EXPECT_LT(first_fetch - first_subscription, 50ms);
+  EXPECT_LE(early_pictures, 3U);
+  expect_every_promise();
+}
+
+TEST_P(Regions, NoTapWaitsForTheNewLinkOfATwinThatReturns) {
+  full_bitrates = true;
+  const BattleId battle = create();
+  const auto relay_in = [&](RegionNumber region) {
+    return homes().ranked_in(region, battle, Role::relay, 1).front();
+  };
+  SimViewer& viewer = join(battle, edge_of(battle, kAbroad, 0));
+  cluster.cut(relay_in(kHome));
+  cluster.run_for(5s);
+  cluster.cut(relay_in(kHome), false);
+  cluster.await("the link", [&] { return cluster.sim().node(relay_in(kAbroad)).healthy(relay_in(kHome)); });
+  for (HostNumber host = 1; host < kHosts; ++host)
+    EXPECT_LE(time_of([&] {
+                EXPECT_EQ(cluster.switch_to(viewer, {seat_focus(host), 3}), Code::ok);
+              }) / 1ms,
+              500);
+  EXPECT_LE(longest_gap(std::array{&viewer}, 5s) / 1ms, 550);
   expect_every_promise();
 }
 

@@ -15,9 +15,6 @@ class Publisher : public Part {
       std::function<bool()> overfull = [] { return false; });
   ~Publisher() override;
 
-  // Whether the peer subscribes to anything.
-  bool serves(NodeId peer) const;
-
   void on_peer_reset(NodeId peer) override;
   void on_drain() override;
   bool drained() const override;
@@ -31,6 +28,8 @@ class Publisher : public Part {
   using Key = std::pair<NodeId, Rendition>;
 
   void push();
+  bool holds_pictures(NodeId peer) const;
+  void count_picture(NodeId peer, size_t bytes);
   bool declines(const Subscribe& message) const;
   void ask_for_relief(NodeId peer, const Stream& source, Index index, Time cut_at);
   void on_subscribe(NodeId from, const Subscribe& message);
@@ -47,6 +46,9 @@ class Publisher : public Part {
       due_;
   Timer push_;
   Time pushed_;
+  // In bytes, since the peer's last session ended. A first session is not held back: if this region has just
+  // started, there is no gap to bridge.
+  absl::btree_map<NodeId, uint64_t> pictures_abroad_;
   // While it drains: when it gives up on those who have found no other node.
   std::optional<Time> stops_at_;
   absl::btree_map<Key, std::unique_ptr<Subscription>> subscriptions_;

@@ -11,6 +11,8 @@ using Occasion = SizeChoice::Occasion;
 
 // The bridges for so much time are fetched ahead, which hides the way to the mixer.
 constexpr Duration kBridgedAhead = 4s;
+// On a new link from another region, later ones would queue behind pictures.
+constexpr Duration kBridgedAheadAbroad = 16s;
 // Segments in flight are looked at this often in a period, when the next one depends on them.
 constexpr int kLooksInPeriod = 8;
 // A viewer that has not got a segment in this time seems gone. A live one has raced other edges long before.
@@ -24,11 +26,14 @@ constexpr size_t kLongestNamedUrl = 80;
 // better. Those who can reach another region then still have the time to bring their votes there.
 constexpr Duration kStaysInRegion = deadline::kLongestStop / 2;
 
+bool is_foreign(const Node& node, const BattleId& battle) {
+  return node.fleet().homes().is_abroad(node.id(), battle.shard.cell);
+}
+
 // Whether trouble with the battle must lie in another region, or on the way there.
 bool is_beyond_relays(const Node& node, const BattleId& battle) {
-  return node.fleet().homes().is_abroad(node.id(), battle.shard.cell) &&
-         std::ranges::all_of(node.fleet().own_relays(node.id()),
-                             [&](NodeId relay) { return node.healthy(relay); });
+  return is_foreign(node, battle) && std::ranges::all_of(node.fleet().own_relays(node.id()),
+                                                         [&](NodeId relay) { return node.healthy(relay); });
 }
 
 uint64_t version_of(const delivery::Stored& segment) {
@@ -121,10 +126,21 @@ Time Run::ask_for_bridges(Time now) {
   const Duration behind = join_.last_segment_age_ms * 1ms - media().segment() + 2 * waited;
   if (behind <= deadline::kOldestPicture)
     return current_.stream()->head() ? kNever : now + (deadline::kOldestPicture - behind) / 2 + Beat::kTick;
-  try_bridge(now, *next_);
-  const auto missed = static_cast<Index>(std::min(behind, kBridgedAhead) / media().segment());
-  for (Index ahead = 0; ahead <= missed; ++ahead) bridge_.stream()->get(*next_ + ahead);
+  fetch_bridges(now, std::min(behind, kBridgedAhead));
   return kNever;
+}
+
+// Before any head has shown that they are needed.
+void Run::fetch_bridges(Time now, Duration span) {
+  if (bridge_.stream() == nullptr) open_bridges(now, *next_);
+  const auto missed = static_cast<Index>(span / media().segment());
+  for (Index ahead = 0; ahead <= missed; ++ahead) bridge_.stream()->get(*next_ + ahead);
+}
+
+void Run::open_bridges(Time now, Index from) {
+  bridge_.open(audience_.streams, {join_.battle, {kBridgeFocus, current_.layout().size}},
+               {Need::running, false, from}, current_.stream());
+  bridging_since_ = now;
 }
 
 Code Run::admit(Layout layout) const {
@@ -246,6 +262,16 @@ void Run::settle_target(Time now) {
 Time Run::rests_until() const {
   const bool leaving = started_ && target_.stream() != nullptr && target_.stream()->current();
   return leaving ? needed_at_ - kPlayerBuffer + deadline::kLateUpstream : Time();
+}
+
+// While the battle's region is out of reach, the first bridges are asked for with each try. Waiting for a
+// head would cost a round trip, on a link that is new and slow.
+void Run::await_region(Time now) {
+  if (!started_ || current_.stream()->refusal() != Code::unavailable ||
+      !is_foreign(audience_.node(), join_.battle))
+    return;
+  fetch_bridges(now, kBridgedAhead);
+  bridging_since_ = now;
 }
 
 // The newest cut is the last of its group. However far the viewer is behind, the mixer then has a period to
@@ -388,6 +414,7 @@ Time Run::step(Time now) {
     if (started_ && held_up_since_ != kNever && size_.automatic() != nullptr) heed_path(now);
     settle_target(now);
     if (outlet_.transit().overlapping()) outlet_.look(now);
+    await_region(now);
     const Time bridges_due = ask_for_bridges(now);
     do wake = advance(now);
     while (wake == now && !over_);
@@ -481,9 +508,7 @@ Time Run::try_picture(Time now, Index index) {
 
 Time Run::try_bridge(Time now, Index index) {
   if (bridge_.stream() == nullptr) {
-    bridge_.open(audience_.streams, {join_.battle, {kBridgeFocus, current_.layout().size}},
-                 {Need::running, false, index}, current_.stream());
-    bridging_since_ = now;
+    open_bridges(now, index);
     return now;
   }
   // On a slow way to the mixer, pictures grow too old while a bridge is fetched. The time spent so far bounds
@@ -492,9 +517,13 @@ Time Run::try_bridge(Time now, Index index) {
   const Time horizon = now + spent;
   // The gap grows while the run waits for the mixer. A viewer that does not read is no reason to fetch more.
   const Duration grown = bridge_.stream()->find(index) == nullptr ? std::min(spent, kBridgedAhead) : 0us;
-  const auto most = static_cast<Index>((kBridgedAhead + grown) / media().segment());
+  const Duration span = is_foreign(audience_.node(), join_.battle) ? kBridgedAheadAbroad : kBridgedAhead;
+  const auto most = static_cast<Index>((span + grown) / media().segment());
   for (Index ahead = index; ahead <= index + most && horizon >= too_old_at(ahead); ++ahead)
     bridge_.stream()->get(ahead);
+  // From another region it would take a round trip to see that the chain is of no use.
+  if (started_ && current_.chained() && is_foreign(audience_.node(), join_.battle))
+    follow(current_.layout(), Need::running);
   // A peer's clock may have made a picture seem old. It has been read again by the time that the bridge
   // comes.
   const delivery::Stored* bridge = bridge_.stream()->get(index);

@@ -96,6 +96,9 @@ class Run {
   bool chain_is_due() const;
   void enter_chain();
   void mind_chain();
+  void await_region(Time now);
+  void fetch_bridges(Time now, Duration span);
+  void open_bridges(Time now, Index from);
   Layout choose(SizeChoice::Occasion occasion, Layout asked) const;
   bool aim_at(Layout layout, delivery::Need need);
   void leave_time_to_refuse(Duration unread);
