@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/cluster.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -67,6 +68,18 @@ TEST_F(OwnLink, AnAutomaticSizeLeavesARungThatItsLinkCannotCarry) {
   viewer.witness().set_slow(420'000 / 8);
   cluster.await(
       "the step down", [&] { return viewer.segments.back().layout.rung() == 0; }, 3s);
+}
+
+// It takes the wait for silence, and begins again at the next edge.
+TEST_F(OwnLink, AFixedSizeStartsThoughItsFirstPictureTakesTwoSeconds) {
+  const BattleId battle = create_at_full_bitrates();
+  SimViewer& viewer = cluster.add_viewer();
+  viewer.line().bits_per_s = 600'000;
+  viewer.witness().set_slow(600'000 / 8);
+  viewer.join(battle, {kGridFocus, 3});
+  cluster.run_for(10s);
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(viewer.segments.empty()), "segments.empty()");
+  viewer.close();
 }
 
 // The viewer was busy at first, so its edge overrates the round trip, and small pictures seem to take no
