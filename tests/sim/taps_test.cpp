@@ -5,16 +5,7 @@
 namespace duelcast::test {
 namespace {
 
-class Taps : public Delivery {
- protected:
-  std::vector<SimViewer*> start_afresh(int viewers) {
-    if (cluster) TearDown();
-    BattleSpec spec = thin_battle(6);
-    spec.media.segment_ms = 250;
-    start(kSmallCluster, spec);
-    return crowd(viewers);
-  }
-};
+class Taps : public Delivery {};
 
 TEST_F(Taps, OfAViewerWhomEveryEdgeTurnsAwayAreRefusedByOne) {
   Shape shape = kSmallCluster;
@@ -64,7 +55,10 @@ TEST_F(Taps, AreAnsweredBeforeTheirViewerIsHandedOn) {
 }
 
 TEST_F(Taps, ThatAreOpenWhenTheirEdgeDiesShowInTheFirstSegmentAtTheNext) {
-  std::vector<SimViewer*> people = start_afresh(90);
+  BattleSpec spec = thin_battle(6);
+  spec.media.segment_ms = 250;
+  start(kSmallCluster, spec);
+  std::vector<SimViewer*> people = crowd(90);
   std::erase_if(people, [](const SimViewer* viewer) { return viewer->client().edge() != 0; });
   cluster->run_for(12s);
   cluster->cut(node_id("edge0"));
@@ -76,35 +70,6 @@ TEST_F(Taps, ThatAreOpenWhenTheirEdgeDiesShowInTheFirstSegmentAtTheNext) {
   cluster->run_for(2s);
   for (const SimViewer* viewer : people) EXPECT_EQ(viewer->segments.at(0).layout.focus, seat_focus(3));
   cluster->cut(node_id("edge0"), false);
-}
-
-// The next edge then has no segment at all for a moment. Only one that takes long to find any withholds
-// Ready.
-TEST_F(Taps, SeldomWaitForTheNextEdgeIfARelayAndAMixerDieWithTheirOwn) {
-  int waits = 0;
-  for (int round = 0; round < 12; ++round) {
-    const std::vector<SimViewer*> people = start_afresh(30);
-    cluster->run_for(12s + round / 4 * 83ms);
-    const std::array victims{node_id("edge0"), cluster->with_role(Role::mixer)[round % 2],
-                             cluster->with_role(Role::relay)[round / 2 % 2]};
-    for (const NodeId victim : victims) cluster->cut(victim);
-    cluster->run_for(650ms);
-    waits += std::ranges::any_of(people, [](auto* viewer) { return viewer->client().edge() == 0; }) ? 1 : 0;
-    for (const NodeId victim : victims) cluster->cut(victim, false);
-  }
-  EXPECT_LE(waits, 4);
-}
-
-TEST_F(Taps, NoViewerMovesForAShortOutageThatAllEdgesShare) {
-  for (int round = 6; round < 24; ++round) {
-    const std::vector<SimViewer*> people = start_afresh(30);
-    cluster->run_for(12s + round * 37ms);
-    for (const bool cut : {true, false}) {
-      for (const NodeId mixer : cluster->with_role(Role::mixer)) cluster->cut(mixer, cut);
-      cluster->run_for(cut ? 150ms + round * 35ms : 3s);
-    }
-    EXPECT_EQ(std::ranges::count(people, 0, &SimViewer::lost_connections), 30) << round;
-  }
 }
 
 }  // namespace

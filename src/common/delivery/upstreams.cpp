@@ -128,15 +128,9 @@ void Upstreams::note_late() {
   put_off_steady_if_late();
 }
 
-// A gap that a player's buffer covers is no outage, and is forgotten as it ends. A node with few streams has
-// one whenever their upstream fails.
 void Upstreams::put_off_steady_if_late() {
-  const Time now = node_.now();
-  if (none_healthy_ || segments_.dry(now, deadline::kPlayerBuffer)) {
-    steady_from_ = now + kUpstreamPatience / 2;
-  } else if (dry() || segments_.dry(now, deadline::kLateUpstream)) {
-    steady_from_ = std::max(steady_from_, now + deadline::kLook);
-  }
+  if (dry() || segments_.dry(node_.now(), deadline::kLateUpstream))
+    steady_from_ = node_.now() + kUpstreamPatience / 2;
 }
 
 void Upstreams::note_segment() {
