@@ -72,6 +72,7 @@ We then logged every message, with three copies on three cores beside a full CI 
 | With all three changes | 0 of 36 |
 
 With the edge's two rules above taken out, the size went back up in 4 of 9 runs of the new test and 2 of 8 of the old. Each failed once for that.
+With no second dial allowed at any time, the new test failed 1 of 36 runs, on one that was never used.
 
 ## On phones' paths
 

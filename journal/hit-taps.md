@@ -21,7 +21,7 @@ The first and the last make a floor of 0.85 s.
 **The third is gone.** The client repeats its tap just behind the Join, but the edge had answered before it read that. A resumed run now waits 10 ms for a tap. In 24 simulated cuts, the mean of the worst taps fell from 1.52 to 1.31 s.
 One real run each at scale 0.0003 gave 1.19 and 1.14 s, which shows nothing.
 
-**The second is mostly gone.** An edge withholds Ready for 0.5 s after all its segments were late, so that viewers do not move after an outage that all shared. The same fault takes a relay and a mixer, and at these scales an edge has few other streams.
+**The second is left.** An edge withholds Ready for 0.5 s after all its segments were late, so that viewers do not move after an outage that all shared. The same fault takes a relay and a mixer, and at these scales an edge has few other streams.
 In two of three real runs with ten edges, one edge did so, and the viewers who moved late showed their taps after 1.07 and 1.17 s.
 
 We simulated 36 such cuts, and 96 outages of all mixers or stage nodes for 0.15 to 0.95 s.
@@ -31,9 +31,12 @@ We simulated 36 such cuts, and 96 outages of all mixers or stage nodes for 0.15 
 | Until 0.5 s after a gap of 0.12 s, as before | 27 | 0 |
 | Until 0.5 s after a gap of 0.3 s | 0 | 3 |
 | For as long again as the gap lasted | 14 | 0 |
-| During a gap of 0.12 s, and until 0.5 s after one of 0.3 s (chosen) | 9 | 0 |
+| During a gap of 0.12 s, and until 0.5 s after one of 0.3 s ([the patch](hit-taps-ready.patch)) | 9 | 0 |
 
 We had expected the needless moves at an outage's end. The last row suggests that they come at its start.
+
+We took that patch out again, and never timed it with real processes. With it, the story `mixer_cpu_and_mixer_loses_stage_for_1s` fails at 250 ms.
+That story fails 6 of 10 reshuffles with or without it, so it has a cause of its own. After the outage the mixers get about 700 requests a second, where 20 are usual, and about half of what they make is bridges. That can keep them full.
 
 Viewers whose edge lives take up to 1.2 s in the simulator, if their relay and their mixer are cut off together. The second relay first tries the dead mixer, and the edge then waits 0.12 to 0.18 s more before it moves.
 We did not try to shorten either wait, and did not test whether the chunks' beat adds anything.
