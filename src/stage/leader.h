@@ -15,7 +15,7 @@ namespace duelcast::stage {
 class Leader {
  public:
   Leader(Services& services, LogNumber log, const ShardState& state, CutServer& cuts)
-      : term_(services, log, state), cuts_(cuts) {
+      : services_(services), term_(services, log, state), cuts_(cuts) {
     for (const auto& [serial, staged] : state.battles()) {
       for (Observer* observer : observers_) observer->on_change(staged);
     }
@@ -64,18 +64,33 @@ class Leader {
   }
 
  private:
+  // Each duty gets only those that it uses.
+  Services& services_;
   Term term_;
   CutServer& cuts_;
-  Scorer scorer_{term_};
-  Janitor janitor_{term_};
-  Rewind rewind_{term_};
-  Announcer announcer_{term_};
-  FeedAnnouncer feed_announcer_{term_};
+  Scorer scorer_{term_,
+                 {services_.settings, services_.lanes, services_.choice, services_.means, services_.serials,
+                  services_.leaders}};
+  Janitor janitor_{term_, {services_.settings, services_.archive}};
+  Rewind rewind_{term_, {services_.replica, services_.archive}};
+  Announcer announcer_{term_, {services_.notifier, services_.archive}};
+  FeedAnnouncer feed_announcer_{term_, {services_.notifier, services_.announces_feeds}};
   SeatAnnouncer seat_announcer_{term_.node};
   UsageMeter usage_{term_};
-  Desk desk_{term_, scorer_.bars()};
-  Watchers watchers_{term_, desk_, cuts_};
-  Cutter cutter_{term_, scorer_, watchers_, cuts_};
+  Desk desk_{term_,
+             {services_.replica, services_.settings, services_.archive, services_.chunks, services_.choice,
+              services_.serials, services_.clients, services_.feeds},
+             scorer_.bars()};
+  Watchers watchers_{term_, {services_.clients, services_.feeds}, desk_, cuts_};
+  Cutter cutter_{
+      term_,
+      {services_.chunks,
+       services_.rosters,
+       services_.feeds,
+       {services_.archive, services_.choice, services_.lanes, services_.calls, services_.edges_asked}},
+      scorer_,
+      watchers_,
+      cuts_};
   std::array<Observer*, 9> observers_{&scorer_, &cutter_,   &janitor_,        &announcer_, &feed_announcer_,
                                       &desk_,   &watchers_, &seat_announcer_, &usage_};
   // By node and kind of client, until its session ends.

@@ -69,8 +69,8 @@ Index first_at_zero(const Staged& staged) {
 
 }  // namespace
 
-Close::Close(Term& term, const Staged& staged, const Watchers& watchers, const Time& created)
-    : term_(term), staged_(staged), watchers_(watchers), created_(created) {}
+Close::Close(Term& term, CallPost& calls, const Staged& staged, const Watchers& watchers, const Time& created)
+    : term_(term), calls_(calls), staged_(staged), watchers_(watchers), created_(created) {}
 
 void Close::lose(Time when, calls::Blame blame) {
   if (when > lost_) std::tie(lost_, blame_) = std::pair(when, blame);
@@ -223,7 +223,7 @@ void Close::call(const Schedule& schedule) {
   move_deadline(schedule.due);
   if (!quiet_.troubled) return;
   for (const NodeId edge : witnesses()) {
-    if (!roll_.calls(edge) && term_.node.healthy(edge)) term_.services.calls.send({edge}, call);
+    if (!roll_.calls(edge) && term_.node.healthy(edge)) calls_.send({edge}, call);
   }
 }
 

@@ -28,7 +28,7 @@ class Close {
   };
 
   // `created` is when the battle's age was 0. Its clock may correct that.
-  Close(Term& term, const Staged& staged, const Watchers& watchers, const Time& created);
+  Close(Term& term, CallPost& calls, const Staged& staged, const Watchers& watchers, const Time& created);
 
   void lose(Time when, calls::Blame blame);
   // The last leader had these watchers. Each that does not come back to this one is lost.
@@ -91,11 +91,12 @@ class Close {
   roster::Stamp age_at(Time time) const;
 
   Term& term_;
+  CallPost& calls_;
   const Staged& staged_;
   const Watchers& watchers_;
   const Time& created_;
   bool overtime_ = staged_.battle.overtime;
-  RollCall roll_{term_.node, term_.services.calls};
+  RollCall roll_{term_.node, calls_};
   Time began_ = term_.node.now();
   std::vector<NodeId> inherited_;
   Time lost_ = kLongAgo;

@@ -34,15 +34,17 @@ WallMs born_ms(const Staged& staged) {
 
 }  // namespace
 
-VotingClock::VotingClock(Term& term, const Staged& staged, const Watchers& watchers, Time slot)
+VotingClock::VotingClock(Term& term, const Uses& uses, const Staged& staged, const Watchers& watchers,
+                         Time slot)
     : term_(term),
+      uses_(uses),
       staged_(staged),
       watchers_(watchers),
       slot_(slot),
       created_((staged.is_dated(term.node.now()) ? staged.cut_proposed : staged.cut_at) - staged.age()),
       born_by_cuts_(born_by_newest_cut(staged)),
       awaits_tally_(staged.battle.newest == 0 && newest_cut(staged).has(CutHeader::kClockStopped)),
-      close_(std::in_place, term, staged, watchers, created_),
+      close_(std::in_place, term, uses.calls, staged, watchers, created_),
       step_(term.node, [this] { step(); }) {
   const Time now = term.node.now();
   if (!staged.is_dated(term.node.now()))
@@ -70,7 +72,7 @@ Step VotingClock::stamped(step::MakeCut cut) {
   cut.age_ms = (term_.node.now() - created_) / 1ms;
   Roll roll = staged_.roll.value_or(Roll());
   roll.watchers = close_->staked();
-  if (const auto wall = term_.services.archive.time().agreed(); wall && !undated_) {
+  if (const auto wall = uses_.archive.time().agreed(); wall && !undated_) {
     const WallMs born = *wall - cut.age_ms;
     if (std::max(born, roll.born_ms) - std::min(born, roll.born_ms) > kClockErrorMs) roll.born_ms = born;
   }
@@ -90,7 +92,7 @@ Step VotingClock::stamped(step::MakeCut cut) {
 // alone is not believed at all, since it could use up the time for waiting.
 void VotingClock::date() {
   if (!undated_) return;
-  const Archive& archive = term_.services.archive;
+  const Archive& archive = uses_.archive;
   const Time now = term_.node.now();
   const auto [cut_ms, age, by_agreement, without_gap] = *undated_;
   if (by_agreement) {
@@ -111,7 +113,7 @@ void VotingClock::on_cut(Time next_slot) {
   if (close_->of_overtime() != staged_.battle.overtime) {
     std::vector<NodeId> staked = close_->staked();
     const Time unsettled = close_->unsettled();
-    close_.emplace(term_, staged_, watchers_, created_).inherit(std::move(staked), unsettled);
+    close_.emplace(term_, uses_.calls, staged_, watchers_, created_).inherit(std::move(staked), unsettled);
     past_zero_ = false;
     uncut_grace_ = 0s;
   }
@@ -133,11 +135,11 @@ bool VotingClock::look() {
   const Time now = term_.node.now();
   if (awaits_tally_) {
     const Cell* cell = term_.node.fleet().find_cell(staged_.battle.ballot.lanes.front().cell);
-    awaits_tally_ = cell != nullptr && !term_.services.choice.works(*cell) && staged_.age() < kBreak;
+    awaits_tally_ = cell != nullptr && !uses_.choice.works(*cell) && staged_.age() < kBreak;
   }
   const bool broken = now > listens_from_ + kBreak &&
-                      (awaits_tally_ || !term_.services.lanes.current_within(staged_.battle.ballot, kBreak) ||
-                       term_.services.lanes.lacks_room(staged_.battle.ballot, kBreak) || no_edge_works());
+                      (awaits_tally_ || !uses_.lanes.current_within(staged_.battle.ballot, kBreak) ||
+                       uses_.lanes.lacks_room(staged_.battle.ballot, kBreak) || no_edge_works());
   if (broken || now > slot_ + kBreak) close_->lose(now, {calls::Blame::Cause::stop});
   return broken;
 }
@@ -153,7 +155,7 @@ bool VotingClock::no_edge_works() {
   for (const NodeId edge : close_->fallbacks()) {
     if (node.fleet().find(edge)->draining || !node.healthy(edge)) continue;
     any = true;
-    Time& asked = term_.services.edges_asked[edge];
+    Time& asked = uses_.edges_asked[edge];
     if (node.now() > asked + kBreak) {
       asked = node.now();
       node.send(edge, calls::Calls{});

@@ -11,8 +11,16 @@ namespace duelcast::stage {
 // bounds how late stops can make that.
 class VotingClock {
  public:
+  struct Uses {
+    Archive& archive;
+    LaneChoice& choice;
+    LaneWatcher& lanes;
+    CallPost& calls;
+    absl::flat_hash_map<NodeId, Time>& edges_asked;
+  };
+
   // `slot` is when the next cut is due.
-  VotingClock(Term& term, const Staged& staged, const Watchers& watchers, Time slot);
+  VotingClock(Term& term, const Uses& uses, const Staged& staged, const Watchers& watchers, Time slot);
 
   // The next cut, with what it says of the clock.
   Step stamped(step::MakeCut cut);
@@ -41,6 +49,7 @@ class VotingClock {
   void step();
 
   Term& term_;
+  const Uses& uses_;
   const Staged& staged_;
   const Watchers& watchers_;
   Time slot_;

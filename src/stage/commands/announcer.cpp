@@ -12,8 +12,9 @@ constexpr Duration kMaxBackoff = 5min;
 
 }  // namespace
 
-Announcer::Announcer(Term& term)
+Announcer::Announcer(Term& term, const Uses& uses)
     : term_(term),
+      uses_(uses),
       window_(kWindow),
       failures_(
           term.node.metrics().counter("stage_webhook_failures_total", "Finals that must be sent again")),
@@ -33,7 +34,7 @@ void Announcer::on_given_up(const BattleId& battle) {
 }
 
 void Announcer::add(uint64_t serial) {
-  if (!term_.services.notifier || !backoffs_.emplace(serial, kFirstBackoff).second) return;
+  if (!uses_.notifier || !backoffs_.emplace(serial, kFirstBackoff).second) return;
   due_.emplace(term_.node.now(), serial);
   timer_.set_soon();
 }
@@ -56,9 +57,9 @@ void Announcer::send(uint64_t serial, const BattleId& id) {
   const Window::Ticket ticket = window_.send(term_.node.now(), 1);
   const auto done =
       term_.guard([this, serial, ticket](bool delivered) { finish(serial, ticket, delivered); });
-  if (const Staged* staged = term_.state.find(serial)) return term_.services.notifier(staged->battle, done);
-  term_.services.archive.find(id, term_.guard([this, id, done](const Result<BattlePtr>& found) {
-    if (found && *found) return term_.services.notifier(**found, done);
+  if (const Staged* staged = term_.state.find(serial)) return uses_.notifier(staged->battle, done);
+  uses_.archive.find(id, term_.guard([this, id, done](const Result<BattlePtr>& found) {
+    if (found && *found) return uses_.notifier(**found, done);
     // Before format 5, a result could be dropped while it waited.
     if (found) on_given_up(id);
     done(found.has_value());
@@ -73,8 +74,7 @@ void Announcer::finish(uint64_t serial, const Window::Ticket& ticket, bool deliv
   backoff = std::min(2 * backoff, kMaxBackoff);
   if (delivered) {
     window_.answered(term_.node.now(), ticket);
-    term_.propose_later(
-        step::Notified{.serial = serial, .taken_ms = term_.services.archive.board().latest_time()});
+    term_.propose_later(step::Notified{.serial = serial, .taken_ms = uses_.archive.board().latest_time()});
   } else {
     window_.failed(term_.node.now(), ticket);
     ++failures_;

@@ -11,7 +11,12 @@ namespace duelcast::stage {
 // slow, so that its own queue stays short and no post times out in it.
 class Announcer : public Observer {
  public:
-  explicit Announcer(Term& term);
+  struct Uses {
+    const Notifier& notifier;
+    Archive& archive;
+  };
+
+  Announcer(Term& term, const Uses& uses);
 
   void on_change(const Staged& staged) override;
   void on_unnotified(uint64_t serial) override { add(serial); }
@@ -24,6 +29,7 @@ class Announcer : public Observer {
   void finish(uint64_t serial, const Window::Ticket& ticket, bool delivered);
 
   Term& term_;
+  Uses uses_;
   // The finals in hand by serial, each with its wait after the next failure.
   std::map<uint64_t, Duration> backoffs_;
   std::set<std::pair<Time, uint64_t>> due_;

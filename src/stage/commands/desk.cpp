@@ -18,8 +18,9 @@ void check_on_stored(Battle battle, const command::Command& command) { amend(bat
 
 }  // namespace
 
-Desk::Desk(Term& term, Bars& bars)
+Desk::Desk(Term& term, const Uses& uses, Bars& bars)
     : term_(term),
+      uses_(uses),
       bars_(bars),
       refused_(
           term.node.metrics().counter("stage_overloaded_total", "Commands and chunks refused as overload")),
@@ -57,7 +58,7 @@ void Desk::add_extras(const Staged& staged, const command::Read& read, Answer& a
   const Host* host = find_host(staged.battle, read.chunk_of);
   if (host == nullptr || !host->seat || staged.battle.phase == Phase::ended) return;
   if (const auto& digest = staged.newest_chunks[*host->seat]) {
-    if (const Bytes* chunk = term_.services.chunks.find(*digest)) answer.chunk = *chunk;
+    if (const Bytes* chunk = uses_.chunks.find(*digest)) answer.chunk = *chunk;
   }
 }
 
@@ -127,13 +128,13 @@ void Desk::list(NodeId from, const List& list) {
                 bytes += wire::encode(battle).size();
               }
             }
-            term_.services.clients.send(from, std::move(listed));
+            uses_.clients.send(from, std::move(listed));
           });
 }
 
 void Desk::read_gifts(NodeId from, ReadGifts request) {
   const auto refuse = [this, from, number = request.request](const Error& error) {
-    term_.services.clients.send(from, Answer{number, error});
+    uses_.clients.send(from, Answer{number, error});
   };
   const auto read = [=, this](const Result<const Battle*>& found, uint64_t /*ticket*/) {
     if (!found) return refuse(found.error());
@@ -141,11 +142,10 @@ void Desk::read_gifts(NodeId from, ReadGifts request) {
     if (battle.phase == Phase::voting)
       return refuse({Code::conflict, "voting is still open: send the gift again for its verdict"});
     if (battle.outcome == Outcome::pending) return refuse({Code::unavailable, "the battle has no final yet"});
-    term_.services.archive.read_gifts(
-        battle, request.query, term_.guard([=, this](const Result<GiftPage>& page) {
-          if (!page) return refuse(page.error());
-          term_.services.clients.send(from, GiftsRead{request.request, battle, *page});
-        }));
+    uses_.archive.read_gifts(battle, request.query, term_.guard([=, this](const Result<GiftPage>& page) {
+      if (!page) return refuse(page.error());
+      uses_.clients.send(from, GiftsRead{request.request, battle, *page});
+    }));
   };
   // A final never changes, so it needs no entry.
   const Staged* staged = term_.state.find(request.battle);
@@ -164,11 +164,11 @@ void Desk::on_answer(uint64_t request, const Result<const Battle*>& result, uint
 }
 
 void Desk::on_feed(const Feed& feed, uint64_t sequence, Code code) {
-  term_.services.feeds.send(feed.edge, FeedNews{feed.id, sequence, code});
+  uses_.feeds.send(feed.edge, FeedNews{feed.id, sequence, code});
 }
 
 void Desk::search(step::RunCommand step, Answered answered) {
-  Archive& archive = term_.services.archive;
+  Archive& archive = uses_.archive;
   step.searched = archive.stored(term_.shard);
   archive.find(step.battle, term_.guard([=, this](const Result<BattlePtr>& found) {
     if (!found) return answered(found.error(), 0);
@@ -194,12 +194,12 @@ void Desk::admit(step::RunCommand& step, const BattleSpec& spec) {
     ++refused_;
     throw Refusal(Code::overloaded, "the shard of this ID is full: create the battle under a new ID");
   }
-  step.lanes = term_.services.choice.pick(term_.shard.log, turn_++);
+  step.lanes = uses_.choice.pick(term_.shard.log, turn_++);
   if (step.lanes.empty()) throw Refusal(Code::unavailable, "no tally cell is known to work");
-  step.clock_stopped = !term_.services.choice.works(*term_.node.fleet().find_cell(step.lanes.front().cell));
-  const auto limits = term_.services.settings.agreed();
+  step.clock_stopped = !uses_.choice.works(*term_.node.fleet().find_cell(step.lanes.front().cell));
+  const auto limits = uses_.settings.agreed();
   if (!limits) throw Refusal(Code::unavailable, "the stage has not heard its members' settings");
-  const std::optional<uint64_t> unused = term_.services.serials.first_unused(step.lanes);
+  const std::optional<uint64_t> unused = uses_.serials.first_unused(step.lanes);
   if (!unused) throw Refusal(Code::unavailable, "the stage has restarted, and has yet to hear the tally");
   if (*unused > term_.state.books().last_serial + 1) term_.propose(step::SkipSerials{*unused});
   step.keep_ids_ms = limits->keep_vote_ids_ms;
@@ -216,13 +216,13 @@ void Desk::propose(step::RunCommand step, Answered answered) {
 bool Desk::full(const ShardState& state) { return state.battles().size() >= kMaxBattles * 3 / 4; }
 
 bool Desk::crowded() const {
-  return full(term_.state) || !term_.services.archive.complete(term_.shard.log) ||
+  return full(term_.state) || !uses_.archive.complete(term_.shard.log) ||
          term_.backlog() >= kCreateBacklog * 3 / 4;
 }
 
 void Desk::tell_room() {
   timer_.set_in(kTellEvery);
-  term_.services.replica.set_crowded(term_.shard.log, crowded());
+  uses_.replica.set_crowded(term_.shard.log, crowded());
 }
 
 }  // namespace duelcast::stage

@@ -11,7 +11,18 @@ class Desk : public Observer {
   // May be called at once, and is never called once the term is over.
   using Answered = std::function<void(const Result<const Battle*>&, uint64_t ticket)>;
 
-  Desk(Term& term, Bars& bars);
+  struct Uses {
+    Replica& replica;
+    const CellSettings& settings;
+    Archive& archive;
+    ChunkStore& chunks;
+    LaneChoice& choice;
+    UsedSerials& serials;
+    Outbox<ClientReplies>& clients;
+    Outbox<FeedReplies>& feeds;
+  };
+
+  Desk(Term& term, const Uses& uses, Bars& bars);
 
   // Whether the shard holds so many battles, running or lately ended, that no ID is minted on it.
   static bool full(const ShardState& state);
@@ -36,6 +47,7 @@ class Desk : public Observer {
   void tell_room();
 
   Term& term_;
+  Uses uses_;
   Bars& bars_;
   absl::flat_hash_map<uint64_t, Answered> waiting_;
   uint64_t last_request_ = 0;

@@ -20,14 +20,18 @@ uint64_t feeding_hosts(const Battle& battle) {
 
 }  // namespace
 
-FeedAnnouncer::FeedAnnouncer(Term& term)
-    : term_(term), news_{Window(kFeedWindow)}, repeats_{Window(kFeedWindow)}, timer_(term.node, [this] {
+FeedAnnouncer::FeedAnnouncer(Term& term, const Uses& uses)
+    : term_(term),
+      uses_(uses),
+      news_{Window(kFeedWindow)},
+      repeats_{Window(kFeedWindow)},
+      timer_(term.node, [this] {
         send_due(news_);
         send_due(repeats_);
       }) {}
 
 void FeedAnnouncer::on_cut(const Staged& staged) {
-  if (!term_.services.announces_feeds || staged.battle.phase != Phase::voting) return;
+  if (!uses_.announces_feeds || staged.battle.phase != Phase::voting) return;
   Known& known = known_[staged.serial()];
   if (staged.battle.newest == 0) known.told = 0;
   if (known.told == feeding_hosts(staged.battle) || term_.node.now() < known.repeat_at) return;
@@ -44,7 +48,7 @@ void FeedAnnouncer::send_due(Line& line) {
     if (staged == nullptr || staged->battle.phase != Phase::voting) continue;
     known_[serial].told = feeding_hosts(staged->battle);
     const Window::Ticket ticket = line.window.send(term_.node.now(), 1);
-    term_.services.notifier(staged->battle, term_.guard([this, &line, serial, ticket](bool delivered) {
+    uses_.notifier(staged->battle, term_.guard([this, &line, serial, ticket](bool delivered) {
       const Time now = term_.node.now();
       delivered ? line.window.answered(now, ticket) : line.window.failed(now, ticket);
       if (!delivered && &line == &repeats_) line.resting_until = now + kRest;

@@ -11,7 +11,12 @@ namespace duelcast::stage {
 // and not the change, so one for each battle waits at most, and a new leader simply tells them all again.
 class FeedAnnouncer : public Observer {
  public:
-  explicit FeedAnnouncer(Term& term);
+  struct Uses {
+    const Notifier& notifier;
+    const bool& announces_feeds;
+  };
+
+  FeedAnnouncer(Term& term, const Uses& uses);
 
   void on_cut(const Staged& staged) override;
   void on_retire(const Staged& staged) override { known_.erase(staged.serial()); }
@@ -35,6 +40,7 @@ class FeedAnnouncer : public Observer {
   void finish(uint64_t serial, bool delivered);
 
   Term& term_;
+  Uses uses_;
   absl::flat_hash_map<uint64_t, Known> known_;
   // Apart, so that the battles whose posts fail hold up no others.
   Line news_;

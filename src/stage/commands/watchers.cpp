@@ -11,8 +11,8 @@ constexpr Duration kRetry = 200ms;
 
 }  // namespace
 
-Watchers::Watchers(Term& term, Desk& desk, CutServer& cuts)
-    : term_(term), desk_(desk), cuts_(cuts), retry_(term.node, [this] {
+Watchers::Watchers(Term& term, const Uses& uses, Desk& desk, CutServer& cuts)
+    : term_(term), uses_(uses), desk_(desk), cuts_(cuts), retry_(term.node, [this] {
         for (const BattleId& id : std::exchange(unresolved_, {})) resolve(id);
       }) {
   for (const BattleId& id : cuts.lacking()) inquire(id);
@@ -22,10 +22,10 @@ void Watchers::take(NodeId from, const Watch& watch) {
   Subscribers& subscribers = subscribers_[watch.battle];
   subscribers.watchers[from] = watch;
   recount(watch.battle, subscribers);
-  if (subscribers.told > 0) term_.services.clients.send(from, Counted{watch.battle, subscribers.told});
+  if (subscribers.told > 0) uses_.clients.send(from, Counted{watch.battle, subscribers.told});
   const Staged* staged = term_.state.find(watch.battle);
   if (staged == nullptr) return resolve(watch.battle);
-  term_.services.clients.send(from, Watched{watch.battle, staged->battle});
+  uses_.clients.send(from, Watched{watch.battle, staged->battle});
 }
 
 void Watchers::take(NodeId from, const Count& count) {
@@ -45,7 +45,7 @@ void Watchers::take(NodeId from, const Unwatch& unwatch) {
 void Watchers::take(NodeId /*from*/, const Spent& spent) {
   const std::optional<Overdrawn> overdrawn = budgets_.charge(spent);
   if (!overdrawn) return;
-  for (const NodeId watcher : of(spent.battle)) term_.services.clients.send(watcher, *overdrawn);
+  for (const NodeId watcher : of(spent.battle)) uses_.clients.send(watcher, *overdrawn);
 }
 
 // Only a battle's width depends on it, so most battles' is never told.
@@ -62,7 +62,7 @@ void Watchers::recount(const BattleId& id, Subscribers& subscribers) {
   if (more - less <= less / 16 || width(less) == width(more)) return;
   subscribers.told = viewers;
   for (const NodeId watcher : std::views::keys(subscribers.watchers))
-    term_.services.clients.send(watcher, Counted{id, viewers});
+    uses_.clients.send(watcher, Counted{id, viewers});
 }
 
 void Watchers::inquire(const BattleId& id) {
@@ -102,7 +102,7 @@ void Watchers::on_change(const Staged& staged) {
   if (staged.sequence != 0) return dismiss(battle.id, &battle);
   update(battle.id, [&](Subscribers& subscribers) {
     const ClientReplies::Item news = Watched{battle.id, battle};
-    for (const NodeId edge : std::views::keys(subscribers.watchers)) term_.services.clients.send(edge, news);
+    for (const NodeId edge : std::views::keys(subscribers.watchers)) uses_.clients.send(edge, news);
     subscribers.followed = false;
   });
 }
@@ -110,8 +110,8 @@ void Watchers::on_change(const Staged& staged) {
 void Watchers::on_chunk(const Staged& staged, Seat seat) {
   const Feed& feed = staged.timeline.seats[seat].feed;
   if (staged.battle.next && staged.battle.on_air.countdown == 0)
-    term_.services.feeds.send(feed.edge, FeedSequel{feed.id, *staged.battle.next});
-  term_.services.feeds.send(feed.edge, FeedRung{feed.id, cuts_.useful_rung(staged.battle.id, seat)});
+    uses_.feeds.send(feed.edge, FeedSequel{feed.id, *staged.battle.next});
+  uses_.feeds.send(feed.edge, FeedRung{feed.id, cuts_.useful_rung(staged.battle.id, seat)});
 }
 
 void Watchers::resolve(const BattleId& id) {
@@ -131,7 +131,7 @@ void Watchers::dismiss(const BattleId& id, const Battle* battle) {
   if (!subscribers_.contains(id)) return;
   update(id, [&](Subscribers& subscribers) {
     for (const auto& [edge, watch] : subscribers.watchers) {
-      term_.services.clients.send(
+      uses_.clients.send(
           edge, Watched{id, battle != nullptr ? std::optional(*battle) : std::nullopt, watch.request});
     }
     subscribers.followed = false;

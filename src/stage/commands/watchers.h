@@ -12,7 +12,12 @@ namespace duelcast::stage {
 // memory.
 class Watchers : public Observer {
  public:
-  Watchers(Term& term, Desk& desk, CutServer& cuts);
+  struct Uses {
+    Outbox<ClientReplies>& clients;
+    Outbox<FeedReplies>& feeds;
+  };
+
+  Watchers(Term& term, const Uses& uses, Desk& desk, CutServer& cuts);
 
   void take(NodeId from, const Watch& watch);
   void take(NodeId from, const Count& count);
@@ -55,6 +60,7 @@ class Watchers : public Observer {
   void update(const BattleId& id, const std::function<void(Subscribers&)>& change);
 
   Term& term_;
+  Uses uses_;
   Desk& desk_;
   CutServer& cuts_;
   std::map<BattleId, Subscribers> subscribers_;

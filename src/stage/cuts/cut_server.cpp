@@ -16,8 +16,8 @@ constexpr Duration kGathering = 5s;
 
 }  // namespace
 
-CutServer::CutServer(Services& services, Node& node, LogNumber log, const ShardState& state)
-    : services_(services), node_(node), log_(log), state_(state) {}
+CutServer::CutServer(const Uses& uses, Node& node, LogNumber log, const ShardState& state)
+    : uses_(uses), node_(node), log_(log), state_(state) {}
 
 void CutServer::on_change(const Staged& staged) {
   // Only step::SkipResults ends a battle otherwise without a last cut.
@@ -80,7 +80,7 @@ CutServer::Follower* CutServer::follower_of(const BattleId& id, NodeId mixer) {
 }
 
 bool CutServer::admits(const BattleId& id, NodeId mixer, CutOutbox::Urgency urgency) {
-  return services_.mixers.admits(mixer, id, urgency, [this, id, mixer] {
+  return uses_.mixers.admits(mixer, id, urgency, [this, id, mixer] {
     if (Follower* follower = follower_of(id, mixer); follower != nullptr && reels_.contains(id))
       serve(id, mixer, *follower);
   });
@@ -113,17 +113,17 @@ void CutServer::answer(NodeId from, const Fetch& fetch, Time came) {
   const Reel* reel = timed != reels_.end() && !hold_.pending() ? &timed->second.reel : nullptr;
   if (reel == nullptr || fetch.index > reel->newest) {
     if (reel != nullptr && reel->over) {
-      return services_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::ended});
+      return uses_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::ended});
     }
     if (fetch.index < follower->next || reel == nullptr) follower->early.emplace_back(fetch, came);
     return;
   }
   std::optional<Cut> cut = find(fetch.battle, *reel, fetch.index);
-  if (!cut) return services_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::out_of_window});
+  if (!cut) return uses_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::out_of_window});
   using enum CutOutbox::Urgency;
   if (fetch.chunks && !admits(fetch.battle, from, fetch.index == reel->newest ? live : backlog)) {
     if (node_.now() >= came + deadline::kFetchLapse)
-      return services_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::timeout});
+      return uses_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::timeout});
   } else if (!fetch.chunks || add_chunks(fetch.battle, *cut)) {
     return send(from, fetch.battle, 0, std::move(*cut));
   }
@@ -185,11 +185,11 @@ void CutServer::refuse(const BattleId& id, const Battle* battle) {
                     : battle->taken_down ? Code::taken_down
                                          : Code::ended;
   const auto entry = followers_.extract(id);
-  for (const auto& [mixer, follower] : entry.mapped()) services_.mixers.send(mixer, CutRefused{id, {}, code});
+  for (const auto& [mixer, follower] : entry.mapped()) uses_.mixers.send(mixer, CutRefused{id, {}, code});
 }
 
 void CutServer::add_to(std::vector<Bytes>& pieces) const {
-  const Format format = services_.node.format();
+  const Format format = node_.format();
   std::string piece = wire::encode(static_cast<uint8_t>(kReels + format));
   for (const auto& [id, timed] : reels_) wire::Writer(piece, format).put(std::tie(id, timed.reel));
   pieces.emplace(pieces.begin(), std::move(piece));
@@ -245,13 +245,13 @@ bool CutServer::add_chunks(const BattleId& id, Cut& cut) {
   const KeptCut& kept = staged.timeline.cuts.at(cut.header.index);
   auto worst = here;
   for (const ChunkNumber chunk : kept.chunks) {
-    if (chunk != 0) worst = std::max(worst, services_.chunks.seek(log_, staged, chunk));
+    if (chunk != 0) worst = std::max(worst, uses_.chunks.seek(log_, staged, chunk));
   }
   if (worst == here) {
     cut.chunks = Chunks::included;
     for (Seat seat = 0; seat < kSeats; ++seat) {
       if (const Digest* digest = staged.timeline.digest(kept.chunks[seat]))
-        cut.tiles[seat].chunk = *services_.chunks.find(*digest);
+        cut.tiles[seat].chunk = *uses_.chunks.find(*digest);
     }
     return true;
   }
@@ -276,10 +276,10 @@ Index CutServer::kept_from(const BattleId& id) const {
   if (staged == nullptr || staged->timeline.cuts.empty()) return reels_.at(id).reel.newest + 1;
   const Timeline& timeline = staged->timeline;
   const auto& [oldest, first] = *timeline.cuts.begin();
-  if (first.drawable && !services_.chunks.lost_any()) return oldest;
+  if (first.drawable && !uses_.chunks.lost_any()) return oldest;
   const auto lost = [&](ChunkNumber chunk) {
     const Digest* digest = timeline.digest(chunk);
-    return chunk != 0 && (digest == nullptr || services_.chunks.lost(*digest));
+    return chunk != 0 && (digest == nullptr || uses_.chunks.lost(*digest));
   };
   Index from = oldest;
   for (const auto& [index, kept] : timeline.cuts) {
@@ -290,7 +290,7 @@ Index CutServer::kept_from(const BattleId& id) const {
 
 void CutServer::send(NodeId to, const BattleId& id, uint64_t subscription, Cut cut) {
   const Aged cut_at = aged_moment(time_of(id, cut.header.index), node_);
-  services_.mixers.send(to, CutSent{id, subscription, std::move(cut), cut_at, kept_from(id)});
+  uses_.mixers.send(to, CutSent{id, subscription, std::move(cut), cut_at, kept_from(id)});
 }
 
 // Cuts that a bridge may stand in for are passed over, and all but the newest where the window is short.
@@ -323,7 +323,7 @@ void CutServer::keep_a_while(const BattleId& id) {
 void CutServer::drop_ended() {
   for (; !ended_.empty() && ended_.begin()->first <= node_.now(); ended_.erase(ended_.begin()))
     drop(ended_.begin()->second);
-  const WallMs reached = services_.archive.reached_time();
+  const WallMs reached = uses_.archive.reached_time();
   for (const auto& [id, cut_ms] : std::map(undated_)) {
     if (cut_ms + deadline::kCutsKept / 1ms <= reached) drop(id);
   }

@@ -11,7 +11,13 @@ namespace duelcast::stage {
 // A member fetches the chunks that it lacks from the others.
 class CutServer : public Observer {
  public:
-  CutServer(Services& services, Node& node, LogNumber log, const ShardState& state);
+  struct Uses {
+    Archive& archive;
+    ChunkStore& chunks;
+    CutOutbox& mixers;
+  };
+
+  CutServer(const Uses& uses, Node& node, LogNumber log, const ShardState& state);
 
   void on_take_down(const BattleId& id) override;
   // When the entry that is applied next was proposed.
@@ -89,7 +95,7 @@ class CutServer : public Observer {
   void drop_ended();
   void drop(BattleId id);
 
-  Services& services_;
+  Uses uses_;
   Node& node_;
   LogNumber log_;
   const ShardState& state_;

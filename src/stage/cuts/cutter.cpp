@@ -23,11 +23,14 @@ Time first_slot(const Staged& staged) {
 Cutter::Clock::Clock(Cutter& cutter, const Staged& staged)
     : slot(first_slot(staged)), cut(cutter.term_.node, [&, this] { cutter.propose_cut(staged, *this); }) {
   cut.set(Term::tick_from(slot));
-  if (staged.battle.phase == Phase::voting) voting.emplace(cutter.term_, staged, cutter.watchers_, slot);
+  if (staged.battle.phase == Phase::voting)
+    voting.emplace(cutter.term_, cutter.uses_.clocks, staged, cutter.watchers_, slot);
 }
 
-Cutter::Cutter(Term& term, Scorer& scorer, const Watchers& watchers, const CutServer& server)
+Cutter::Cutter(Term& term, const Uses& uses, Scorer& scorer, const Watchers& watchers,
+               const CutServer& server)
     : term_(term),
+      uses_(uses),
       scorer_(scorer),
       watchers_(watchers),
       server_(server),
@@ -55,7 +58,7 @@ void Cutter::take(const roster::Report& report) {
 }
 
 void Cutter::on_reported(const roster::Reported& reported) {
-  send_back(term_.services.rosters, reported);
+  send_back(uses_.rosters, reported);
   if (VotingClock* clock = voting_clock(reported.battle)) clock->on_report();
 }
 
@@ -90,7 +93,7 @@ void Cutter::on_chunk(const Staged& staged, Seat seat) {
   const Duration spare =
       clock.slack[seat].take(now, queue.feed.id, queue.sequence, staged.period(), cut - now);
   if (spare > 0us)
-    term_.services.feeds.send(queue.feed.edge, FeedSpare{queue.feed.id, static_cast<uint16_t>(spare / 1ms)});
+    uses_.feeds.send(queue.feed.edge, FeedSpare{queue.feed.id, static_cast<uint16_t>(spare / 1ms)});
 }
 
 void Cutter::propose_cut(const Staged& staged, Clock& clock) {
@@ -107,7 +110,7 @@ bool Cutter::secure_chunks(const Staged& staged) {
   using enum ChunkStore::Whereabouts;
   bool secure = true;
   const auto check = [&](ChunkNumber chunk) {
-    const auto whereabouts = term_.services.chunks.seek(term_.shard.log, staged, chunk);
+    const auto whereabouts = uses_.chunks.seek(term_.shard.log, staged, chunk);
     if (whereabouts == lost) term_.propose(step::LoseChunk{staged.serial(), chunk});
     secure &= whereabouts != sought;
   };

@@ -15,7 +15,14 @@ namespace duelcast::stage {
 // A cut names only chunks that the leader holds. A new leader first looks for those that it lacks.
 class Cutter : public Observer {
  public:
-  Cutter(Term& term, Scorer& scorer, const Watchers& watchers, const CutServer& server);
+  struct Uses {
+    ChunkStore& chunks;
+    Outbox<RosterReplies>& rosters;
+    Outbox<FeedReplies>& feeds;
+    VotingClock::Uses clocks;
+  };
+
+  Cutter(Term& term, const Uses& uses, Scorer& scorer, const Watchers& watchers, const CutServer& server);
 
   void take(const CallPost::Address& from, const calls::Mark& mark);
   void take(const roster::Report& report);
@@ -47,6 +54,7 @@ class Cutter : public Observer {
   uint8_t pick_skips(const Staged& staged, Clock& clock) const;
 
   Term& term_;
+  Uses uses_;
   Scorer& scorer_;
   const Watchers& watchers_;
   const CutServer& server_;

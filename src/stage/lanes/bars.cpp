@@ -51,7 +51,7 @@ bool Bars::insist(const Battle& battle) {
   if (found == entries_.end()) return true;
   const auto& [bar, logged] = found->second;
   for (const LogId& lane : battle.ballot.lanes) {
-    if (!logged.contains(lane)) term_.services.lanes.orders_for(lane).bar.push_back(bar);
+    if (!logged.contains(lane)) lanes_.orders_for(lane).bar.push_back(bar);
   }
   return logged.size() == battle.ballot.lanes.size();
 }

@@ -10,7 +10,7 @@ Bar bar_of(const Battle& battle);
 // from the repeats of votes that have counted.
 class Bars {
  public:
-  explicit Bars(Term& term) : term_(term) {}
+  Bars(Term& term, LaneWatcher& lanes) : term_(term), lanes_(lanes) {}
 
   void on_change(const Battle& battle);
   void on_barred(const LogId& lane, const Bar& bar);
@@ -30,6 +30,7 @@ class Bars {
   };
 
   Term& term_;
+  LaneWatcher& lanes_;
   // By serial.
   std::map<uint64_t, Entry> entries_;
 };

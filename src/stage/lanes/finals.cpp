@@ -12,8 +12,9 @@ constexpr Duration kSealAgainAfter = 100ms;
 
 }  // namespace
 
-Finals::Finals(Term& term)
+Finals::Finals(Term& term, const Uses& uses)
     : term_(term),
+      uses_(uses),
       lost_(term.node.metrics().counter("stage_finals_lost_total",
                                         "Finals withheld because a tally cell lost counted votes")) {}
 
@@ -51,14 +52,14 @@ void Finals::propose(uint64_t serial) {
 
 void Finals::seal(const Staged& staged) {
   for (size_t lane = 0; lane < staged.maxima.size(); ++lane)
-    add_seal(staged, lane, term_.services.lanes.orders_for(staged.battle.ballot.lanes[lane]));
+    add_seal(staged, lane, uses_.lanes.orders_for(staged.battle.ballot.lanes[lane]));
 }
 
 // A restored stage calls a battle lost if its tally has been removed, so that names no other winners.
 void Finals::seal_again() {
   for (const uint64_t serial : std::set(sealing_)) {
     const Staged& staged = *term_.state.find(serial);
-    term_.services.means.removed(staged.battle.ballot.lanes.front().cell) ? propose(serial) : seal(staged);
+    uses_.means.removed(staged.battle.ballot.lanes.front().cell) ? propose(serial) : seal(staged);
   }
   if (!sealing_.empty()) timer_.set_in(kSealAgainAfter);
 }

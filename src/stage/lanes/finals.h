@@ -10,7 +10,12 @@ namespace duelcast::stage {
 // follow from what those hold already go into a seal first, and the final waits until one lane has logged it.
 class Finals {
  public:
-  explicit Finals(Term& term);
+  struct Uses {
+    LaneWatcher& lanes;
+    Means& means;
+  };
+
+  Finals(Term& term, const Uses& uses);
 
   // Every lane is known to refuse the `barred` hosts.
   void on_change(const Staged& staged, HostSet barred);
@@ -22,6 +27,7 @@ class Finals {
   void seal_again();
 
   Term& term_;
+  Uses uses_;
   // Serials of the battles that wait for a lane, and of those whose final is proposed and not yet applied.
   std::set<uint64_t> sealing_;
   std::set<uint64_t> proposed_;

@@ -20,22 +20,22 @@ Time ids_kept_until(const Staged& staged, const CellSettings& settings) {
   return limits ? staged.final_at + 1ms * static_cast<int64_t>(limits->keep_vote_ids_ms) : kNever;
 }
 
-Scorer::Scorer(Term& term) : term_(term) {
-  term_.services.lanes.watch(term_.shard, *this);
+Scorer::Scorer(Term& term, const Uses& uses) : term_(term), uses_(uses) {
+  uses_.lanes.watch(term_.shard, *this);
   doubts_ = term_.state.books().eras.in_doubt && !term_.state.battles().empty();
   if (!doubts_) return;
   term_.propose(step::DoubtCounts{});
   unheard_timer_.set_in(kLookAtUnheardEvery);
 }
 
-Scorer::~Scorer() { term_.services.lanes.unwatch(term_.shard); }
+Scorer::~Scorer() { uses_.lanes.unwatch(term_.shard); }
 
-bool Scorer::stale(const Battle& battle) const { return !term_.services.lanes.fresh(battle.ballot); }
+bool Scorer::stale(const Battle& battle) const { return !uses_.lanes.fresh(battle.ballot); }
 
 void Scorer::when_informed(const Ask& ask, std::function<void()> then) {
   if (!std::holds_alternative<command::Create>(ask.command) || term_.state.find(ask.battle) != nullptr)
     return then();
-  LaneChoice& choice = term_.services.choice;
+  LaneChoice& choice = uses_.choice;
   choice.confirm({choice.own_cells().begin(), choice.own_cells().end()}, term_.guard(std::move(then)));
 }
 
@@ -156,7 +156,7 @@ void Scorer::give_up_removed_lanes() {
   for (const auto& [serial, staged] : term_.state.battles())
     unheard.insert(staged.unheard.begin(), staged.unheard.end());
   for (const LogId& lane : unheard) {
-    if (term_.services.means.removed(lane.cell))
+    if (uses_.means.removed(lane.cell))
       lose(lane, [&](const Staged& staged) { return std::ranges::count(staged.unheard, lane) > 0; });
   }
   if (!unheard.empty() || term_.state.books().eras.in_doubt) unheard_timer_.set_in(kLookAtUnheardEvery);
@@ -186,10 +186,9 @@ LaneOrders Scorer::review(const tally::Holdings& holdings) {
   if (oldest > holdings.forgotten_below) orders.forget_below.push_back({term_.shard, oldest});
   for (const uint64_t serial : holdings.serials) {
     const Staged* staged = term_.state.find(serial);
-    const bool expired = staged == nullptr
-                             ? serial < next
-                             : staged->battle.outcome != Outcome::pending &&
-                                   expiry_of(*staged, term_.services.settings) <= term_.node.now();
+    const bool expired = staged == nullptr ? serial < next
+                                           : staged->battle.outcome != Outcome::pending &&
+                                                 expiry_of(*staged, uses_.settings) <= term_.node.now();
     if (expired) orders.expire.push_back({term_.shard, serial});
   }
   return orders;
@@ -211,7 +210,7 @@ void Scorer::skip_serials(const tally::Holdings& holdings, uint64_t unused) {
 // The cell has been founded anew. Epochs have no order, and the other one may come back with its disks. So no
 // order covers battles that it has yet to create, and an open one ends `lost` and never `exact`.
 LaneOrders Scorer::abandon(const tally::Holdings& holdings) const {
-  const auto limits = term_.services.settings.agreed();
+  const auto limits = uses_.settings.agreed();
   if (!limits || term_.node.now() < began_ + 1ms * static_cast<int64_t>(limits->keep_vote_ids_ms)) return {};
   LaneOrders orders;
   for (const uint64_t serial : holdings.serials) orders.abandon.push_back({holdings.pair.shard, serial});
@@ -223,9 +222,9 @@ void Scorer::on_change(const Staged& staged) {
   const auto [found, added] = battles_.try_emplace(staged.serial());
   size_t& lanes = found->second;
   for (const LogId& lane : std::span(battle.ballot.lanes).subspan(lanes))
-    term_.services.means.want(term_.shard.log, lane.cell);
-  term_.services.lanes.add(battle.ballot, !added || battle.newest == 0,
-                           std::exchange(lanes, battle.ballot.lanes.size()));
+    uses_.means.want(term_.shard.log, lane.cell);
+  uses_.lanes.add(battle.ballot, !added || battle.newest == 0,
+                  std::exchange(lanes, battle.ballot.lanes.size()));
   finals_.on_change(staged, bars_.logged(battle));
   bars_.on_change(battle);
   spills_.on_change(staged);
@@ -235,7 +234,7 @@ void Scorer::on_change(const Staged& staged) {
 
 void Scorer::on_retire(const Staged& staged) {
   battles_.erase(staged.serial());
-  term_.services.lanes.remove(staged.battle.ballot);
+  uses_.lanes.remove(staged.battle.ballot);
 }
 
 }  // namespace duelcast::stage

@@ -16,7 +16,16 @@ Time ids_kept_until(const Staged& staged, const CellSettings& settings);
 // tells the lanes what became of their votes.
 class Scorer : public Observer, public LaneWatcher::Listener {
  public:
-  explicit Scorer(Term& term);
+  struct Uses {
+    const CellSettings& settings;
+    LaneWatcher& lanes;
+    LaneChoice& choice;
+    Means& means;
+    UsedSerials& serials;
+    Leaders& leaders;
+  };
+
+  Scorer(Term& term, const Uses& uses);
   ~Scorer() override;
 
   bool stale(const Battle& battle) const;
@@ -51,12 +60,13 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   LaneOrders abandon(const tally::Holdings& holdings) const;
 
   Term& term_;
+  Uses uses_;
   Time began_ = term_.node.now();
   // This term begins with battles whose counts are in doubt.
   bool doubts_ = false;
-  Bars bars_{term_};
-  Spills spills_{term_, bars_};
-  Finals finals_{term_};
+  Bars bars_{term_, uses_.lanes};
+  Spills spills_{term_, {uses_.lanes, uses_.choice, uses_.means, uses_.serials, uses_.leaders}, bars_};
+  Finals finals_{term_, {uses_.lanes, uses_.means}};
   // For each battle in memory, by serial: so many of its lanes are watched.
   absl::flat_hash_map<uint64_t, size_t> battles_;
   // One for each Count step that is not applied yet, with its lane.

@@ -51,8 +51,9 @@ void add_seal(const Staged& staged, size_t lane, LaneOrders& orders) {
   }
 }
 
-Spills::Spills(Term& term, Bars& bars)
+Spills::Spills(Term& term, const Uses& uses, Bars& bars)
     : term_(term),
+      uses_(uses),
       bars_(bars),
       spills_(
           term.node.metrics().counter("stage_spills_total", "Times that a battle got further tally cells")) {}
@@ -94,7 +95,7 @@ void Spills::on_vacancy(const tally::Vacancy& vacancy) {
 void Spills::send_due(const Staged& staged, const LogId& lane) {
   std::vector<Spill> orders;
   add_due(staged, lane, orders);
-  for (Spill& order : orders) term_.services.lanes.orders_for(lane).spill.push_back(std::move(order));
+  for (Spill& order : orders) uses_.lanes.orders_for(lane).spill.push_back(std::move(order));
 }
 
 void Spills::on_audience(const Staged& staged, uint32_t viewers) {
@@ -128,7 +129,7 @@ void Spills::spill(const Staged& staged, CellNumber from, tally::Outgrown::Cause
   const bool for_rate = cause == tally::Outgrown::Cause::rate;
   auto cells = candidates(staged, from, for_rate);
   if (!cells || !confirming_.insert(staged.serial()).second) return;
-  term_.services.choice.confirm(std::move(*cells), term_.guard([=, this, serial = staged.serial()] {
+  uses_.choice.confirm(std::move(*cells), term_.guard([=, this, serial = staged.serial()] {
     confirming_.erase(serial);
     if (const Staged* still = term_.state.find(serial)) choose(*still, from, for_rate);
   }));
@@ -142,7 +143,7 @@ std::optional<std::vector<CellNumber>> Spills::candidates(const Staged& staged, 
     return std::nullopt;
   const auto proposed = proposed_.find(staged.serial());
   if (proposed != proposed_.end() && term_.node.now() < proposed->second + 1s) return std::nullopt;
-  const auto serving = term_.services.means.serving_cells();
+  const auto serving = uses_.means.serving_cells();
   if (!serving) return std::nullopt;
   std::vector<CellNumber> left = cells_left(staged, from, *serving);
   left.resize(std::min(left.size(), kCellsAsked));
@@ -159,16 +160,16 @@ void Spills::choose(const Staged& staged, CellNumber from, bool for_rate) {
     const Cell* cell = term_.node.fleet().find_cell(number);
     if (cell == nullptr || (for_rate && cell->draining) || offer_of(staged, number) == Offer::unknown)
       continue;
-    if (term_.services.choice.works(*cell)) {
+    if (uses_.choice.works(*cell)) {
       cells.push_back(number);
-      awaits_news |= offer_of(staged, number) == Offer::unused && !term_.services.serials.has_told(number);
+      awaits_news |= offer_of(staged, number) == Offer::unused && !uses_.serials.has_told(number);
     } else {
-      awaits_news |= term_.services.leaders.awaits_news(number);
+      awaits_news |= uses_.leaders.awaits_news(number);
     }
   }
   if (awaits_news) return;
   if (for_rate ? cells.size() < kLeastCellsForRate : cells.empty() && !asked->empty()) {
-    for (const CellNumber cell : *asked) term_.services.means.want(term_.shard.log, cell);
+    for (const CellNumber cell : *asked) uses_.means.want(term_.shard.log, cell);
     return;
   }
 
@@ -216,7 +217,7 @@ std::vector<CellNumber> Spills::cells_left(const Staged& staged, CellNumber from
   std::vector<CellNumber> cells;
   std::ranges::copy_if(serving, std::back_inserter(cells), [&](CellNumber cell) {
     return cell != from && offer_of(staged, cell) != Offer::none &&
-           !term_.services.serials.has_forgotten(cell, staged.battle.ballot.poll);
+           !uses_.serials.has_forgotten(cell, staged.battle.ballot.poll);
   });
   std::ranges::sort(cells, {}, [&](CellNumber number) {
     const Cell* cell = term_.node.fleet().find_cell(number);
@@ -228,8 +229,8 @@ std::vector<CellNumber> Spills::cells_left(const Staged& staged, CellNumber from
 std::vector<LogId> Spills::lanes_in(const Staged& staged, CellNumber cell, size_t count) {
   std::vector<LogId> lanes = own_lanes(staged, cell);
   if (!lanes.empty()) return lanes;
-  lanes = term_.services.choice.lanes_in(*term_.node.fleet().find_cell(cell), count);
-  std::erase_if(lanes, [this](const LogId& lane) { return !term_.services.serials.has_told(lane); });
+  lanes = uses_.choice.lanes_in(*term_.node.fleet().find_cell(cell), count);
+  std::erase_if(lanes, [this](const LogId& lane) { return !uses_.serials.has_told(lane); });
   return lanes;
 }
 

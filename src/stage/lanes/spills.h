@@ -16,7 +16,15 @@ void add_seal(const Staged& staged, size_t lane, LaneOrders& orders);
 // spec/spill.pml and journal/spill.md.
 class Spills {
  public:
-  Spills(Term& term, Bars& bars);
+  struct Uses {
+    LaneWatcher& lanes;
+    LaneChoice& choice;
+    Means& means;
+    UsedSerials& serials;
+    Leaders& leaders;
+  };
+
+  Spills(Term& term, const Uses& uses, Bars& bars);
 
   void on_change(const Staged& staged);
   void on_outgrown(const tally::Outgrown& outgrown);
@@ -57,6 +65,7 @@ class Spills {
   std::vector<LogId> lanes_in(const Staged& staged, CellNumber cell, size_t count);
 
   Term& term_;
+  Uses uses_;
   Bars& bars_;
   // By serial.
   std::map<uint64_t, Spilled> spilled_;

@@ -10,7 +10,8 @@ constexpr Duration kDropEvery = 10s;
 
 }  // namespace
 
-Janitor::Janitor(Term& term) : term_(term), timer_(term.node, [this] { sweep(); }) {
+Janitor::Janitor(Term& term, const Uses& uses)
+    : term_(term), uses_(uses), timer_(term.node, [this] { sweep(); }) {
   timer_.set_in(kSweepEvery);
 }
 
@@ -18,7 +19,7 @@ void Janitor::on_change(const Staged& staged) {
   if (staged.battle.outcome == Outcome::pending) return;
   if (awaits_ledger(staged.battle)) {
     awaiting_ledgers_.insert(staged.serial());
-    term_.services.archive.ledgers().secure(staged.battle);
+    uses_.archive.ledgers().secure(staged.battle);
     // Settling only drops its cuts meanwhile, which would hold up every snapshot.
     if (staged.timeline.cuts.empty()) return;
   }
@@ -38,7 +39,7 @@ void Janitor::sweep() {
     const Staged* staged = term_.state.find(serial);
     return staged == nullptr || !awaits_ledger(staged->battle) || decide_ledger(*staged);
   });
-  for (const BattleId& id : term_.services.archive.ledgers().with_no_member(term_.shard)) {
+  for (const BattleId& id : uses_.archive.ledgers().with_no_member(term_.shard)) {
     const Staged* staged = term_.state.find(id);
     if (staged != nullptr && staged->battle.ledger == Ledger::stored) decide_ledger(*staged);
   }
@@ -49,8 +50,8 @@ void Janitor::sweep() {
 // A tally cell that was founded anew may yet get its own disks back. One that is out of reach is waited for
 // as long as the result would be kept.
 bool Janitor::decide_ledger(const Staged& staged) {
-  const Ledgers& ledgers = term_.services.archive.ledgers();
-  const CellSettings& settings = term_.services.settings;
+  const Ledgers& ledgers = uses_.archive.ledgers();
+  const CellSettings& settings = uses_.settings;
   const Time now = term_.node.now();
   const auto limits = settings.agreed();
   const bool stored = ledgers.with_majority(staged.battle.id);
@@ -66,19 +67,19 @@ bool Janitor::decide_ledger(const Staged& staged) {
 
 void Janitor::drop_results() {
   if (term_.node.now() < drop_from_) return;
-  const std::optional<step::DropThrough> drop = term_.services.archive.ages().drop_for(term_.shard);
+  const std::optional<step::DropThrough> drop = uses_.archive.ages().drop_for(term_.shard);
   if (!drop) return;
   drop_from_ = term_.node.now() + kDropEvery;
   term_.propose_later(*drop);
 }
 
 void Janitor::retire() {
-  const uint64_t stored = term_.services.archive.stored_by_majority(term_.shard);
-  const uint64_t limit = std::min(stored, term_.services.archive.stored(term_.shard));
+  const uint64_t stored = uses_.archive.stored_by_majority(term_.shard);
+  const uint64_t limit = std::min(stored, uses_.archive.stored(term_.shard));
   uint64_t sequence = term_.state.books().retired;
   for (; sequence < limit; ++sequence) {
     const Staged* next = term_.state.find_result(sequence + 1);
-    if (next == nullptr || expiry_of(*next, term_.services.settings) > term_.node.now()) break;
+    if (next == nullptr || expiry_of(*next, uses_.settings) > term_.node.now()) break;
   }
   if (sequence > term_.state.books().retired) term_.propose_later(step::Retire{sequence});
 }

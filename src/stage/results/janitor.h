@@ -11,7 +11,12 @@ namespace duelcast::stage {
 // Once the result has had its time, it is dropped.
 class Janitor : public Observer {
  public:
-  explicit Janitor(Term& term);
+  struct Uses {
+    const CellSettings& settings;
+    Archive& archive;
+  };
+
+  Janitor(Term& term, const Uses& uses);
 
   void on_change(const Staged& staged) override;
 
@@ -23,6 +28,7 @@ class Janitor : public Observer {
   void drop_results();
 
   Term& term_;
+  Uses uses_;
   // Serials.
   std::set<uint64_t> awaiting_ledgers_;
   // Times and serials.

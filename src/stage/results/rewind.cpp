@@ -12,11 +12,14 @@ constexpr uint64_t kNamesAtOnce = 500;
 
 }  // namespace
 
-Rewind::Rewind(Term& term) : term_(term), timer_(term.node, [this] { look(); }) { timer_.set_soon(); }
+Rewind::Rewind(Term& term, const Uses& uses)
+    : term_(term), uses_(uses), timer_(term.node, [this] { look(); }) {
+  timer_.set_soon();
+}
 
 void Rewind::look() {
   if (!term_.state.books().eras.in_doubt) return;
-  Archive& archive = term_.services.archive;
+  Archive& archive = uses_.archive;
   if (!archive.board().has_heard_the_stores(term_.shard)) return timer_.set_in(kLookEvery);
   const std::optional<ResultsMark> mark = archive.mark_to_go_on_from(term_.shard);
   if (!mark || !term_.went_back()) {
@@ -34,7 +37,7 @@ void Rewind::look() {
 void Rewind::name_finals(const ResultsMark& mark, uint64_t after) {
   if (after >= mark.sequence || !term_.notifies()) return skip_to(mark);
   const uint64_t up_to = std::min(mark.sequence, after + kNamesAtOnce);
-  term_.services.archive.stored_between(
+  uses_.archive.stored_between(
       term_.shard, after, up_to, term_.guard([this, mark, up_to](std::optional<ResultStore::Names> names) {
         if (!names) return timer_.set_in(kLookEvery);
         std::ranges::copy(std::views::values(*names), std::back_inserter(again_.finals));
@@ -44,7 +47,7 @@ void Rewind::name_finals(const ResultsMark& mark, uint64_t after) {
 
 void Rewind::skip_to(const ResultsMark& mark) {
   const auto ids = std::views::keys(term_.state.by_id());
-  term_.services.archive.stored_among(
+  uses_.archive.stored_among(
       {ids.begin(), ids.end()}, term_.guard([this, mark](std::optional<std::vector<Battle>> stored) {
         if (!stored) return timer_.set_in(kLookEvery);
         spdlog::error(
@@ -59,8 +62,6 @@ void Rewind::skip_to(const ResultsMark& mark) {
       }));
 }
 
-void Rewind::begin_era() {
-  term_.propose(step::BeginEra{term_.services.replica.status()[term_.shard.log].term});
-}
+void Rewind::begin_era() { term_.propose(step::BeginEra{uses_.replica.status()[term_.shard.log].term}); }
 
 }  // namespace duelcast::stage

@@ -8,7 +8,12 @@ namespace duelcast::stage {
 // loss, it first brings it into line with the stored results.
 class Rewind {
  public:
-  explicit Rewind(Term& term);
+  struct Uses {
+    Replica& replica;
+    Archive& archive;
+  };
+
+  Rewind(Term& term, const Uses& uses);
 
  private:
   void look();
@@ -17,6 +22,7 @@ class Rewind {
   void begin_era();
 
   Term& term_;
+  Uses uses_;
   step::PostAgain again_;
   Timer timer_;
 };
