@@ -4,25 +4,24 @@
 
 namespace duelcast {
 
-Marks::Marks(Audience& audience)
-    : audience_(audience),
-      node_(audience.node()),
+Marks::Marks(Node& node, Uses uses)
+    : uses_(std::move(uses)),
+      node_(node),
       post_(node_, [this](const auto& from, const calls::Call& call) { post_.send(from, mark_for(call)); },
             {}) {}
 
 calls::Mark Marks::mark_for(const calls::Call& call) {
   const Time now = node_.now();
-  const VoteRouter::Progress votes = audience_.voting.progress(call.battle);
-  const bool watched = audience_.battles.holders(call.battle) > 0;
+  const VoteRouter::Progress votes = uses_.voting.progress(call.battle);
+  const bool watched = uses_.battles.holders(call.battle) > 0;
   // Their next votes would come here, and need the time to move if this edge is lost.
-  Crowd* const crowd = audience_.voters.find(call.battle);
+  Crowd* const crowd = uses_.voters.find(call.battle);
   const bool has_voters = watched || (crowd != nullptr && crowd->has_voters());
-  const bool well = !votes.stalled && !audience_.draining() && now > shut_ + deadline::kCallEvery;
+  const bool well = !votes.stalled && !uses_.draining() && now > shut_ + deadline::kCallEvery;
   // A full network may hold up too few voters for the close to miss them. One that was long over when the
   // battle came here has held up none.
-  const Time jam = audience_.pressure().jams().links_jammed_at();
-  const bool met_jam =
-      watched && audience_.battles.watched_since(call.battle) < jam + deadline::kQuietAfterLoss;
+  const Time jam = uses_.jams.links_jammed_at();
+  const bool met_jam = watched && uses_.battles.watched_since(call.battle) < jam + deadline::kQuietAfterLoss;
   const Time jammed = met_jam ? jam : kLongAgo;
   calls::Mark mark{
       .battle = call.battle,

@@ -1,14 +1,24 @@
 #pragma once
 
 #include "common/votes/call_post.h"
-#include "edge/viewers/audience.h"
+#include "edge/close/voters.h"
+#include "edge/load/jams.h"
+#include "edge/votes/voting.h"
 
 namespace duelcast {
 
 // Answers the calls of battles that are about to close.
 class Marks {
  public:
-  explicit Marks(Audience& audience);
+  struct Uses {
+    const Battles& battles;
+    Voting& voting;
+    Voters& voters;
+    const Jams& jams;
+    std::function<bool()> draining;
+  };
+
+  Marks(Node& node, Uses uses);
 
   // The door has ignored or refused a client. It counts those only some time later.
   void turned_away() {
@@ -25,7 +35,7 @@ class Marks {
   calls::Mark mark_for(const calls::Call& call);
   Duration extend_streak(const BattleId& battle, bool well);
 
-  Audience& audience_;
+  Uses uses_;
   Node& node_;
   Time turned_away_ = kLongAgo;
   // The same while it was coming back from an outage. It is then no worse than one that is still cut off.

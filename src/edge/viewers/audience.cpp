@@ -97,7 +97,7 @@ void Audience::welcome(uint32_t number, Socket& socket) {
 
 std::optional<size_t> Audience::connections_per_s() const {
   if (!node_.in_doubt() && !pressure_.jammed()) return turnstile_.connections_per_s();
-  const auto runs = static_cast<double>(runs_ + lent_places);
+  const auto runs = static_cast<double>(runs_ + places.lent);
   // Until TCP has resent, nearly all who dial are about to hear from their own connections.
   const double ration = node_.hearing().heard_again(node_.now())
                             ? std::max(kLeastAdmitted, kAdmittedInDoubt * runs)

@@ -7,12 +7,12 @@
 #include "edge/load/pressure.h"
 #include "edge/load/shedding.h"
 #include "edge/load/turnstile.h"
+#include "edge/viewers/place.h"
 #include "edge/votes/vote_allowance.h"
 #include "edge/votes/voting.h"
 
 namespace duelcast {
 
-class Place;
 class Run;
 class Viewer;
 
@@ -47,9 +47,8 @@ class Audience : public Part {
   Counters counters;
   VoteAllowance allowance{node_};
   Voters voters{node_, battles, voting};
-  // The newest of each token, and how many of all are lent.
-  absl::flat_hash_map<uint64_t, Place*> places;
-  int64_t lent_places = 0;
+  Places places{std::bind_front(&Audience::carry, this),
+                [this](uint32_t bits_per_s) { return has_room(1, bits_per_s, Newcomer::staying); }};
 
   Pressure& pressure() { return pressure_; }
   // Where a viewer of this battle can go on, without this edge.
@@ -75,7 +74,6 @@ class Audience : public Part {
   int64_t runs() const { return runs_; }
   // Whether one more late viewer may be asked for a report of each segment.
   bool may_probe();
-  void carry(int runs, int64_t bits_per_s);
   // See Edge::count_connections.
   void count_connections(size_t in_use, size_t most, double handshake_share);
 
@@ -103,6 +101,7 @@ class Audience : public Part {
   std::string waiting_for() const override { return draining_ ? "it is draining" : ""; }
 
  private:
+  void carry(int runs, int64_t bits_per_s);
   void welcome_waiting();
   void send_away();
   double sending_load() const;

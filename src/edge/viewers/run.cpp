@@ -99,7 +99,7 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
   Layout layout = choose(Occasion::join, join_.layout);
   if (layout.focus == protocol::kOwnRoomFocus)
     layout.focus = default_focus(this->battle(), grant, layout.size);
-  if (next_ && admit(layout) == Code::overloaded) Place::lend_old(audience_, grant.token);
+  if (next_ && admit(layout) == Code::overloaded) Place::lend_old(audience_.places, grant.token);
   if (const Code code = admit(layout); code != Code::ok) return end_in(layout, code);
 
   place_.take(grant.token);

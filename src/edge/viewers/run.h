@@ -164,7 +164,7 @@ class Run {
   Time needed_at_;
   Time held_up_since_ = kNever;
   SizeChoice size_;
-  Place place_{audience_};
+  Place place_{audience_.places};
   // Its place among those who stop pooling their votes.
   uint8_t turn_;
   Newcomer newcomer_;
