@@ -159,6 +159,26 @@ TEST(StutteringEdges, MakeNoSoundEdgeGiveWay) {
   }
 }
 
+// They have then missed it too, as they would on links that lose packets.
+TEST(StutteringEdges, MakeNoEdgeGiveWayThatHasJustStarted) {
+  spdlog::set_level(spdlog::level::critical);
+  for (Duration phase = 0ms; phase < 1s; phase += 100ms) {
+    Cluster cluster(
+        {.edges = 3, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1, .machines = 3});
+    cluster.crash(node_id("edge0"));
+    cluster.run_for(2s);
+    cluster.restart(node_id("edge0"));
+    cluster.run_for(1s + phase);
+    for (int turn = 0; turn < 8; ++turn) {
+      for (const bool stopped : {true, false}) {
+        for (const char* edge : {"edge1", "edge2"}) cluster.pause(node_id(edge), stopped);
+        cluster.run_for(stopped ? 700ms : 300ms);
+      }
+      ASSERT_FALSE(gives_way(cluster, "edge0")) << phase / 1ms << " " << turn;
+    }
+  }
+}
+
 TEST_F(FailingLinks, KeepWorkFromTheirMixerUntilTheyHaveHeldForAMinute) {
   const NodeId mixer = cluster.busiest(Role::mixer, battle);
   const auto renditions = [&] { return cluster.sim().node(mixer).metrics().value("renditions"); };

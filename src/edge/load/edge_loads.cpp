@@ -23,6 +23,8 @@ constexpr double kRise = 0.15;
 constexpr Duration kLeastPostGap = 100ms;
 // After a lag that all have shared, every edge has timed its ways anew by then.
 constexpr Duration kLagKept = 3 * kPostEvery;
+// A stall that others take for a silence then makes a look late enough for Hearing to count it.
+constexpr Duration kLookEvery = 150ms;
 
 struct PostLoad {
   static constexpr uint16_t kType = 500 | kNotice;
@@ -260,6 +262,14 @@ void EdgeLoads::judge_link(NodeId poster, bool blamed) {
   on_choked();
 }
 
+// An edge that this one has missed cannot tell its stalls from lost packets, so this one has to notice them.
+void EdgeLoads::look_for_stall() {
+  const Time now = node_.now();
+  node_.hearing().note_stall(now, now - look_due_);
+  const auto missed = [&](NodeId peer) { return node_.hearing().returns_of(now, peer) > 0; };
+  if (std::ranges::any_of(peers_, missed)) look_.set(look_due_ = now + kLookEvery);
+}
+
 void EdgeLoads::post() {
   post_.set_in(kPostEvery);
   posted_at_ = node_.now();
@@ -274,6 +284,7 @@ void EdgeLoads::post() {
   if (std::isfinite(load)) post.permille = static_cast<uint16_t>(std::min(load, 60.0) * 1000);
   for (const NodeId peer : peers_) {
     post.missed = node_.hearing().returns_of(node_.now(), peer) > 0;
+    if (post.missed && !look_.pending()) look_.set(look_due_ = node_.now() + kLookEvery);
     if (node_.healthy(peer)) node_.send(peer, post);
   }
   time_another_way();

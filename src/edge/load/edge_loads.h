@@ -55,6 +55,7 @@ class EdgeLoads : public Part {
 
  private:
   void post();
+  void look_for_stall();
   std::set<MachineNumber> slow_machines() const;
   void time_another_way();
   void blame(Duration another_way);
@@ -80,6 +81,8 @@ class EdgeLoads : public Part {
   size_t neighbours_ = 0;
   Time posted_at_;
   Timer post_;
+  Time look_due_;
+  Timer look_{node_, [this] { look_for_stall(); }};
 };
 
 }  // namespace duelcast
