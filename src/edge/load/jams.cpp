@@ -30,7 +30,7 @@ void Jams::look_at_links(Time now) {
     onsets_.back() = now;
     if (now >= onsets_.front() + kTogether) continue;
     jammed_at_ = now;
-    if (!doubt_) doubt_ = {now, lost_before_};
+    if (!doubt_) doubt_ = {now, lost_before_, now + kProof};
   }
   weigh_doubt(now);
 }
@@ -50,14 +50,28 @@ void Jams::weigh_doubt(Time now) {
   // Closes take such an edge for lost, and the packets of that outage must not count again when it returns.
   if (node_.hearing().deaf_for(now) > World::kLinkReset) cut_off_at_ = now;
   if (now < cut_off_at_ + kProof) doubt_.reset();
-  if (doubt_ && now >= doubt_->jammed_at + kProof) {
-    if (node_.world().lost_packets() >= doubt_->lost_before + onsets_.size())
-      links_jammed_at_ = std::max(doubt_->jammed_at, onsets_.back());
-    doubt_.reset();
-  }
+  if (doubt_ && now >= doubt_->due - kProof / 2) decide_doubt(now);
   if (now < counted_ + kTogether) return;
   counted_ = now;
   lost_before_ = std::exchange(lost_, node_.world().lost_packets());
+}
+
+// In a lag, each link makes its needless resends when it is next used. So the doubt stays for as long as only
+// the newest resends would make it a jam.
+void Jams::decide_doubt(Time now) {
+  if (!doubt_->resends) doubt_->resends = node_.world().doubtful_resends();
+  if (now < doubt_->due) return;
+  const size_t lost = node_.world().lost_packets();
+  const size_t resends = node_.world().doubtful_resends();
+  const size_t newest = resends - std::min(resends, *doubt_->resends);
+  const size_t jam = doubt_->lost_before + onsets_.size();
+  if (lost >= jam && lost < jam + newest) {
+    doubt_->resends = resends;
+    doubt_->due = now + kProof / 2;
+    return;
+  }
+  if (lost >= jam) links_jammed_at_ = std::max(doubt_->jammed_at, onsets_.back());
+  doubt_.reset();
 }
 
 void Jams::note_loss(Time now, double share) {

@@ -45,10 +45,14 @@ class Jams {
   struct Doubt {
     Time jammed_at;
     size_t lost_before = 0;
+    Time due;
+    // The links' resends half a second before that. Later ones have had no time to prove needless.
+    std::optional<size_t> resends{};
   };
 
   bool has_standing_queue() const;
   void weigh_doubt(Time now);
+  void decide_doubt(Time now);
 
   Node& node_;
   // What votes and new connections take, if nothing is pooled.

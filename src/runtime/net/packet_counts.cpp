@@ -15,7 +15,7 @@ std::optional<PacketCounts> packet_counts(int socket) {
   return PacketCounts{info.tcpi_data_segs_out,
                       info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups),
                       info.tcpi_last_ack_recv < 1000,
-                      info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt)};
+                      info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt), info.tcpi_total_retrans};
 }
 
 }  // namespace duelcast::net

@@ -31,6 +31,7 @@ class RealWorld : public World {
   std::vector<NodeId> take_lossy_peers() override { return links_.take_lossy_peers(); }
   std::vector<NodeId> peers_behind(Duration queue) override { return links_.peers_behind(queue); }
   size_t lost_packets() override { return links_.lost_packets(); }
+  size_t doubtful_resends() override { return links_.doubtful_resends(); }
   size_t queued(NodeId to) override { return links_.queued(to); }
   bool healthy(NodeId peer) override { return links_.healthy(peer); }
   size_t cores() override { return core_use_.cores(); }

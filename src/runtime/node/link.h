@@ -38,6 +38,7 @@ class Link : public LinkEnd::Listener {
   Duration queue_delay() const { return connection_ ? connection_->queue_delay() : 0us; }
   Duration steady_delay() const { return steady_.delay(); }
   size_t lost_packets() const { return lost_earlier_ + (connection_ ? connection_->lost_packets() : 0); }
+  size_t doubtful_resends() const { return connection_ ? connection_->doubtful_resends() : 0; }
 
   // The steps of a dial. Its answer brings no connection if the peer's own dial has won.
   void on_dial_connected(Dial& dial);

@@ -45,6 +45,8 @@ class LinkEnd {
   virtual bool take_loss() = 0;
   // Those that it has resent, less those that have proved needless.
   virtual uint32_t lost_packets() const = 0;
+  // See World::doubtful_resends.
+  virtual uint32_t doubtful_resends() const { return 0; }
   // By how much its round trip now exceeds the least, or 0 if the peer has not answered of late.
   virtual Duration queue_delay() const = 0;
   // For how long the network has been out, if it is. TCP must not back off meanwhile.

@@ -71,6 +71,10 @@ size_t LinkSet::lost_packets() const {
   return sum([](const Link& link) { return link.abroad() ? 0 : link.lost_packets(); });
 }
 
+size_t LinkSet::doubtful_resends() const {
+  return sum([](const Link& link) { return link.abroad() ? 0 : link.doubtful_resends(); });
+}
+
 size_t LinkSet::open_links() const {
   return sum([](const Link& link) -> size_t { return link.connected() ? 1 : 0; });
 }

@@ -45,6 +45,8 @@ class World {
   virtual std::vector<NodeId> peers_behind(Duration queue) = 0;
   // Of all links, ever. A late packet counts only until it has arrived twice.
   virtual size_t lost_packets() = 0;
+  // Of the open links: the resends that could be needless when they were made. Simulated TCP has none.
+  virtual size_t doubtful_resends() { return 0; }
 
   // That this process may run on.
   virtual size_t cores() { return SIZE_MAX; }
