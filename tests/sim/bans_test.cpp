@@ -108,6 +108,13 @@ TEST_P(Bans, NeedNoOtherCellThanTheirBattles) {
     EXPECT_THAT(shown->banned, testing::ElementsAre(1));
     EXPECT_THAT(shown->banned_here, testing::IsEmpty());
   }
+
+  for (const NodeId member : members) cluster.crash(member);
+  ban(2);
+  cluster.run_for(4s);
+  ASSERT_TRUE(cluster.command(first, command::NameNext{}));
+  cluster.await(
+      "the ban without a next battle", [this] { return confirmed.contains(2); }, 3s);
 }
 
 }  // namespace

@@ -22,5 +22,5 @@ await main(async () => {
   const before = await taken();
   await sleep(15_000);
   const count = (await taken()) - before;
-  return [count >= 20, `${count} of 30 chunks were taken`];
+  return [count >= 40, `${count} of 60 chunks were taken`];
 });
