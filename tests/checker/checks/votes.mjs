@@ -1,16 +1,14 @@
 import { same, saved } from "./common.mjs";
 import { bansIn, silentVisits } from "./match.mjs";
-import { parts } from "./regions.mjs";
 
 /** Each vote, which its kind and its ID name. Gives each host's points as they were sent and acknowledged. */
 export function checkVotes(world, battle) {
-  const { rec, T, judge, during, paused, near, faulty, own, keepMs } = world;
+  const { rec, T, judge, paused, near, faulty, own, keepMs } = world;
   const { b, B, votes, calls, last, final, closed, finalSeen, byCall } = battle;
   const sums = last.hosts.map(() => [0, 0]),
     gifts = new Map(),
     acks = last.hosts.map(() => []),
     sends = last.hosts.map(() => []);
-  const regionOf = (name) => rec.viewers.find((viewer) => viewer.name === name).region;
   const removal = (host) => b.ops.find((o) => o.what === "remove" && o.path.split("/")[2] === b.names[host]);
   // Viewers with a timely vote that is not in the final, whatever the excuse.
   const missed = new Set(),
@@ -96,10 +94,7 @@ export function checkVotes(world, battle) {
         "a timely vote is in the final",
         yes.length,
         () => `${v.viewer} tapped at ${T(v.tapped)} with ${v.left} ms left, ${V()}${near(v.tapped, closed)}`,
-        () =>
-          own(v.viewer, v.tapped - 5000, closed) ||
-          during(v.tapped, closed, 0, (span) => span.kind === "isolation" && parts(span, regionOf(v.viewer), b.region))
-            .length,
+        () => own(v.viewer, v.tapped - 5000, closed),
       );
     const beside = rec.spans.find((span) => span.oneCell && last.created_ms > span.from + 2000 && first?.[0] < span.to);
     if (beside && v.answers.length)
