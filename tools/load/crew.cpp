@@ -126,11 +126,11 @@ Crew::Round Crew::go_round(const Order& order, const std::set<std::string>& mach
   return round;
 }
 
-// Only the errors of earlier orders still matter.
+// Only the errors and the loads of earlier orders still matter.
 void Crew::take(Member& member, std::string_view answer, Round& round) {
   take(wire::decode<Answer>(answer), round);
   member.silent_since = steady_now();
-  if (--member.answers_due > 0) round.answers.pop_back();
+  if (--member.answers_due > 0 && round.answers.back().loads.empty()) round.answers.pop_back();
 }
 
 void Crew::take(Answer answer, Round& round) {

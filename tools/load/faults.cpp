@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "contracts/placement/homes.h"
 
 namespace duelcast::load {
@@ -12,6 +14,9 @@ using Kind = Event::Kind;
 // A survey starts as late as it can, so that it finds the battles that the fault will.
 constexpr Duration kSurveyPerRank = 30us;
 constexpr Duration kShortestSurvey = 250ms;
+// It is made again while a node that has not answered may be the one that the fault is for.
+constexpr int kMostSurveys = 8;
+constexpr Duration kBetweenSurveys = 500ms;
 // A slow's victims keep a share of the CPU that they used in this time before it.
 constexpr Duration kWeighedFor = 5s;
 // After it they must take new work within the first, which is looked at as often as the second.
@@ -83,6 +88,27 @@ std::vector<Role> roles_hit(const std::vector<const Event*>& events) {
     return std::ranges::any_of(events, [role](const Event* event) { return event->hits(role); });
   });
   return roles;
+}
+
+// Whether no node says that it mixes or leads the event's battles, and one that might has not answered. The
+// fault would then hit bystanders, or every mixer of the fleet. A local run leaves no answer behind.
+bool victims_unknown(const Event& event, Ranks ranks, const FleetFile& fleet,
+                     const std::set<std::string>& failed, const Loads& loads) {
+  if (!event.battles || event.role > Event::Role::machine) return false;
+  bool silent = false;
+  for (const NodeEntry& node : fleet.nodes) {
+    const Member& member = node.member;
+    const bool tells = event.takes_machines() ? member.role == Role::mixer : event.hits(member.role);
+    if (!tells || node.machine.empty() || failed.contains(member.name)) continue;
+    if (!loads.contains(member.name)) {
+      silent = true;
+      continue;
+    }
+    for (const auto& [rank, load] : loads.at(member.name)) {
+      if (ranks.holds(rank) && (member.cell == 0 || load > 1)) return false;
+    }
+  }
+  return silent;
 }
 
 std::vector<CellNumber> stage_cells_of(const FleetFile& fleet, const std::vector<std::string>& names) {
@@ -164,9 +190,17 @@ Loads Faults::survey(const std::vector<const Event*>& events, std::vector<std::s
                              .at_ms = static_cast<uint64_t>(std::max(clock_(), Duration::zero()) / 1ms),
                              .nodes = std::move(nodes)};
   Loads loads;
-  for (Answer& answer : survey.nodes.empty() ? crew_.ask_in_time(survey) : crew_.ask(survey, survey.nodes))
-    loads.merge(answer.loads);
-  return loads;
+  const auto unknown = [&](const Event* event) {
+    return victims_unknown(*event, scenario_.ranks_of(*event), fleet_, failed_, loads);
+  };
+  for (int made = 1;; ++made) {
+    for (Answer& answer :
+         survey.nodes.empty() ? crew_.ask_in_time(survey) : crew_.ask(survey, survey.nodes)) {
+      for (auto& [name, load] : answer.loads) loads[name] = std::move(load);
+    }
+    if (made == kMostSurveys || std::ranges::none_of(events, unknown)) return loads;
+    std::this_thread::sleep_for(kBetweenSurveys);
+  }
 }
 
 void Faults::strike(const std::vector<const Event*>& events, const Loads& loads) {
@@ -176,6 +210,11 @@ void Faults::strike(const std::vector<const Event*>& events, const Loads& loads)
   std::map<std::string, std::vector<Cut>> cuts = cuts_;
   order::Change change;
   for (const Event* event : events) {
+    if (victims_unknown(*event, scenario_.ranks_of(*event), fleet_, failed_, loads)) {
+      failures_.push_back(fmt::format(
+          "a fault at {} s was left out, as the nodes that it is for did not answer", to_seconds(event->at)));
+      continue;
+    }
     const Blow& blow = blows.emplace_back(
         Blow{event, pick_victims(*event, scenario_.ranks_of(*event), fleet_, failed, loads)});
     for (const std::string& name : blow.victims) {
@@ -186,6 +225,7 @@ void Faults::strike(const std::vector<const Event*>& events, const Loads& loads)
       if (event->kind == Kind::kill || event->kind == Kind::restart) change.kill.push_back(name);
     }
   }
+  if (blows.empty()) return;
   crew_.ask(order::Sample{victims}, victims);
   cuts_ = std::move(cuts);
   failed_ = std::move(failed);

@@ -174,6 +174,8 @@ class Part {
       const size_t ready = advance(now);
       if (ready > std::exchange(best, std::max(best, ready))) deadline = now + kSetupPatience;
       if (ready < total && now >= deadline) {
+        board_.was_stuck = true;
+        if (options_.one_setup) return true;
         throw std::runtime_error(fmt::format("the setup is stuck{}: {} of {} {}. Incidents: {}",
                                              network_.lacked_descriptors() ? " for want of descriptors" : "",
                                              ready, total, what, record_.incidents));
@@ -192,7 +194,7 @@ class Part {
     }
     size_t opened = 0;
     set_up("battles are fed", own.size(), [&](Time) {
-      const size_t ready = opened - battles_.starting();
+      const size_t ready = opened - std::min(opened, battles_.starting());
       while (opened < std::min(own.size(), ready + kBattlesAtOnce)) battles_.start(own[opened++]);
       return ready;
     });

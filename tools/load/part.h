@@ -26,6 +26,8 @@ struct PartOptions {
   std::vector<std::string> docks;
   // See Roads. Empty if viewers stay in their parts.
   std::vector<boost::asio::ip::tcp::endpoint> roads;
+  // A setup that is stuck goes on without those that are not ready.
+  bool one_setup = false;
 };
 
 // What a part and the process that started it tell each other. A part is prepared once the viewers of all
@@ -46,6 +48,7 @@ struct PartBoard {
   std::atomic<double> cpu_s = 0;
   std::atomic<uint64_t> pictures = 0;
   std::atomic<bool> lacked_descriptors = false;
+  std::atomic<bool> was_stuck = false;
 };
 
 // How far the clock of the fleet's first node is ahead of this machine's. Throws if it does not answer.

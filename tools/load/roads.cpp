@@ -1,5 +1,7 @@
 #include "load/roads.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
@@ -38,7 +40,7 @@ void Roads::read(Road& road) {
 
 void Roads::send(client::EdgeNumber edge, std::string_view viewer) {
   const auto [place, is_new] =
-      outgoing_.try_emplace(edge, Road{boost::asio::ip::tcp::socket(acceptor_.get_executor())});
+      outgoing_.try_emplace(edge, Road{boost::asio::ip::tcp::socket(acceptor_.get_executor()), edge});
   Road& road = place->second;
   road.waiting.append(wire::encode(static_cast<uint32_t>(viewer.size()))).append(viewer);
   if (is_new) {
@@ -50,7 +52,11 @@ void Roads::send(client::EdgeNumber edge, std::string_view viewer) {
 }
 
 void Roads::write(Road& road, boost::system::error_code last) {
-  if (last) throw boost::system::system_error(last, "cannot send viewers to another part");
+  if (last) {
+    spdlog::warn("cannot send viewers to part {}: {}", road.edge + 1, last.message());
+    parts_[road.edge] = {};
+    return;
+  }
   road.writing = std::exchange(road.waiting, {});
   road.busy = !road.writing.empty();
   if (!road.busy) return;

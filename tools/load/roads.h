@@ -18,7 +18,7 @@ class Roads {
   using Arrived = std::function<void(std::string_view viewer)>;
 
   // `parts` has where each edge's part listens, if it does. This is the part of the edge `own`. A road that
-  // fails throws from the event loop.
+  // fails is not taken again. Its viewers are lost, which the report counts as a failure.
   Roads(boost::asio::io_context& io, std::vector<Endpoint> parts, client::EdgeNumber own, Arrived arrived);
 
   bool lead_to(client::EdgeNumber edge) const {
@@ -29,6 +29,8 @@ class Roads {
  private:
   struct Road {
     boost::asio::ip::tcp::socket socket;
+    // Where an outgoing one leads.
+    client::EdgeNumber edge = 0;
     // To be written next, or to be taken.
     std::string waiting;
     std::string writing;

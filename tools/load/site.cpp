@@ -123,7 +123,8 @@ void Site::take(const order::StartParts& order, Answer& /*answer*/) {
                                     .notices = notices(),
                                     .clock_offset = clock_offset_,
                                     .docks = far_docks,
-                                    .roads = roads(roster)},
+                                    .roads = roads(roster),
+                                    .one_setup = options_.one_setup},
                         options_.folder);
   }
   if (ocean_) ocean_->start();
@@ -317,6 +318,7 @@ void Site::take(const order::Finish& /*order*/, Answer& answer) {
   for (PartProcess& part : parts_) {
     if (part.board().lacked_descriptors)
       answer.failures.push_back(answer.machine.name + ": a part ran out of descriptors");
+    if (part.board().was_stuck) answer.failures.push_back(answer.machine.name + ": a part's setup was stuck");
     answer.records.push_back(part.record());
   }
 }

@@ -162,6 +162,7 @@ Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
   Loads loads;
   for (size_t node = 0; node < names.size(); ++node) {
     if (!answers[node] || answers[node]->status != 200) continue;
+    loads.try_emplace(names[node]);
     const auto note = [&](Rank rank, const boost::json::value& load) {
       if (load.to_number<uint64_t>() > 0) loads[names[node]][rank] = load.to_number<uint64_t>();
     };

@@ -11,7 +11,7 @@ namespace duelcast::load {
 // How much of each rank's battle each node serves, by name.
 using Loads = std::map<std::string, std::map<Rank, uint64_t>>;
 
-// Asks these nodes about the battles, which are by rank. One that does not answer serves none.
+// Asks these nodes about the battles, which are by rank. One that does not answer is left out.
 Loads survey(const FleetFile& fleet, const std::vector<std::string>& names,
              std::span<const BattleId> battles);
 
