@@ -1,4 +1,4 @@
-// usage: overload_bench [viewers] [cpu] [bytes] [layouts]
+// usage: overload_bench [viewers] [cpu] [handshakes] [bytes] [layouts]
 #include <future>
 
 #include "client/net/web_socket.h"
@@ -104,11 +104,11 @@ int main(int argc, char** argv) {
   const Parts parts = {
       {"viewers",
        [](Report& report) {
-         measure(report, "viewers", {"--edges", "2", "--parts", "6"});
+         measure(report, "viewers", {"--edges", "2", "--parts", "6", "--segment-ms", "500"});
        }},
       {"cpu",
        [](Report& report) {
-         measure(report, "cpu", {"--edges", "6", "--parts", "6"});
+         measure(report, "cpu", {"--edges", "6", "--parts", "6", "--segment-ms", "500"});
        }},
       {"handshakes",
        [](Report& report) {
