@@ -50,6 +50,35 @@ After a cut of 15 s, viewers must be live within 3.87 s. Links are up after 0.9 
 
 None met the limit, and the last suggests that holding back can starve a rendition, so they were left out. [The patch](regions-slow-start.patch) has them. Not tried: a larger first window by the route's `initcwnd`, and filler during the handshake.
 
+### Bridges first
+
+A trace of each link's window and backlog showed three more causes. A viewer asked for bridges only once a head had come, and for plain pictures only once a chained one had, each time behind the backlog.
+Late streams raced to links that were colder still. And filler left a link idle for half of the time, or did not flow at all if the link had a subscriber.
+
+These are the seconds by which the worst viewer was too late, on three cores. Each figure is one run, and the middle rows' runs ended at 40 s.
+
+| Change | `isolation.toml` | At scale 0.5 | `power.toml` | At scale 0.5 |
+|---|---|---|---|---|
+| None | 0.69, 0.91 | 0.55 | 1.27, 1.26 | 1.29 |
+| Filler in four pieces at once, on every twin's link. A subscriber that is behind gets the pictures that it can still show | 1.15 | | 0.95 | |
+| And no race away from a new link, with pictures resting until a run's first bridge | 0.26, 0.47 | | 0.78 | 0.12 |
+| And bridges asked for during the outage | 0.29 | | | 0.19 |
+| No resting, but every new link holds pictures back for 6 round trips | 0.32 | | | 0.80 |
+| Only a link that has had a reset does, for 7. Bridges are fetched 16 s ahead, and races wait 14 round trips in place of 10 (kept) | 0 | 0, 0, 0 | | 0.09, 0, 0 |
+
+- Filler alone made an isolation worse, and the races grew with it.
+- Resting did not hold back newcomers' pictures, which were up to 1 MB on a link. [The patch](regions-resting.patch) has it.
+- After a loss of power there is no gap to bridge, and the pictures get the link up to speed faster than filler does. Held back, they met a window of 0.4 MB with 6 MB.
+- At scale 1 the cores are full for 1 to 4 s of the return, and three of those runs had a late generator.
+- One further run is left out: a held subscription kept its relay in a loop.
+
+**The price is after a short isolation,** which needs few bridges and still holds pictures back. After one of 3 s, a model-made check saw the last first picture at 3.4 and 3.65 s, against 2.5 and 2.8 s before. Two viewers were 0.25 s too late.
+Not tried: holding pictures back only while many bridges are wanted.
+
+## Ingest and HLS abroad
+
+One run had a battle in the first region, an RTMP host in the second, and an SRT host and an HLS player in the third. The player's 15 s had all 450 frames and no silence, and four stills showed both hosts.
+
 ## A lag within a region
 
 TCP's least round trip is five minutes old at most, so a path that grew longer looked like a standing queue for that long. A delay that stays within 20 ms for 10 s on the ways to three machines now counts as the path's.
