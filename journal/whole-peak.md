@@ -208,3 +208,10 @@ On the one that collapsed, half of the packets before the collapse were on no no
 A generator on 2.5 cores is no fair stand-in for 30,000 phones, so `--spare` leaves out the machines that are slowest in a trial of 2 s. A run with it says less about slow machines than one without.
 
 A second setup cost 125 s, which is 70 core-hours. With `--one-setup` the run fails instead, and is still judged. We tried that on 12 namespaces, with one machine's parts stopped across time 0.
+
+## The whole peak with 0.9.0
+
+Question 6 is still open, and the budget holds one run of 256 machines, or several quarters, but not both. The quarter's known causes were each mended on one machine:
+[the viewer who is slow and stalls](bitrate-cap.md), [hand-overs and full doors](calls.md), and [the dials](bugs/full-link-stays-full.md).
+We chose the whole peak without a quarter that had passed, since it is the brief's target and no release since 0.3.0 has been judged on it.
+It also answers a seventh question: does a trial of 2 s find the machines that will lose their cores?
