@@ -12,6 +12,8 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 option(DUELCAST_TESTS "Build the tests" ON)
 option(DUELCAST_SANITIZE "Build with ASan and UBSan" OFF)
+# It cuts a full build to about a quarter. It is off because each edit then compiles a whole batch again.
+# Turn it on for a build that you will not edit, as the scripts do. See journal/build-time.md.
 option(DUELCAST_UNITY "Compile each folder as one file: a full build is faster, and a small change slower" OFF)
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)

@@ -213,5 +213,5 @@ A second setup cost 125 s, which is 70 core-hours. With `--one-setup` the run fa
 
 Question 6 is still open, and the budget holds one run of 256 machines, or several quarters, but not both. The quarter's known causes were each mended on one machine:
 [the viewer who is slow and stalls](bitrate-cap.md), [hand-overs and full doors](calls.md), and [the dials](bugs/full-link-stays-full.md).
-We chose the whole peak without a quarter that had passed, since it is the brief's target and no release since 0.3.0 has been judged on it.
+We chose the whole peak without a quarter that had passed, since it is the project's target and no release since 0.3.0 has been judged on it.
 It also answers a seventh question: does a trial of 2 s find the machines that will lose their cores?

@@ -56,7 +56,9 @@ struct BattleSpec {
   // Rooms whose viewers may watch and vote, though they have no host here.
   std::vector<std::string> rooms;
   wire::Since<9> since9{};
-  // The timed close waits for command::SignOff.
+  // The timed close waits for command::SignOff, so no gift that was bought in time misses it. It is off since
+  // a back end that never signs off gets every result a minute late. Turn it on where gifts are paid for. See
+  // journal/roster.md.
   bool await_sign_off = false;
   // For each `sub`. With a limit, a free vote that has none does not count.
   std::optional<uint16_t> free_votes_per_viewer{};
