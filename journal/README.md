@@ -140,3 +140,4 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Where the documents contradicted each other](contradictions.md)
 - [Build and lint time](build-time.md)
 - [One schedule for all checks](ci-schedule.md)
+- [Cases that failed now and then](steady-cases.md)

@@ -33,5 +33,6 @@ A socket that only votes is not closed, since it belongs to no battle. Its votes
 
 ## A model-made review
 
-With the next battle's cell down, a moderator cannot get a viewer out of the running battle: 15 s of repeats changed nothing. Once `next` was cleared, the ban held within 3 s. `Bans.NeedNoOtherCellThanTheirBattles` is expected to fail for that.
+With the next battle's cell down, a moderator cannot get a viewer out of the running battle: 15 s of repeats changed nothing. Once `next` was cleared, the ban held within 3 s.
 Banning here first would bring back the battle that shows a ban which its next lacks. A fix needs a second list, of those who are kept out here and not yet shown as banned.
+That list is now `banned_here`. An edge adds to it when the next battle's cell has not answered for 3 s, and still fails the call. `Bans.NeedNoOtherCellThanTheirBattles` holds.

@@ -1,6 +1,6 @@
 // A host who listens for an SRT sender, and what of a break between two battles gets on the air.
 import { Cluster, hex, sleep, start, until } from "./lab.mjs";
-import { look } from "./pictures.mjs";
+import { fetchTracks, lumasOf } from "./pictures.mjs";
 
 export const [BREAK, ON_AIR] = [220, 120];
 
@@ -38,10 +38,15 @@ export async function untilTheBreak(send) {
 
   /** A case's verdict on so many segments of the next battle. */
   async function judge(segments, spot) {
-    let seen = "";
+    // Segments are kept for 15 s, and on a busy machine decoding would fall further behind than that.
+    const all = [];
     for (let index = 0; index < segments; index++) {
       await until(async () => (await read(next)).newest_index > index, 5000);
-      for (const value of (await look(cluster, next, index, spot)).lumas)
+      all.push(await fetchTracks(cluster, next, index));
+    }
+    let seen = "";
+    for (const tracks of all) {
+      for (const value of await lumasOf(tracks, spot))
         seen += Math.abs(value - BREAK) < 15 ? "B" : Math.abs(value - ON_AIR) < 15 ? "a" : "_";
     }
     if (!seen.includes("a")) throw new Error(`the sender never came on the air: ${seen}`);

@@ -1,0 +1,30 @@
+# Cases that failed now and then
+
+CI had twice failed in a test on real processes that passes as a rule. So the 166 cases of `tests/bugs` were looped in random order on 5 cores, mostly with 10 or 11 booked.
+That is over twice CI's crowding, and compilers often ran on the same cores. There were about 950 runs, and each case had at least three.
+
+| Case | Failed before | Cause | Fix | Failed after |
+|---|---|---|---|---|
+| `record/lag-delays-close.py` | 7 of 59 | An edge took a lag for a jam | In the product | 0 of 51, three at a time beside compilers |
+| `record/sound-edge-gives-way.mjs` | 1 of 16 | A sound edge believed two that stuttered | In the product | 0 of 9 |
+| The five that use `clients/breaks.mjs` | 2 of about 17 | The test decoded each segment before it fetched the next, and fell over 15 s behind | It fetches all first | 0 of 15 |
+
+`clients/host-on-a-slow-uplink.mjs` asked for 20 chunks of 30, though there are 60 now. It asks for 40, and gets 58 to 60.
+The nearest to its limit is `clients/lossy-machine-keeps-its-work.mjs`, whose losses have no seed. In over 40 runs the worst that was noted is 0.8% of the pictures, where 1.5% may be missed.
+
+## A lag's newest resends
+
+An edge [gives resends a second](bugs/lag-delays-close.md) to prove needless, and three that have not are a jam. But a link makes its needless resends only when it is next used.
+In a failed run the count went 10, 8, 3, 2, 0, and was judged at 3. The resends of the last half second are now left out, and if only they would make a jam, the edge looks again half a second later.
+So a real jam can be told later, but is never dropped unless its resends prove needless. The simulator's TCP has no needless resends, so only this case tests the rule.
+The known case with a lag of 220 ms still closes 3.5 to 5.7 s late.
+
+## A refused dial at the start
+
+The sound edge [disbelieves a stuttering one](bugs/sound-edge-gives-way.md) only if that has not missed it in turn. In the failed run, one had started earlier, and its refused dial counted as a miss for 10 s.
+Its posts were in step with its stops, so it noticed none. An edge that has missed another now looks at the clock every 150 ms.
+`StutteringEdges.MakeNoEdgeGiveWayThatHasJustStarted` failed before. A longer wait at the case's start would have hidden the bug.
+
+## What failed
+
+About 18 runs of the lag's case at once, beside a build, overloaded the 5 cores for ten minutes. 21 runs failed, most with no verdict, and one lacked two finals when it ended. They are not in the table.
