@@ -147,6 +147,29 @@ TEST_F(Timeline, ACutKnowsWhoWasRemovedAlsoWhenOnlyItsReelIsLeft) {
   EXPECT_EQ(mixers[0]->fetched[1]->removed, 0b10U);
 }
 
+TEST_F(Timeline, ABridgeKeepsItsBarsAndStyleWhenOnlyItsReelIsLeft) {
+  BattleSpec spec = small_spec();
+  spec.media = {.codec = CodecKind::h264};
+  spec.media.codec_version = 5;
+  spec.style.background = 0x123456;
+  const BattleId id = create(spec);
+  sim.run_for(1s);
+  vote(id, 0, 2);
+  sim.run_for(1s);
+  vote(id, 1, 5);
+  sim.run_for(30s);
+  constexpr Index kCuts = 12;
+  for (Index index = 0; index < kCuts; ++index) mixers[0]->source.fetch(id, index, false);
+  sim.run_for(100ms);
+  ASSERT_EQ(mixers[0]->fetched.size(), kCuts);
+  ASSERT_NE(cuts(id).at(0).cut->bars, cuts(id).at(kCuts - 1).cut->bars);
+  for (const auto& old : mixers[0]->fetched) {
+    EXPECT_EQ(old->chunks, Chunks::gone);
+    EXPECT_EQ(old->bars, cuts(id).at(old->header.index).cut->bars);
+    EXPECT_EQ(old->style.background, spec.style.background);
+  }
+}
+
 TEST_F(Timeline, TheBattleSaysWhoIsFeedingAndWhatTheCountdownShows) {
   const BattleId id = create();
   TestHost& host = connect(id, "host1");

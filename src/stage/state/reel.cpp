@@ -12,6 +12,10 @@ constexpr Index kPageCuts = 16;
 
 void Reel::add(const Battle& battle, const KeptCut& kept) {
   media = battle.spec.media;
+  if (pages.empty()) {
+    style = battle.spec.style;
+    style.logo = {};
+  }
   if (!battle.former_names.empty()) {
     former_names = battle.former_names;
     names.clear();
@@ -26,6 +30,13 @@ void Reel::add(const Battle& battle, const KeptCut& kept) {
   if ((newest + 1) % kPageCuts == 0) page.shrink_to_fit();
   const Index cuts = deadline::kCutsKept / media.segment();
   while (pages.begin()->first + kPageCuts + cuts <= newest) pages.erase(pages.begin());
+  if (kept.bars != bars_at(newest)) bars[newest] = kept.bars;
+  while (bars.size() > 1 && std::next(bars.begin())->first <= pages.begin()->first) bars.erase(bars.begin());
+}
+
+std::vector<uint8_t> Reel::bars_at(Index index) const {
+  const auto later = bars.upper_bound(index);
+  return later != bars.begin() ? std::prev(later)->second : std::vector<uint8_t>();
 }
 
 void Reel::bring_up_from(Format format) {
@@ -53,6 +64,8 @@ std::optional<Cut> Reel::find(Index index) const {
       const HostNumber host = bare.header.seating[seat];
       if (host != kNoHost) cut.tiles[seat] = {bare.states[seat], name_of(host)};
     }
+    cut.style = style;
+    cut.bars = bars_at(index);
     cut.set_teams(teams);
     cut.name_absent(name_of);
     return cut;

@@ -28,12 +28,17 @@ struct Reel {
   wire::Since<9> since9{};
   HostSet winners = 0;
   std::vector<Team> teams{};
+  // Without its logo, which no bridge shows.
+  Style style{};
+  // Cut::bars, by the index from which they hold.
+  absl::btree_map<Index, std::vector<uint8_t>> bars{};
 
   void add(const Battle& battle, const KeptCut& kept);
   // Its pages were read in that format.
   void bring_up_from(Format format);
   // Its chunks are `gone`.
   std::optional<Cut> find(Index index) const;
+  std::vector<uint8_t> bars_at(Index index) const;
 };
 
 }  // namespace duelcast::stage
