@@ -529,7 +529,7 @@ Time Run::try_bridge(Time now, Index index) {
   const delivery::Stored* bridge = bridge_.stream()->get(index);
   const Time due = bridge != nullptr ? bridge->cut_at + deadline::kYoungestBridge : kNever;
   // A run that waited for each bridge to be old enough would find each next picture too old.
-  const bool showable = now < too_old_at(index) + oldest_picture() - deadline::kYoungestBridge;
+  const bool showable = now - (oldest_picture() - deadline::kYoungestBridge) < too_old_at(index);
   if (due > now && showable && current_.stream()->find(index) != nullptr)
     return std::min(due, try_picture(now, index));
   return bridge != nullptr ? try_send(now, index, *bridge, bridge_, due) : kNever;
