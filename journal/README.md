@@ -119,7 +119,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 ## Speed and scale
 
 - [The baseline](baseline.md)
-- [Figures beside release 0.1.0](release-figures.md)
+- [The releases' figures](release-figures.md)
 - [The figures that the manual of 0.3.0 gave](figures-0.3.0.md)
 - [More viewers on a core](wake-ups.md)
 - [The peak's CPU: mostly cold memory and the kernel](cold-memory.md)

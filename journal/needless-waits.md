@@ -41,7 +41,7 @@ The web player cuts the tapped layout from the playing picture. Two first versio
 - The video's clock can be several frames from its picture, so the new layout was cut up as the old one for a moment. Pixels and layout now come from one `VideoFrame`.
 - Without a GPU, Chromium converts the whole frame for each part that is drawn of it. That took 0.11 s from the touch at worst, and stalled the video: taps showed after up to 1.8 s. With one copy a frame, it is 0.076 and 0.57 s.
 
-## A rise that is not explained
+## A rise that did not recur
 
 On thin `peak.toml` at 0.01, camera to screen rose from 1.03 to 1.05 s to 1.08 to 1.12 s by cc6013fc. The later runs shared the machine with a full-media run, on other cores.
 
@@ -54,3 +54,33 @@ On thin `peak.toml` at 0.01, camera to screen rose from 1.03 to 1.05 s to 1.08 t
 | Without | 1.065, 1.032, 1.122, 1.036 |
 
 Each won twice, and one program's runs differ by more than the rise. So it may be noise. Runs of both commits in turn on a quiet machine would tell.
+
+With all 32 cores to itself, 8c1c0a9a gave 1.016 to 1.024 s, and 12bca831 gave 1.032 to 1.040 s, with no change aimed at it. So the rise probably came from sharing the machine.
+
+### Where the second goes
+
+The generator noted the parts of one picture in 128. That run had only 18 cores and so too few edges, and kept starting again without seating all its viewers. It shows the parts, and is no figure of the whole.
+
+| Wait, ms | Median | p99 | Median in the slowest 1% |
+|---|---|---|---|
+| A chunk's first frame to its cut, of which 250 is filming | 430 | 552 | 608 |
+| The cut to its first viewer | 29 | 55 | 28 |
+| The cut to this viewer | 87 | 240 | 155 |
+| The player's buffer | 297 | 310 | 297 |
+| All | 807 | 1,005 | 1,043 |
+
+One host with a jittery uplink, in the second largest battle, had 39% of the slowest 1%. Battles in their first 10 s had 47%, since their hosts are not in step yet.
+
+### Three trials, none kept
+
+Each ran three times, in turn, at 0.01 on 32 cores. The VM's host was crowded at times.
+
+| Variant | Median, s | p99, s |
+|---|---|---|
+| Unchanged | 0.799, 0.803, 0.795 | 1.024, 1.016, 1.020 |
+| A: a new feed gets no advice until that exceeds the margin that is still withheld | 0.799, 0.803, 0.791 | 1.032, 1.036, 1.044 |
+| A, and chunks are copied without the beat | 0.786 in all | 1.040, 1.016, 1.008 |
+| A, and a run aims its slot 20 ms sooner | 0.786, 0.782, 0.774 | 1.049, 1.032, 1.016 |
+
+A was a wrong guess. A host heeds no advice for 2 s after a move, so one larger move seemed better than an early small one. It made the p99 worse, and a simulated host with lost packets was held 59 times against its twin's 53.
+The other two each take 10 to 20 ms off the median. Neither lowers the p99 by more than its noise, and the beat saves 12% of the packets.

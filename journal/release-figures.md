@@ -1,4 +1,67 @@
-# Figures beside release 0.1.0
+# The releases' figures
+
+## Release 0.9.0
+
+a92c71be (0.8.0) and 12bca831 ran in turn on a 32-core EPYC VM with no other work, three times each, each with its own generator. Thin runs had all cores. Smaller runs went side by side, on cores of their own.
+Figures marked † are quoted, and were not measured again: e8eccf0's from [one run at scale 0.002 on a busy machine](baseline.md), and a92c71be's from the studies before this release. Waits are p99, in seconds.
+
+| Figure | e8eccf0† | a92c71be | 0.9.0 at 500 ms | 0.9.0, default | Aim |
+|---|---|---|---|---|---|
+| Thin `peak.toml` at 0.01: tap to display | 0.799 | 0.795, 0.795, 0.799 | 0.799 in all | **0.553 in all** | 0.56 |
+| Camera to screen | 1.78 | 1.83, 1.79, 1.81 | 1.54, 1.52, 1.56 | **1.040, 1.032, 1.032** | 1.05 |
+| Join | 0.496 | 0.533 | 0.528 | 0.283 | |
+| A vote's answer | 0.039 | 0.091 | 0.177 | 0.185 | 0.25 |
+| Close to final | 1.30 | 1.32, 1.26, 1.27 | 1.16, 1.11, 1.22 | 0.78, 0.79, 0.94 | |
+| Viewers a core | 11,002 | 11,861, 12,760, 12,078 | 12,365, 13,439, 12,956 | 8,060, 8,446, 7,779 | |
+| The same, full at 0.001 | | | 2,992, 3,141, 2,986 | 2,727, 2,842, 2,691 | |
+| The same with TLS | | 1,197, 1,299, 1,213 | 1,561, 1,740, 1,662 | | |
+| Taps that a fault hit, `peak-faults.toml` at 0.001 | | 1.049 in all | | 0.95, 0.74, 0.70 | 1.0 |
+| Its stalls, % | | 0.37, 0.35, 0.34 | | 0.59, 0.53, 0.61 | |
+| Taps on `phones.toml` | | 1.17† | | 0.80, 0.79, 0.78 | 0.9 |
+| On `weak-phones.toml` | | 1.65† | | 1.14, 1.07, 1.32 | 1.35 |
+| Votes a second, millions (8ecd080d) | | 6.57, 6.70, 6.14 | | 7.38, 7.75, 8.19 | 9 |
+| Redis's CPU over ours (8ecd080d) | | 8.49, 7.61, 7.49 | | 7.53, 7.57, 7.88 | 10 |
+
+All of 0.9.0's runs in that table passed. 0.8.0's failed with TLS, where its generator has [a known flaw](tls-records.md#the-reviews-runs), and with faults, on a final of 4.0 s.
+
+| Ratio | Measured | Aim | Met |
+|---|---|---|---|
+| Viewers a core over 0.8.0's, at 500 ms: thin | 1.04, 1.05, 1.07 | 1.15 | No |
+| Full with TLS | 1.30, 1.34, 1.37 | 1.35 | One run of three |
+| 250 ms over 500 ms: thin, 80,000 viewers | 0.65, 0.63, 0.60 | 0.68 | No |
+| Thin, 8,000 viewers, as in `bench/run switching`* | 0.74, 0.74, 0.74 | 0.68 | Yes, since fixed costs flatter a small run |
+| Full, 8,000 viewers | 0.912, 0.905, 0.901 | 0.9 | Yes |
+| Full, 1,600 viewers, as in `bench/run switching`* | 0.885, 0.893, 0.887 | 0.9 | No |
+| `bits_ratio`* | 0.70, 0.71, 0.73 | 0.8 | Yes |
+| `over_probe_tls_phone`* | 1.10, 1.11, 1.05 | 1.5 | Yes |
+| `over_probe_tls`* | 1.27, 1.29, 1.15 | 1.35 | Yes |
+| `over_probe_thin` | 1.24, 1.36, 1.25, and 1.20, 1.25, 1.14* | 1.2 | No |
+| `over_probe_lone_vote`* | 1.01, 0.95, 1.01 | 1.3 | Yes |
+| `feed_crossings`* | 2.02, 2.01, 2.01 | 2.05 | Yes |
+| Packets between [five machines](chunks-at-home.md) over 0.8.0's 9,737 to 9,843 a second* | 0.44, 0.43, 0.44 | 0.6 | Yes |
+| `nginx_cpu_ratio_tls`* | 3.33, 3.34, 3.30 | 3.0 | Yes |
+| `bytes_per_viewer_tls`* | 3,303, 3,303, 3,312 | 3,500 | Yes |
+
+Those marked * are of 8ecd080d, on five cores of a VM whose other cores were busy.
+
+### What is worse than in 0.8.0
+
+- The default carries 0.64 to 0.68 of its thin viewers a core, a vote's answer takes twice as long, and faults cost 1.6 times the stalls.
+- A finale needs more packets. A budget of 27,000 a second for 2,200 viewers once only had votes pooled. At 250 ms it stalls them for 53 to 56% of the time.
+- `bench/run overload viewers` kept its bar in two runs of five, and 0.8.0 in three of three. In the three that ran beside 0.8.0's, it kept it twice and broke `gapless` once.
+  A further run of all parts, on a crowded host, stopped at a broken `gapless` too. Its part was not noted.
+
+### Two benchmarks had stopped working
+
+`overload` and `blackout` are sized for 500 ms, and had followed the default to 250. The first could no longer seat its viewers, and the second also looked for the fleet file in its old place. The parts that need it now name 500 ms.
+
+### Why viewers a core stayed
+
+At 0.01 and 250 ms, edges take 69% of the CPU, mixers 22%, the stage 5%, and the tally and relays 2% each. A new profile at 0.002 agrees with [the last](cold-memory.md).
+The kernel has 76% of an edge's samples, and the scenario's fixed price 70% of a mixer's. An edge's largest own costs are reading the clock, at 1.6%, and `Transit::apart_at` with its helper, at 1.3%.
+One program's runs differ by 8%, and no small change was in sight that would gain as much. None was built.
+
+## Beside release 0.1.0
 
 After the rewrite of delivery, placement and the close, the benchmarks ran in turn with `39e465f` on an idle 32-core EPYC VM, three times each. Each commit had its own
 generator and checks. `docs/performance.md` at `39e465f` has all of that release's runs, failed ones too.
@@ -18,7 +81,7 @@ generator and checks. `docs/performance.md` at `39e465f` has all of that release
 | Storm: requests to mixers | 296, 293, 295 | 897, 954, 949 | `dea6e2f` |
 | Storm: `origin_growth` | 1.00, 0.99, 1.00 | 1.07, 1.15, 1.14 | `dea6e2f` |
 
-## Votes
+### Votes
 
 A vote costs what it did. The Redis ratio passes 8 because Redis was slower on this host than in the earlier run, and not because we gained. In a profile on a shared
 VM, the kernel's clearing of pages had 38% of the samples and `LaneState::count` 19%, mostly waiting for a bucket.
@@ -26,7 +89,7 @@ VM, the kernel's clearing of pages had 38% of the samples and `LaneState::count`
 Over 5,000 battles a vote costs 8% more than it did, at the edges and the stage. That profile is flat: `LaneState::count` has 19%, clearing pages 12%, and no other function
 of ours has 2%. We saw no small change that would reach 1.5, and built none. `vote-striping.md` has the two large ones that remain.
 
-## What got worse
+### What got worse
 
 - **The storm's mixers get three times the requests**, and use 1.0 CPU seconds in place of 0.46. That fits each of the three relays asking a mixer itself, but we did not
   check it. The first run failed because its generator fell behind.
