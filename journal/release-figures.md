@@ -50,6 +50,8 @@ Those marked * are of 8ecd080d, on five cores of a VM whose other cores were bus
 - A finale needs more packets. A budget of 27,000 a second for 2,200 viewers once only had votes pooled. At 250 ms it stalls them for 53 to 56% of the time.
 - `bench/run overload viewers` kept its bar in two runs of five, and 0.8.0 in three of three. In the three that ran beside 0.8.0's, it kept it twice and broke `gapless` once.
   A further run of all parts, on a crowded host, stopped at a broken `gapless` too. Its part was not noted.
+  Twelve more runs of that scenario at e4ccd273, by `duelcast load` without the probes, kept `gapless` and the limits on stalls and answers nine times. Their taps were not noted. In two, an answer took 0.95 to 0.97 s.
+  In one, 225 bridges were sent 2 to 4 s after the crowd began to knock. The two edges were about 80% busy in all. The cause was not traced.
 
 ### Two benchmarks had stopped working
 
