@@ -8,6 +8,7 @@
 #include "sim/bottleneck.h"
 #include "sim/partition.h"
 #include "sim/steady_load.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -135,15 +136,12 @@ std::vector<Hiccup> hiccups() {
   return chosen;
 }
 
-class Hiccups : public testing::TestWithParam<Hiccup> {};
-
-TEST_P(Hiccups, Heal) {
+void expect_healing(const Hiccup& hiccup, uint64_t seed, bool check_promises = true) {
   spdlog::set_level(spdlog::level::critical);
   spdlog::cfg::load_env_levels();
-  const auto& [tight, strike, percent] = GetParam();
+  const auto& [tight, strike, percent] = hiccup;
   const double share = percent / 100.0;
-  const char* seed = std::getenv("DUELCAST_HICCUP_SEED");
-  Cluster cluster(SteadyLoad::kShape, seed != nullptr ? std::stoull(seed) : 1);
+  Cluster cluster(SteadyLoad::kShape, seed);
   SteadyLoad load(cluster);
   Bottleneck bottleneck(cluster, tight.role, tight.resource, share);
   cluster.run_for(2s);
@@ -165,7 +163,7 @@ TEST_P(Hiccups, Heal) {
   EXPECT_LT(use.busiest, (1 + share) / 2 + 0.1);
   EXPECT_LE(load.waits().picture / 1ms, kLongestPictureWait / 1ms);
   EXPECT_LE(load.waits().vote / 1ms, kLongestVoteWait / 1ms);
-  if (HasFailure()) return;
+  if (!check_promises || testing::Test::HasFailure()) return;
 
   load.stop();
   const check::Findings findings = cluster.finish();
@@ -174,8 +172,24 @@ TEST_P(Hiccups, Heal) {
   EXPECT_EQ(findings.votes_unanswered, 0);
 }
 
+class Hiccups : public testing::TestWithParam<Hiccup> {};
+
+TEST_P(Hiccups, Heal) {
+  const char* seed = std::getenv("DUELCAST_HICCUP_SEED");
+  expect_healing(GetParam(), seed != nullptr ? std::stoull(seed) : 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Tight, Hiccups, testing::ValuesIn(hiccups()),
                          [](const auto& test) { return test.param.name(); });
+
+TEST(BusyMixers, HealAfterAnOutageOfASecondWithShortSegments) {
+  const std::string usual_ms = std::to_string(thin_battle().media.segment_ms);
+  setenv("DUELCAST_SEGMENT_MS", "250", 1);
+  const Hiccup hiccup{
+      {"mixer_cpu", Role::mixer, Resource::cpu}, apart(Role::mixer, Role::stage), kUsualPercent};
+  EXPECT_KNOWN_BUG(expect_healing(hiccup, 3, /*check_promises=*/false), "use.busiest");
+  setenv("DUELCAST_SEGMENT_MS", usual_ms.c_str(), 1);
+}
 
 }  // namespace
 }  // namespace duelcast::test

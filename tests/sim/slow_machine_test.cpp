@@ -157,6 +157,12 @@ TEST_P(StolenCores, CostNoPictureThoughTheLinkSuddenlyCarriesAThirdOfItsTraffic)
   EXPECT_KNOWN_BUG(EXPECT_EQ(bridges(), 0), "bridges");
 }
 
+TEST_P(StolenCores, CostNoPictureThoughThreeQuartersAreTaken) {
+  start(24);
+  steal({.share = 0.75, .longest = 600ms, .link = 2}, 6s);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(bridges(), 0), "bridges");
+}
+
 INSTANTIATE_TEST_SUITE_P(SegmentMs, StolenCores, testing::Values(250, 500),
                          testing::PrintToStringParamName());
 
