@@ -142,3 +142,4 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Build and lint time](build-time.md)
 - [One schedule for all checks](ci-schedule.md)
 - [Cases that failed now and then](steady-cases.md)
+- [Checks that failed now and then](steady-checks.md)

@@ -125,3 +125,14 @@ plays from afar any machine that it expects a fault to take, and our script had 
 So probably no edge ever read those votes, but we did not show it, and no run had every link free. In the third run that machine was still resending 9,000 packets a second over a minute later, which is a jam that outlasts its cause.
 
 Rehearsals at 0.13 on 8 machines told little, since they filled the machines: 0.3.0 lost 40,820 timely votes there, and the window without calls 78,467 and 10,171.
+
+## In short
+
+With release 0.3.0, unless a row says otherwise.
+
+| Scenario | Machines | Viewers | Tap to display | Vote answer | What failed |
+|---|---|---|---|---|---|
+| `peak.toml` | 256 | 8 million | 0.815 s | 0.268 s | That answer, and 1,566 checks of slow viewers |
+| `peak-machines.toml` | 256 | 8 million | 1.03 s | 43.8 s | The finale jammed, and timely votes missed their close |
+| `blackout.toml`, across the network | 48 | 192,000 | 0.88 s | 0.52 s | A close 0.47 s too late, and `bitrate` once |
+| `top-battle-machines.toml` with a lag of 1 s: three runs of builds shortly before 0.4.0 | 62 | 1.1 million | 0.83 s at best | 1.3 to 22 s | 78 to 13,711 timely votes of 30 million missed the close, and thousands of taps were late. One machine's link was full each time. A fourth run, without spill, lost no vote |

@@ -215,3 +215,24 @@ Question 6 is still open, and the budget holds one run of 256 machines, or sever
 [the viewer who is slow and stalls](bitrate-cap.md), [hand-overs and full doors](calls.md), and [the dials](bugs/full-link-stays-full.md).
 We chose the whole peak without a quarter that had passed, since it is the project's target and no release since 0.3.0 has been judged on it.
 It also answers a seventh question: does a trial of 2 s find the machines that will lose their cores?
+
+**It gave no verdict, and we lost its records.** The build was e4a78553, with `--spare 20 --one-setup`. Starting 256 machines cost 118 core-hours, where we had counted on 100.
+That left about 255 s to copy the program and play, and we had estimated 220 s for a healthy run. The 20 spare machines left as they should. When the time ran out, the first machine had neither broken down nor seen all parts finish.
+A minute was left to fetch the logs, and we missed it. So we do not know whether the copy, the setup or the run was slow, and neither question is answered.
+
+We had made the same mistake twice: a run of 256 machines with no margin, before its quarter had passed. That budget would have paid for about ten runs on 64.
+A further try should print the first machine's log as it goes, and have time for two runs.
+
+## On one machine with 0.9.0
+
+e4a78553 with the default segments, on 32 cores that ran nothing else of ours. The scenarios took turns.
+
+| Run | First | Second | Third |
+|---|---|---|---|
+| `peak-faults.toml` at 0.002 | Passed | Passed | Passed |
+| `peak-machines.toml` at 0.01 | Passed | Failed: `fault_hit_tap_to_display_p99_s` is inf, `join_p99_s` is 4.03, `final_p99_s` is 3.375, `back_to_live_excess_s` is 1.633 | Passed |
+| `peak-slow.toml` at 0.01 | Passed | Passed | Passed |
+| `top-battle-machines.toml` at 0.05 | Failed: `final_p99_s` is 6.324 | Failed: `final_p99_s` is 6.193 | Failed: `final_p99_s` is 6.291 |
+
+The failure of `peak-machines.toml` was not traced. c78b154c had passed it three times of three, and `peak-slow.toml` twice, while the third shared the machine.
+That commit also played the TLS run on 16 machines a fourth time, which [failed](../docs/scaling.md#runs) with joins mended to 0.68 s.
