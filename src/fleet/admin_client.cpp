@@ -30,14 +30,6 @@ Result<Epoch> read_founding(const Result<HttpAnswer>& answer) {
   return Error{Code::unavailable, message};
 }
 
-// Empty unless it is a node's status.
-std::string challenge_in(const HttpAnswer& status) {
-  boost::system::error_code unreadable;
-  const boost::json::value body = boost::json::parse(status.body, unreadable);
-  const boost::json::value* challenge = body.find_pointer("/challenge", unreadable);
-  return challenge != nullptr && challenge->is_string() ? std::string(challenge->get_string()) : "";
-}
-
 boost::json::object report_of(const NodeEntry& node, const Result<HttpAnswer>& answer) {
   boost::system::error_code unreadable;
   const boost::json::value body =
@@ -51,6 +43,31 @@ boost::json::object report_of(const NodeEntry& node, const Result<HttpAnswer>& a
 
 std::string proof_of(std::string_view secret, const std::string& order) {
   return "Proof " + absl::BytesToHexString(hmac_sha256(secret, order));
+}
+
+void raise_format(const FleetFile& file, Format format, Duration limit) {
+  repeat_until_done(limit, [&]() -> std::string {
+    const boost::json::array reports = ask_statuses(file);
+    std::vector<HttpCall> calls;
+    std::vector<std::string> behind;
+    for (size_t i = 0; i < reports.size(); ++i) {
+      const boost::json::object& report = reports[i].as_object();
+      if (!report.contains("format") || report.at("format") == format || report.at("newest_format") != format)
+        continue;
+      const std::string proof =
+          finalizing_proof(file.secrets.node, report.at("challenge").as_string(), format);
+      calls.push_back({file.nodes[i].admin_url() + "/finalize", "", {{"Authorization", proof}}, 3s});
+      // A cell that is not founded writes nothing.
+      if (report.at("format") != 0) behind.push_back(file.nodes[i].member.name);
+    }
+    for (const Result<HttpAnswer>& answer : call_http(calls)) {
+      if (answer && answer->status == 401)
+        return "cannot finalize: the nodes have another node secret than this file";
+    }
+    if (behind.empty() && UpgradeView(file, reports).format() == format) return "";
+    return fmt::format("format {} is not confirmed by {}, so run this again", format,
+                       behind.empty() ? "any cell" : fmt::to_string(fmt::join(behind, ", ")));
+  });
 }
 
 }  // namespace
@@ -93,6 +110,7 @@ void repeat_until_done(Duration limit, const std::function<std::string()>& attem
 std::map<CellNumber, Epoch> found_cells(const FleetFile& file, std::vector<CellNumber> cells, Duration limit,
                                         const std::function<void()>& check) {
   std::map<CellNumber, Epoch> epochs;
+  std::set<CellNumber> were_empty;
   repeat_until_done(limit, [&] {
     check();
     std::vector<std::string> founders;
@@ -102,8 +120,10 @@ std::map<CellNumber, Epoch> found_cells(const FleetFile& file, std::vector<CellN
     std::vector<HttpCall> calls;
     calls.reserve(cells.size());
     for (size_t i = 0; i < cells.size(); ++i) {
-      const std::string proof =
-          founding_proof(file.secrets.node, statuses[i] ? challenge_in(*statuses[i]) : "");
+      boost::json::object report = report_of(file.node(founders[i]), statuses[i]);
+      if (report["epoch"] == 0) were_empty.insert(cells[i]);
+      const boost::json::string* challenge = report["challenge"].if_string();
+      const std::string proof = founding_proof(file.secrets.node, challenge != nullptr ? *challenge : "");
       calls.push_back({file.node(founders[i]).admin_url() + "/found", "", {{"Authorization", proof}}, 3s});
     }
     const std::vector<Result<HttpAnswer>> answers = call_http(calls);
@@ -119,6 +139,10 @@ std::map<CellNumber, Epoch> found_cells(const FleetFile& file, std::vector<CellN
     std::erase_if(cells, [&](CellNumber cell) { return epochs.contains(cell); });
     return trouble;
   });
+  if (were_empty.size() == file.cells.size()) {
+    if (const UpgradeView view(file, ask_statuses(file)); view.objection().empty())
+      raise_format(file, view.newest_format(), limit);
+  }
   return epochs;
 }
 
@@ -126,30 +150,8 @@ Format finalize_fleet(const FleetFile& file, Duration limit) {
   const UpgradeView before(file, ask_statuses(file));
   if (const std::string obstacle = before.obstacle(); !obstacle.empty())
     throw std::runtime_error("cannot finalize: " + obstacle);
-  const Format format = before.newest_format();
-  repeat_until_done(limit, [&]() -> std::string {
-    const boost::json::array reports = ask_statuses(file);
-    std::vector<HttpCall> calls;
-    std::vector<std::string> behind;
-    for (size_t i = 0; i < reports.size(); ++i) {
-      const boost::json::object& report = reports[i].as_object();
-      if (!report.contains("format") || report.at("format") == format || report.at("newest_format") != format)
-        continue;
-      const std::string proof =
-          finalizing_proof(file.secrets.node, report.at("challenge").as_string(), format);
-      calls.push_back({file.nodes[i].admin_url() + "/finalize", "", {{"Authorization", proof}}, 3s});
-      // A cell that is not founded writes nothing.
-      if (report.at("format") != 0) behind.push_back(file.nodes[i].member.name);
-    }
-    for (const Result<HttpAnswer>& answer : call_http(calls)) {
-      if (answer && answer->status == 401)
-        return "cannot finalize: the nodes have another node secret than this file";
-    }
-    if (behind.empty() && UpgradeView(file, reports).format() == format) return "";
-    return fmt::format("format {} is not confirmed by {}, so run this again", format,
-                       behind.empty() ? "any cell" : fmt::to_string(fmt::join(behind, ", ")));
-  });
-  return format;
+  raise_format(file, before.newest_format(), limit);
+  return before.newest_format();
 }
 
 }  // namespace duelcast

@@ -19,6 +19,7 @@ boost::json::array ask_statuses(const FleetFile& file, const std::string& query 
 // Calls `attempt` until it gives an empty text. After the limit it throws the last text.
 void repeat_until_done(Duration limit, const std::function<std::string()>& attempt);
 // Tries until all of these cells are founded, and gives their epochs. `check` is called between attempts.
+// If all the fleet's cells were empty, it has no release to go back to, and so gets the newest format.
 std::map<CellNumber, Epoch> found_cells(
     const FleetFile& file, std::vector<CellNumber> cells, Duration limit,
     const std::function<void()>& check = [] {});

@@ -37,9 +37,14 @@ UpgradeView::UpgradeView(const FleetFile& file, const boost::json::array& report
 // Once one member has the format, there is no way back, and the others learn it as they return.
 std::string UpgradeView::obstacle() const {
   if (format_ != 0 && format_ == newest_format_) return "";
-  if (!unable_.empty()) return fmt::format("an earlier release still runs on {}", fmt::join(unable_, ", "));
+  if (std::string why = objection(); !why.empty()) return why;
   if (!silent_.empty()) return fmt::format("not all nodes answer on {}", fmt::join(silent_, ", "));
   return format_ == 0 ? "no cell is founded" : "";
+}
+
+std::string UpgradeView::objection() const {
+  if (!unable_.empty()) return fmt::format("an earlier release still runs on {}", fmt::join(unable_, ", "));
+  return "";
 }
 
 std::string UpgradeView::next_machine(bool well, const Names& needed) const {

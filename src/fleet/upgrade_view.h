@@ -20,6 +20,8 @@ class UpgradeView {
   Format newest_format() const { return newest_format_; }
   // Why the fleet cannot be given that format, or empty.
   std::string obstacle() const;
+  // The same, as far as the nodes that answer show it.
+  std::string objection() const;
   // The line in `duelcast status`. It offers a restart only if the fleet is `well`, and of no machine with a
   // node that is `needed`.
   std::string text(bool well, const std::set<std::string>& needed) const;

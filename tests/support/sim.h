@@ -86,6 +86,8 @@ class Sim {
   // The true wall time, which no step moves.
   WallMs wall_ms() const;
   bool has_time_servers = false;
+  // Nodes start with it. kOldestFormat is a fleet whose upgrade is not finalized.
+  Format format = kFormat;
   std::mt19937_64& rng() { return rng_; }
   Duration between(Duration low, Duration high);
 

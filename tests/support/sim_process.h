@@ -14,7 +14,9 @@ class SimProcess : public World, public std::enable_shared_from_this<SimProcess>
         clock_(sim.clocks_[id]),
         hardware_(sim.hardware(id)),
         node_(*this, sim.file_of(id), id),
-        links_(sim, *this, node_) {}
+        links_(sim, *this, node_) {
+    node_.raise_format(sim.format);
+  }
 
   Time now() override;
   WallMs wall_ms() override { return sim_.wall_ms() + clock_.wall_error(sim_.now()) / 1ms; }

@@ -304,6 +304,10 @@ struct Battle {
   std::optional<History> history{};
   // The recent ones, in the order of time.
   std::vector<Banner> banners{};
+  wire::Since<10> since10{};
+  // The fleet's format at its creation, where 9 stands for all earlier ones too. No node that lacks this
+  // format has ever served it.
+  Format created_in = kFirstSharedFormat;
 
   bool started() const { return !spec.manual_start || started_ms != 0; }
   bool in_lobby() const { return phase == Phase::voting && !started(); }

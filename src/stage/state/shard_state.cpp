@@ -435,6 +435,7 @@ class ShardState::Applier {
     BattleState state{new_battle(step.battle, command->spec, wall_ms_), {step.window}};
     state.battle.ballot = {{step.battle.shard, next_number(books_.last_serial)}, step.lanes, step.key};
     state.battle.ballot.kinds_apart = format_ >= 9;
+    state.battle.created_in = std::max(format_, kFirstSharedFormat);
     state.roster.whole = format_ >= 9;
     state.rank = books_.created++;
     state.battle.request_hash = command->request_hash;
