@@ -72,7 +72,7 @@ TEST(Restart, AVoteFromBeforeAnEmptyRestartCannotMakeASecondLeader) {
   rig.sim.latency = [&](NodeId from, NodeId to) { return from == x && to == d ? 800ms : 1ms; };
   rig.sim.tap = [&](NodeId from, NodeId to, const Bytes& message) {
     wire::Reader reader(message);
-    if (to != x || reader.get<uint16_t>() != raft::Pulse::kType) return;
+    if (to != x || take_type(reader) != raft::Pulse::kType) return;
     for (const auto& reply : reader.get<raft::Pulse>().vote_replies) {
       if (!reply.pre_vote) votes.emplace(from, reply.granted);
     }

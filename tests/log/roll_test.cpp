@@ -259,7 +259,7 @@ TEST_F(CleanRestart, AMemberWhoseDiskWasFailingKeepsItsVote) {
 
 TEST_F(CleanRestart, AMemberThatTheOthersCanReadmitTakesANewSeat) {
   rig_.sim.tap = [](NodeId /*from*/, NodeId /*to*/, const Bytes& message) {
-    EXPECT_NE(wire::decode<uint16_t>(message), raft::TakeSeat::kType);
+    EXPECT_NE(type_in(message), raft::TakeSeat::kType);
   };
   stop(a_);
   rig_.start(a_);
@@ -306,7 +306,7 @@ TEST_F(CleanRestart, ASeatReachesAnHeirThatIsCutOffAsItIsHandedOn) {
   lose(c_);
   stop(b_);
   rig_.sim.tap = [&](NodeId /*from*/, NodeId /*to*/, const Bytes& message) {
-    if (wire::decode<uint16_t>(message) == raft::TakeSeat::kType) rig_.partition({});
+    if (type_in(message) == raft::TakeSeat::kType) rig_.partition({});
   };
   rig_.start(b_);
   rig_.sim.run_for(15s);
@@ -362,7 +362,7 @@ class Reverted : public Roll {
     raft::Pulse pulse;
     rig_.sim.tap = [&](NodeId from, NodeId to, const Bytes& message) {
       wire::Reader reader(message);
-      if (from != b_ || to != a_ || reader.get<uint16_t>() != raft::Pulse::kType) return;
+      if (from != b_ || to != a_ || take_type(reader) != raft::Pulse::kType) return;
       if (auto sent = reader.get<raft::Pulse>(); !sent.acks.empty()) pulse = std::move(sent);
     };
     rig_.sim.run_for(200ms);

@@ -143,7 +143,7 @@ TEST(Replication, AnEntryOfAnEarlierTermIsNotCommittedByCopiesAlone) {
   bool copied = false;
   bool hold_up = false;
   rig.sim.tap = [&](NodeId from, NodeId, const Bytes& message) {
-    hold_up = copied && from == members[0] && wire::decode<uint16_t>(message) == raft::Append::kType;
+    hold_up = copied && from == members[0] && type_in(message) == raft::Append::kType;
     copied = copied || message.size() > kMiB;
   };
   rig.sim.latency = [&](NodeId, NodeId) { return hold_up ? 150ms : 1ms; };

@@ -86,7 +86,8 @@ TEST_F(ClusterTest, FieldCaseStatusSaysBeforehandThatAStopIsUnsafeWhileAZoneIsOu
       return testing::Value(output = command("status --fleet zoned.toml").output, matcher);
     })) << output;
   };
-  const std::string version = command("--version").output.substr(0, 5);
+  const std::string version = DUELCAST_VERSION;
+  EXPECT_THAT(command("--version").output, testing::StartsWith(version));
   expect_status(AllOf(ContainsRegex("tally4 +zone1/m-tally4 +[0-9.]+ +" + version + " +ready"),
                       Not(HasSubstr("UNSAFE"))));
   cluster->kill("tally0");

@@ -97,8 +97,7 @@ TEST_P(ColdResume, ItsBridgesAreAskedForAlongWithItsPicture) {
   run_with_votes(60s);
   std::map<uint16_t, std::pair<Time, NodeId>> first;
   cluster.sim().tap = [&](NodeId from, NodeId to, const Bytes& message) {
-    if (cluster.member(from).role == Role::edge)
-      first.try_emplace(wire::Reader(message).get<uint16_t>(), cluster.now(), to);
+    if (cluster.member(from).role == Role::edge) first.try_emplace(type_in(message), cluster.now(), to);
   };
   viewer->go_offline(false);
   expect_live_after(60s);
@@ -111,8 +110,7 @@ TEST_P(ColdResume, AfterAShortGapTheyAreAskedForWhileItsPictureIsSlowToCome) {
   run_with_votes(1100ms);
   Time asked = kNever;
   cluster.sim().tap = [&](NodeId from, NodeId /*to*/, const Bytes& message) {
-    if (cluster.member(from).role == Role::edge &&
-        wire::Reader(message).get<uint16_t>() == delivery::Fetch::kType)
+    if (cluster.member(from).role == Role::edge && type_in(message) == delivery::Fetch::kType)
       asked = std::min(asked, cluster.now());
   };
   constexpr Duration kLag = 400ms;

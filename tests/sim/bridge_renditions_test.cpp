@@ -106,7 +106,7 @@ TEST_F(BridgeRenditions, OnlyThoseAskedForAreMadeAndEachIsFetchedOnce) {
 
   size_t fetches = 0;
   cluster->sim().tap = [&](NodeId from, NodeId /*to*/, const Bytes& message) {
-    fetches += from == node_id("edge2") && wire::Reader(message).get<uint16_t>() == delivery::Fetch::kType;
+    fetches += from == node_id("edge2") && type_in(message) == delivery::Fetch::kType;
   };
   for (int wave = 0; wave < 3; ++wave, cluster->run_for(3s)) {
     for (size_t i = 0; i < 1000; ++i) open(i % edges.size()).take(10, 20);
@@ -207,7 +207,7 @@ TEST_F(BridgeRenditions, NorDoesASlowClockQuestionOfTheMixer) {
   };
   bool asked = false;
   cluster->sim().tap = [&](NodeId from, NodeId /*to*/, const Bytes& message) {
-    if (from == mixer && wire::Reader(message).get<uint16_t>() == kAskClock) hold(asked = true);
+    if (from == mixer && type_in(message) == kAskClock) hold(asked = true);
   };
   for (const NodeId member : members) cluster->sim().break_session(mixer, member);
   Taker& taker = open(0);

@@ -85,7 +85,7 @@ void slow_down(Cluster& cluster, Duration lag) {
 std::vector<Time> sent_by_stage(Cluster& cluster, uint16_t type, auto play) {
   std::map<NodeId, std::vector<Time>> sent;
   cluster.sim().tap = [&](NodeId from, NodeId to, const Bytes& message) {
-    if (cluster.member(from).role == Role::stage && wire::Reader(message).get<uint16_t>() == type)
+    if (cluster.member(from).role == Role::stage && type_in(message) == type)
       sent[to].push_back(cluster.now());
   };
   play();

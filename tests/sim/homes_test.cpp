@@ -71,7 +71,7 @@ TEST_P(WideBattle, ItsNewsAndItsAudienceTravelAlongTheTree) {
   const NodeId far = machine(9).with_role(Role::edge)[0];
   std::set<NodeId> asked;
   const auto tap = std::exchange(cluster->sim().tap, [&](NodeId from, NodeId to, const Bytes& message) {
-    if (from == far && wire::decode<uint16_t>(message) == stage::ClientRequests::kType) asked.insert(to);
+    if (from == far && type_in(message) == stage::ClientRequests::kType) asked.insert(to);
   });
   std::set<std::string> named;
   for (int asker = 0; asker < 40; ++asker)

@@ -280,7 +280,7 @@ TEST_P(Regions, AfterAnIsolationBridgesCrossBeforePictures) {
   size_t early_pictures = 0;
   cluster.sim().tap = [&](NodeId from, NodeId to, const Bytes& message) {
     if (!homes().is_abroad(from, to) || !cluster.sim().node(from).healthy(to)) return;
-    const auto type = wire::Reader(message).get<uint16_t>();
+    const auto type = type_in(message);
     if (type == delivery::Subscribe::kType) first_subscription = std::min(first_subscription, cluster.now());
     if (type == delivery::Fetch::kType) first_fetch = std::min(first_fetch, cluster.now());
     const bool picture = type == delivery::Deliver::kType && message.size() > 10'000;

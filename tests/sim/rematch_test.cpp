@@ -101,7 +101,7 @@ TEST_P(Evening, EachConfirmedBannerIsKeptInItsTurnAndEveryMixerGetsTheSame) {
   std::set<std::pair<Index, std::string>> in_cuts;
   const auto tap = std::exchange(cluster.sim().tap, [&](NodeId, NodeId, const Bytes& message) {
     wire::Reader reader(message);
-    if (reader.get<uint16_t>() != stage::CutReplies::kType) return;
+    if (take_type(reader) != stage::CutReplies::kType) return;
     for (const auto& item : reader.get<stage::CutReplies>().items) {
       if (const auto* sent = std::get_if<stage::CutSent>(&item); sent != nullptr && sent->battle == battle)
         in_cuts.emplace(sent->cut.header.index, sent->cut.banner);

@@ -78,7 +78,7 @@ TEST(Shards, TalkOnlyToTheLanesOfTheirOwnBattles) {
   const CellNumber lanes = (*cluster.command(battle, command::Read{}))->ballot.lanes[0].cell;
   std::set<CellNumber> talkers;
   cluster.sim().tap = [&](NodeId from, NodeId to, const Bytes& message) {
-    const auto type = wire::decode<uint16_t>(message);
+    const auto type = type_in(message);
     if (type != tally::Holdings::kType && (type < tally::Watch::kType || type > tally::Orders::kType)) return;
     talkers.insert({cluster.member(from).cell, cluster.member(to).cell});
   };

@@ -298,9 +298,8 @@ TEST_P(Starved, TheFirstEdgeWithSegmentsAgainDrawsNoViewerBeforeTheOthersHaveAsk
 TEST_P(Starved, AHealthyFleetSendsNoProbes) {
   start({.edges = 24, .relays = 8, .mixers = 8, .stage_cells = 2, .tally_cells = 2});
   std::set<uint16_t> types;
-  const auto tap = std::exchange(cluster->sim().tap, [&](NodeId, NodeId, const Bytes& message) {
-    types.insert(wire::decode<uint16_t>(message));
-  });
+  const auto tap = std::exchange(
+      cluster->sim().tap, [&](NodeId, NodeId, const Bytes& message) { types.insert(type_in(message)); });
   cluster->run_for(4s);
   cluster->sim().tap = tap;
   EXPECT_FALSE(types.empty());

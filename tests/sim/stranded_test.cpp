@@ -55,7 +55,7 @@ TEST_F(Stranded, ARelayThatReachesAMixerAgainRepeatsNoRefusal) {
   crowd(12);
   int refusals = 0;
   cluster->sim().tap = [&](NodeId from, NodeId /*to*/, const Bytes& message) {
-    if (from == relay && wire::Reader(message).get<uint16_t>() == delivery::Refuse::kType) ++refusals;
+    if (from == relay && type_in(message) == delivery::Refuse::kType) ++refusals;
   };
   for (Duration span = 2s; span < 2s + deadline::kAskAgain; span += 50ms) {
     part({mixer}, cluster->with_role(Role::edge));
@@ -87,7 +87,7 @@ TEST_F(Stranded, BridgesTakeTheWayToWhichTheirPictureHasMoved) {
   std::vector<NodeId> asked;
   cluster->sim().tap = [&](NodeId /*from*/, NodeId to, const Bytes& message) {
     wire::Reader reader(message);
-    if (reader.get<uint16_t>() == delivery::Subscribe::kType && reader.get<Rendition>().layout.is_bridge())
+    if (take_type(reader) == delivery::Subscribe::kType && reader.get<Rendition>().layout.is_bridge())
       asked.push_back(to);
   };
   viewer.go_offline(true);

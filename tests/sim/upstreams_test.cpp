@@ -147,7 +147,7 @@ TEST_P(LateUpstreams, EdgesWhoseOwnNetworksStallStayWhereTheyAre) {
   NodeId stalled = NodeId::none;
   int own_subscriptions = 0;
   const auto tap = std::exchange(cluster->sim().tap, [&](NodeId from, NodeId, const Bytes& message) {
-    if (from == stalled && wire::decode<uint16_t>(message) == delivery::Subscribe::kType) ++own_subscriptions;
+    if (from == stalled && type_in(message) == delivery::Subscribe::kType) ++own_subscriptions;
   });
   for (const NodeId edge : cluster->with_role(Role::edge)) {
     cluster->sim().isolate(stalled = edge, true);
@@ -186,7 +186,7 @@ TEST_P(LateUpstreams, AMixerThatStandsByDrawsNoChunks) {
   ASSERT_NE(other, first);
   std::map<NodeId, size_t> bytes;
   const auto tap = std::exchange(cluster->sim().tap, [&](NodeId, NodeId to, const Bytes& message) {
-    if (wire::decode<uint16_t>(message) == stage::CutReplies::kType) bytes[to] += message.size();
+    if (type_in(message) == stage::CutReplies::kType) bytes[to] += message.size();
   });
   const NodeId relay = node_id("relay0");
   cluster->sim().after(0ms, relay, [&] {

@@ -26,7 +26,7 @@ class ChunkBeat : public StageTest {
     }
     sim.run_for(1s);
     sim.tap = [this, source = leader(battles[0])](NodeId from, NodeId /*to*/, const Bytes& message) {
-      const uint16_t type = wire::Reader(message).get<uint16_t>() & ~FleetFormat::kTypeBits;
+      const uint16_t type = type_in(message);
       if (from == source && type == stage::ChunkCopies::kType) sendings.insert(sim.now());
     };
     sim.run_for(2s);

@@ -190,7 +190,7 @@ TEST_F(Cuts, AFollowersFirstOfASessionShowsHowLongItHasWaited) {
   const Index awaited = newest(id).header.index + 1;
   bool sent = false;
   sim.tap = [&](NodeId from, NodeId to, const Bytes& message) {
-    if (from != first || to != follower || wire::decode<uint16_t>(message) != raft::Append::kType) return;
+    if (from != first || to != follower || type_in(message) != raft::Append::kType) return;
     if (!wire::decode<raft::Append>(message.slice(2)).entries.empty() && !std::exchange(sent, true))
       sim.after(0us, [&] { sim.pause(follower, true); });
   };

@@ -64,7 +64,7 @@ TEST_F(Feeds, AnOpeningThatArrivesLateDisplacesNobody) {
   const NodeId slow_edge = sim.fleet().with_role(Role::edge)[0];
   const NodeId stage = leader(id);
   sim.tap = [&](NodeId /*from*/, NodeId to, const Bytes& message) {
-    if (to == slow_edge && wire::decode<uint16_t>(message) == stage::FeedReplies::kType) {
+    if (to == slow_edge && type_in(message) == stage::FeedReplies::kType) {
       sim.block(slow_edge, stage, true);
     }
   };

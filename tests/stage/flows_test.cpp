@@ -148,7 +148,7 @@ TEST_F(Flows, CommandsWaitAtTheEdgeWhileTheirShardAnswersNone) {
   size_t asks = 0;
   for (const Sent& each : sent) {
     wire::Reader reader(each.message);
-    if (reader.get<uint16_t>() == stage::ClientRequests::kType)
+    if (take_type(reader) == stage::ClientRequests::kType)
       asks += reader.get<stage::ClientRequests>().items.size();
   }
   EXPECT_THAT(asks, testing::AllOf(testing::Gt(0), testing::Le(256)));

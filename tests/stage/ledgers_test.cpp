@@ -101,7 +101,7 @@ TEST_F(GiftLedgers, OfBattlesThatEndTogetherTakeFewReportsOfAWholeShard) {
   std::map<std::pair<NodeId, LogId>, int> whole_reports;
   sim.tap = [&](NodeId from, NodeId /*to*/, const Bytes& message) {
     wire::Reader reader(message);
-    if ((reader.get<uint16_t>() & ~FleetFormat::kTypeBits) != tally::Counts::kType) return;
+    if (take_type(reader) != tally::Counts::kType) return;
     for (const auto& group : reader.get<tally::Counts>().groups)
       whole_reports[{from, group.reach.pair.lane}] += group.obeyed ? 1 : 0;
   };
@@ -441,7 +441,7 @@ TEST_P(LedgerFaults, NodesThatFailWhileALedgerIsCopiedLoseNoGift) {
   const BattleId id = start(20'000);
   size_t pages = 0;
   sim.tap = [&](NodeId /*from*/, NodeId /*to*/, const Bytes& message) {
-    pages += wire::decode<uint16_t>(message) == GiftsSent::kType;
+    pages += type_in(message) == GiftsSent::kType;
   };
   must(id, command::End{});
   wait_for([&] { return pages >= GetParam() * 2; });

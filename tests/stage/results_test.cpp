@@ -113,7 +113,7 @@ TEST_F(Results, EveryDiskIsReplacedInTurnAndNoResultIsLost) {
   trim_log(shard);
   size_t pages = 0;
   sim.tap = [&](NodeId /*from*/, NodeId /*to*/, const Bytes& message) {
-    pages += wire::decode<uint16_t>(message) == stage::ResultPage::kType;
+    pages += type_in(message) == stage::ResultPage::kType;
   };
   for (const NodeId member : sim.fleet().with_role(Role::stage)) {
     sim.crash(member);
@@ -146,7 +146,7 @@ TEST_F(Results, LargeOnesReachANewDiskOverASlowLinkOnce) {
   size_t sent = 0;
   size_t largest = 0;
   sim.tap = [&](NodeId /*from*/, NodeId /*to*/, const Bytes& message) {
-    if (wire::decode<uint16_t>(message) != stage::ResultPage::kType) return;
+    if (type_in(message) != stage::ResultPage::kType) return;
     sent += message.size();
     largest = std::max(largest, message.size());
   };

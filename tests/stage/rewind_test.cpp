@@ -211,7 +211,7 @@ TEST_F(Rewound, ABattleThatIsCreatedBeforeTheLanesAreHeardIsNotLost) {
   finish(start(100));
   for (const NodeId id : members_) sim.step_wall_clock(id, -1h);
   sim.tap = [&](NodeId /*from*/, NodeId /*to*/, const Bytes& message) {
-    const auto type = wire::decode<uint16_t>(message);
+    const auto type = type_in(message);
     if (type == tally::Holdings::kType || type == tally::AskSerials::kType) part(true);
   };
   restore(members_.size());

@@ -30,7 +30,7 @@ TEST(Store, AFlippedBitInAResultIsAnErrorAndNeverAnotherResult) {
   result.battle.points = {{1234, 56}, {789, 0}};
   ResultStore(folder / "sound").add(id.shard, {&result, 1}, 1);
   const std::string file = read_whole_file(folder / "sound");
-  const std::string battle = wire::encode(result.battle);
+  const std::string battle = wire::encode_in(kOldestFormat, result.battle);
   const size_t start = file.find(battle);
   ASSERT_NE(start, std::string::npos);
 

@@ -14,6 +14,17 @@ namespace duelcast::test {
 
 class SimProcess;
 
+// The kType of a message between nodes. The reader goes on in its sender's format.
+inline uint16_t take_type(wire::Reader& reader) {
+  const auto stamped = reader.get<uint16_t>();
+  reader.in_format(FleetFormat::of(stamped).number);
+  return stamped & ~FleetFormat::kTypeBits;
+}
+inline uint16_t type_in(const Bytes& message) {
+  wire::Reader reader(message);
+  return take_type(reader);
+}
+
 // What a node's processor and disk can do, and what they have done. It outlasts the node's lives.
 struct Hardware {
   // The event loop takes this many times as long as on a usual core. With 0 it takes no time.

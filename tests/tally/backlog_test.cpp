@@ -17,7 +17,7 @@ class Backlog : public testing::Test {
     rig.sim.tap = [this](NodeId from, NodeId /*to*/, const Bytes& message) {
       if (rig.sim.fleet().find(from)->role != Role::edge) return;
       wire::Reader reader(message);
-      if (reader.get<uint16_t>() == tally::Votes::kType)
+      if (take_type(reader) == tally::Votes::kType)
         sent += summarize(reader.get<tally::Votes>().batch.view()).votes;
     };
   }

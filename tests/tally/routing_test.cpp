@@ -7,7 +7,7 @@ namespace {
 std::shared_ptr<std::map<Role, size_t>> count_batches(Sim& sim) {
   auto batches = std::make_shared<std::map<Role, size_t>>();
   sim.tap = [&sim, batches](NodeId, NodeId to, const Bytes& message) {
-    if (wire::decode<uint16_t>(message) == tally::Votes::kType) ++(*batches)[sim.fleet().find(to)->role];
+    if (type_in(message) == tally::Votes::kType) ++(*batches)[sim.fleet().find(to)->role];
   };
   return batches;
 }
@@ -92,7 +92,7 @@ TEST(Routing, VotesTakeTheOneRelayThatWorksAndReturnOnceTheirOwnDoes) {
     std::set<NodeId> takers;
     rig.sim.tap = [&](NodeId from, NodeId to, const Bytes& message) {
       wire::Reader reader(message);
-      if (to == edge && reader.get<uint16_t>() == tally::Answers::kType &&
+      if (to == edge && take_type(reader) == tally::Answers::kType &&
           !reader.get<tally::Answers>().answers.empty())
         takers.insert(from);
     };
@@ -128,7 +128,7 @@ class Hubs : public testing::Test {
   std::set<NodeId> vote_everywhere() {
     std::set<NodeId> senders;
     rig.sim.tap = [&](NodeId from, NodeId to, const Bytes& message) {
-      if (wire::decode<uint16_t>(message) == tally::Votes::kType && rig.sim.fleet().find(to)->cell != 0)
+      if (type_in(message) == tally::Votes::kType && rig.sim.fleet().find(to)->cell != 0)
         senders.insert(from);
     };
     std::vector<std::shared_ptr<std::vector<VoteAnswer>>> all;
