@@ -83,6 +83,7 @@ TEST(Bridge, DependsOnNeitherChunksNorSimd) {
   }
   // A change that alters it needs a new codec version.
   Cut fixed = crowded_cut(kVideo);
+  fixed.media.codec_version = 5;
   EXPECT_EQ(hash64(mix_afresh(fixed, {kBridgeFocus, 0}).view()), 0xa349f0b5f0dffc0);
   fixed.media.codec_version = 4;
   EXPECT_EQ(hash64(mix_afresh(fixed, {kBridgeFocus, 0}).view()), 0x39ca85c4d319cdb6);

@@ -1,5 +1,6 @@
 #include "video.h"
 
+#include <absl/strings/escaping.h>
 #include <libyuv/cpu_id.h>
 
 #include <fstream>
@@ -33,6 +34,15 @@ Picture noise(int width, int height, uint64_t seed) {
   Picture picture = Picture::allocate(width, height);
   for (int at = 0; at < width * height * 3 / 2; ++at) picture.planes[0].data[at] = mix64(seed, at);
   return picture;
+}
+
+Bytes small_logo() {
+  std::string png;
+  absl::Base64Unescape(
+      "iVBORw0KGgoAAAANSUhEUgAAAAQAAAACCAYAAAB/qH1jAAAAJ0lEQVR42mNgYIj6H8AQdXgBQ1T7B4YobwaGE0CBE0CBE0CBE1He"
+      "ANzWDtlFSLR1AAAAAElFTkSuQmCC",
+      &png);
+  return Bytes(std::move(png));
 }
 
 NoSimd::NoSimd() {

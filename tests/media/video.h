@@ -12,6 +12,8 @@ inline constexpr Media kSlowVideo{.codec = CodecKind::h264, .segment_ms = 250, .
 Bytes test_chunk(const Media& media, HostNumber host, int width = 360, int height = 640);
 Cut video_battle(const Media& media, size_t hosts);
 Picture noise(int width, int height, uint64_t seed);
+// A PNG file of 4x2 pixels.
+Bytes small_logo();
 
 // Turns SIMD off in FFmpeg, x264 and libyuv while it lives.
 struct NoSimd {

@@ -12,9 +12,7 @@
 #include "common/media/tracks.h"
 
 namespace duelcast::h264 {
-namespace {
 
-// An Opus encoder's bytes differ between CPUs, but any bytes behind a valid first one decode.
 Bytes opus_noise() {
   constexpr std::array<char, 3> kKindsOf20Ms = {'\x48', '\x78', '\xf8'};
   std::vector<std::string> packets(36);
@@ -25,11 +23,10 @@ Bytes opus_noise() {
   return Bytes(wire::encode(uint64_t{9600}, packets));
 }
 
-}  // namespace
-
 uint64_t golden_hash() {
   const auto cut =
       std::make_shared<Cut>(Cut{.media = {.codec = CodecKind::h264,
+                                          .codec_version = 5,
                                           .segment_ms = 500,
                                           .fps = 8,
                                           .rung_bits_per_s = {100'000, 200'000, 400'000, 800'000}},

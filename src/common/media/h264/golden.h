@@ -4,10 +4,12 @@
 #include <optional>
 #include <string>
 
+#include "base/bytes.h"
+
 namespace duelcast::h264 {
 
-// What golden_hash gives with the reference libraries. Pictures are made only from chunks, which are in
-// memory, so a change that alters it needs a new version of the links, or else of the codec.
+// What golden_hash gives with the reference libraries. It is of codec version 5, whose bytes never change,
+// and later versions use the same libraries and fonts.
 inline constexpr uint64_t kGoldenHash = 0xf9ab1d7463fe2cdb;
 
 // The hash of a small segment and its init segment, which between them use the decoders, the scaler, the
@@ -18,6 +20,10 @@ uint64_t golden_hash();
 // how the decoder's arithmetic overflows. All mixers must overflow alike: as FFmpeg's x86-64 SIMD code does.
 inline constexpr uint64_t kOverflowHash = 0xf9c78d7b1ef83dca;
 uint64_t overflow_hash();
+
+// A host's sound track that is the same on every machine. An Opus encoder's bytes differ between CPUs, but
+// any bytes behind a valid first one decode.
+Bytes opus_noise();
 
 // How this machine departs from the reference, if it does.
 std::optional<std::string> find_difference();
