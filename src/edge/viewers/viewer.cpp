@@ -62,7 +62,7 @@ void Viewer::on_message(std::string_view message) {
     case protocol::CastVote::kType:
       return vote(reader.get<protocol::CastVote>(), false);
     case protocol::CastVotes::kType: {
-      const auto [votes, doubled] = reader.get<protocol::CastVotes>();
+      const auto [votes, doubled, visit] = reader.get<protocol::CastVotes>();
       if (doubled && !votes.empty()) share_answers(votes.front().battle, votes.size());
       for (const protocol::CastVote& request : votes) vote(request, doubled);
       return;
