@@ -86,15 +86,17 @@ class TracePlay : client::Transport, client::ViewerListener, client::HostListene
  private:
   struct Range {
     uint64_t least = 0;
-    uint64_t most = UINT16_MAX;
+    uint64_t most = UINT64_MAX;
     size_t width = 1;
   };
 
-  static bool is_variable(const std::string& word) { return word[0] == '$' || word[0] == '%'; }
+  static bool is_variable(const std::string& word) {
+    return word[0] == '$' || word[0] == '%' || word[0] == '&';
+  }
 
   Range range(const std::string& word) const {
     if (is_variable(word)) {
-      Range range{.width = word[0] == '$' ? 2U : 1U};
+      Range range{.width = word[0] == '&' ? 7U : word[0] == '$' ? 2U : 1U};
       if (variables_.contains(word)) range.least = range.most = variables_.at(word);
       return range;
     }
@@ -129,6 +131,8 @@ class TracePlay : client::Transport, client::ViewerListener, client::HostListene
       bytes.erase(0, width);
       ASSERT_TRUE(least <= value && value <= most) << value << " is not " << word;
       ASSERT_FALSE(word[0] == '%' && !variables_.contains(word) && tried_.contains(value));
+      ASSERT_FALSE(word[0] == '&' && !variables_.contains(word) &&
+                   std::ranges::count(std::views::values(variables_), value) > 0);
       if (kind == "connect") tried_.insert(value);
       if (is_variable(word)) variables_[word] = value;
     }

@@ -85,12 +85,12 @@ class Play {
 
   /** The least and the most that a word stands for, and its width in bytes. */
   range(word) {
-    if (!/^[$%]/.test(word)) {
+    if (!/^[$%&]/.test(word)) {
       const [, least, most = least, width = 1] = word.match(/^(\d+)(?:\.\.(\d+))?(?::(\d+))?$/);
       return [least, most, width].map(Number);
     }
     const value = this.variables.get(word);
-    return [value ?? 0, value ?? 65535, word[0] === "$" ? 2 : 1];
+    return [value ?? 0, value ?? Infinity, { "%": 1, $: 2, "&": 7 }[word[0]]];
   }
 
   encode(words) {
@@ -111,8 +111,10 @@ class Play {
       const value = bytes.splice(0, width).reduceRight((sum, byte) => sum * 256 + byte, 0);
       assert.ok(least <= value && value <= most, `${value} is not ${word}`);
       if (word[0] === "%" && !this.variables.has(word)) assert.ok(!this.tried.has(value), "it was tried before");
+      if (word[0] === "&" && !this.variables.has(word))
+        assert.ok(![...this.variables.values()].includes(value), "the visit is an old one");
       if (kind === "connect") this.tried.add(value);
-      if (/^[$%]/.test(word)) this.variables.set(word, value);
+      if (/^[$%&]/.test(word)) this.variables.set(word, value);
     }
     assert.deepEqual(bytes, []);
   }

@@ -143,8 +143,10 @@ void Client::take(Time now, Slot slot, std::string_view message) {
     return type == protocol::Ready::kType && racing() ? change_over(now)
                                                       : second_received(now, type, message);
   }
-  // An edge that cannot serve the picture still answers votes and taps.
-  if (type != protocol::VoteAnswers::kType && type != protocol::Switched::kType) take_word(now, type, reader);
+  // An edge that cannot serve the picture still answers votes and taps, and probes its voters.
+  if (type != protocol::VoteAnswers::kType && type != protocol::Switched::kType &&
+      type != protocol::Probe::kType)
+    take_word(now, type, reader);
   if (type != protocol::Terms::kType) return received(now, type, message);
   terms_ = reader.get<protocol::Terms>();
 }

@@ -108,6 +108,7 @@ class Client {
   void send(const Message& message) {
     send_bytes(protocol::encode(message));
   }
+  void send_on_second(std::string_view message) { send_on(second_slot(), message); }
   void send_on_both(std::string_view message);
   bool second_open() const { return second().open(); }
   // Puts off the closing of a second connection that is not wanted just now.

@@ -11,3 +11,20 @@ export function claimsOf(token) {
     return {};
   }
 }
+
+/**
+ * Under a limit on free votes, each `sub` has vote IDs of its own. Nothing for a token whose votes cannot count there.
+ * @param {string} token
+ */
+export function personOf(token) {
+  const { role, sub } = claimsOf(token);
+  if (role !== "viewer" || (sub ?? "") === "") return undefined;
+  return typeof sub === "string" ? sub : JSON.stringify(sub);
+}
+
+/**
+ * Whether a vote could count twice, if it were sent under the one token and then under the other or its successors.
+ * @param {string} earlier
+ * @param {string} later
+ */
+export const mayCountTwice = (earlier, later) => ![undefined, personOf(later)].includes(personOf(earlier));

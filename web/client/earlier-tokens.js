@@ -1,4 +1,4 @@
-// Settles the votes that a viewer's new token does not open, under the tokens that it had while they were open.
+// Settles the votes that a viewer's new token cannot take over, under the tokens that it had while they were open.
 
 /**
  * @typedef {import("./viewer.js").Viewer} Viewer

@@ -101,6 +101,11 @@ export class Edges {
     return (claimsOf(this.#token).exp ?? Infinity) * 1000 <= Date.now();
   }
 
+  /** The newest token, even if it has been refused. */
+  get lastToken() {
+    return this.#token;
+  }
+
   /** It waits while a refused token is being replaced. */
   async token() {
     await this.#renewal;

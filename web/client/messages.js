@@ -36,7 +36,6 @@ const CODECS = /** @type {const} */ (["synthetic", "h264"]);
 const NO_HOST = 255;
 const NO_LAST_SEGMENT = 65535;
 const REPORTS = 1;
-const CHAINS = 1;
 const VOTES_IN_MESSAGE = 7;
 
 /** @param {string} code A code or a verdict. */
@@ -57,10 +56,11 @@ const clock = (ms) => [...u16(Math.floor(ms) % 65536), ...u16(Math.floor(ms / 65
  * @param {boolean} chains
  * @param {Layout} [chain] That of the last segment, if it was chained.
  */
-export function encodeJoin(request, battle, { focus, size }, nextIndex, lastSegmentAgeMs, chains = false, chain) {
+export function encodeJoin(request, battle, layout, nextIndex, lastSegmentAgeMs, chains = false, chain, visit = 0) {
   const resume = nextIndex === undefined ? [0] : [1, ...varint(nextIndex)];
-  const able = chains ? [REPORTS, CHAINS, ...(chain ? [1, chain.focus, chain.size] : [0])] : [REPORTS];
-  return Uint8Array.of(16, ...u16(request), ...id(battle), focus, size, ...resume, ...age(lastSegmentAgeMs), ...able);
+  const able = [REPORTS, Number(chains), ...(chains && chain ? [1, chain.focus, chain.size] : [0])];
+  const run = [...id(battle), layout.focus, layout.size, ...resume, ...age(lastSegmentAgeMs)];
+  return Uint8Array.of(16, ...u16(request), ...run, ...able, ...varint(visit));
 }
 
 /**
@@ -88,6 +88,12 @@ export const encodeReport = (count, atMs, waitedMs) => Uint8Array.of(28, count, 
 export const encodeLeave = () => Uint8Array.of(19);
 
 /**
+ * @param {number} stamp
+ * @param {boolean} holdsVotes
+ */
+export const encodeEcho = (stamp, holdsVotes) => Uint8Array.of(27, ...u16(stamp), Number(holdsVotes));
+
+/**
  * @param {number} tag
  * @param {{battle: string, id: string, host: number}} vote
  */
@@ -97,12 +103,14 @@ const voteFields = (tag, vote) => [...u16(tag), ...id(vote.battle), ...id(vote.i
  * As few messages as hold them, since each takes a packet.
  * @param {[number, {battle: string, id: string, host: number}][]} votes With their tags.
  * @param {boolean} doubled They go through two edges.
+ * @param {boolean} visitShown The connection knows the visit, so a lone vote need not repeat it.
  */
-export function* encodeVotes(votes, doubled) {
+export function* encodeVotes(votes, doubled, visit = 0, visitShown = true) {
   for (let first = 0; first < votes.length; first += VOTES_IN_MESSAGE) {
     const some = votes.slice(first, first + VOTES_IN_MESSAGE);
-    const head = some.length === 1 && !doubled ? [18] : [25, some.length];
-    yield Uint8Array.of(...head, ...some.flatMap(([tag, vote]) => voteFields(tag, vote)), ...(doubled ? [1] : []));
+    const fields = some.flatMap(([tag, vote]) => voteFields(tag, vote));
+    if (votes.length === 1 && !doubled && visitShown) yield Uint8Array.of(18, ...fields);
+    else yield Uint8Array.of(25, some.length, ...fields, Number(doubled), ...varint(visit));
   }
 }
 
@@ -237,6 +245,8 @@ function read(reader) {
       return /** @type {const} */ ({ type: "voteAnswers", answers: reader.list(answer) });
     case 24:
       return /** @type {const} */ ({ type: "runEnded", code: code(), next: reader.uint(1) ? reader.id() : undefined });
+    case 26:
+      return /** @type {const} */ ({ type: "probe", stamp: reader.uint(2) });
     case 31:
       return /** @type {const} */ ({ type: "tokenAnswer", code: code() });
     case 34:

@@ -55,6 +55,8 @@ export class Reader {
 /** @param {Uint8Array} bytes */
 export const toHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 
+export const randomId = () => toHex(crypto.getRandomValues(new Uint8Array(16)));
+
 /**
  * Encoding anything else would quietly give another value, such as host 0.
  * @param {string} name
