@@ -165,6 +165,9 @@ void Battles::learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint
     entry->battle = *battle;
     changed_(**battle);
     if (listener_ != nullptr) listener_->on_watched((*battle)->id, battle);
+  } else if (battle && answered_question != 0 && (*battle)->recency() == entry->battle->recency() &&
+             (*battle)->newest > entry->battle->newest) {
+    entry->battle = *battle;
   }
   if (answered_question != 0) entry->asking = false;
   std::vector<Waiter> due;

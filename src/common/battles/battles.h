@@ -46,6 +46,9 @@ class Battles : private BattleSource::Listener {
   // checked.
   void get(const BattleId& id, const Grant* grant, Test test, Reply<Held> reply);
 
+  // Neither the stage nor a relay can tell this node of changes.
+  bool cut_off(const BattleId& id) const { return source_.cut_off(id); }
+
   // These pass it towards the stage, if the battle is watched here.
   void spend(const stage::Spent& spent) { source_.tell(spent); }
   void tell(const roster::Report& report) { source_.tell(report); }

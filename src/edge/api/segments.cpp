@@ -69,8 +69,8 @@ Bytes init_segment(const Battle& battle, Size size) {
   const Codec* codec = find_codec(battle.spec.media);
   if (codec == nullptr) throw Refusal(Code::unsupported, "this edge lacks the battle's codec version");
   // Making one opens an encoder, and every joining player asks. There are a few hundred at most.
-  thread_local std::map<std::tuple<const Codec*, uint8_t, Size>, Bytes> made;
-  Bytes& init = made[{codec, battle.spec.media.fps, size}];
+  thread_local std::map<std::tuple<const Codec*, int, int, Size>, Bytes> made;
+  Bytes& init = made[{codec, battle.spec.media.codec_version, battle.spec.media.fps, size}];
   if (init.empty()) init = codec->init_segment(battle.spec.media, size);
   return init;
 }

@@ -123,6 +123,10 @@ VoteRouter::Progress VoteRouter::progress(const Ballot& ballot) const {
   return progress;
 }
 
+bool VoteRouter::stalled(const Ballot& ballot) const {
+  return returned_.contains(ballot.poll) && progress(ballot).stalled;
+}
+
 bool VoteRouter::drained() const {
   return std::ranges::all_of(std::views::values(lines_),
                              [](const VoteLine& line) { return line.stalled() || line.empty(); });

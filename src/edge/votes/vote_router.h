@@ -51,6 +51,8 @@ class VoteRouter : public Part {
   }
 
   Progress progress(const Ballot& ballot) const;
+  // As in Progress, and cheap enough for each vote.
+  bool stalled(const Ballot& ballot) const;
   // Of any battle.
   size_t casts() const { return held_.casts(); }
   Time last_returned() const { return last_returned_; }

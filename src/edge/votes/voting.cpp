@@ -44,6 +44,13 @@ std::vector<VoteAnswer> answers_in_lobby(std::span<const Vote> votes) {
   return answers;
 }
 
+bool hears_tally(Node& node, const Battle& battle) {
+  return std::ranges::any_of(battle.ballot.first_lanes(), [&](const LogId& lane) {
+    const Cell* cell = node.fleet().find_cell(lane.cell);
+    return cell != nullptr && std::ranges::any_of(cell->members, [&](NodeId id) { return node.healthy(id); });
+  });
+}
+
 // In a battle that limits free votes, each person has IDs of her own.
 VoteId key_of(const Vote& vote, const Grant& grant) { return {vote.id.low ^ grant.person, vote.id.high}; }
 
@@ -87,8 +94,13 @@ void Voting::cast(const BattleId& id, const Grant* grant, std::span<const Vote> 
                   VoteRouter::Answered answered, VoteRouter::Asker asker) {
   const Battle* battle = battles_.find(id);
   const uint64_t person = grant != nullptr ? grant->person : 0;
-  if (battle != nullptr && (grant == nullptr || grant->opens(*battle)) && can_route(*battle, votes))
-    return cast_in(*battle, person, votes, std::move(answered), asker);
+  if (battle != nullptr && (grant == nullptr || grant->opens(*battle)) && can_route(*battle, votes)) {
+    if (asker == VoteRouter::Asker::other || !may_lack_ban(*battle, *grant))
+      return cast_in(*battle, person, votes, std::move(answered), asker);
+    const bool waits = keep_unchecked(id, {votes.front(), *grant, node_.now()});
+    return waits ? answer_all(1, Verdict::retry, answered)
+                 : cast_in(*battle, person, votes, std::move(answered), asker);
+  }
   if (!router_.reserve(votes.size())) return answer_all(votes.size(), Verdict::retry, answered);
   const auto kept = std::make_shared<const std::vector<Vote>>(votes.begin(), votes.end());
   std::optional<Unchecked> viewers;
@@ -160,11 +172,34 @@ void Voting::keep(const Battle& battle) {
   if (!review_kept_.pending()) review_kept_.set_in(deadline::kVoteRetry);
 }
 
+// Nothing can call a vote back once it is on its way. So while no vote gets through anyway, one whose voter
+// can be banned waits for the stage's word.
+bool Voting::may_lack_ban(const Battle& battle, const Grant& grant) const {
+  return grant.person != 0 && battle.phase == Phase::voting &&
+         (node_.hearing().deaf() || router_.stalled(battle.ballot) ||
+          (battles_.cut_off(battle.id) && !hears_tally(node_, battle)));
+}
+
+// Another edge may have refused the retry of a vote that came before the start, or before the creation. The
+// countdown tells without any wall clock, but it leaves out the time in which it stood still.
+bool Voting::came_after_start(const Battle& battle, const Unchecked& unchecked) const {
+  const Duration waited = node_.now() - unchecked.arrived;
+  const Duration left = battle.spec.media.segment() * static_cast<int64_t>(battle.on_air.countdown);
+  if (waited <= 1ms * (battle.spec.voting_ms + battle.added_ms()) - left) return true;
+  return !unchecked.in_lobby &&
+         node_.world().wall_ms() - waited / 1ms >= std::max(battle.created_ms, battle.started_ms);
+}
+
 // No answer ever comes from a cell that the fleet lacks.
-void Voting::keep_unchecked(const BattleId& id, const Unchecked& unchecked) {
-  if (node_.fleet().find_cell(id.shard.cell) == nullptr || !router_.reserve(1)) return;
+bool Voting::keep_unchecked(const BattleId& id, Unchecked unchecked) {
+  const Battle* battle = battles_.find(id);
+  // Its retry may be answered `unknown_host`, and nothing would tell whether she was seated only afterwards.
+  if (battle != nullptr && !unchecked.vote_in(*battle)) return false;
+  unchecked.in_lobby = battle != nullptr && battle->in_lobby();
+  if (node_.fleet().find_cell(id.shard.cell) == nullptr || !router_.reserve(1)) return false;
   if (!unchecked_[id].emplace(key_of(unchecked.vote, unchecked.grant), unchecked).second) router_.release(1);
   if (!review_kept_.pending()) review_kept_.set_in(deadline::kVoteRetry);
+  return true;
 }
 
 // A battle with kept votes stays watched, so that its close waits for this edge.
@@ -176,34 +211,36 @@ void Voting::review_kept() {
     over ? router_.stop_keeping(entry.second) : router_.keep(battle->ballot);
     return over;
   });
-  // Until the stage answers, one vote asks for all of its battle's.
-  std::vector<std::pair<BattleId, VoteId>> due;
-  for (const auto& [id, votes] : unchecked_) {
-    for (const VoteId& vote : std::views::keys(votes)) {
-      due.emplace_back(id, vote);
-      if (battles_.find(id) == nullptr) break;
-    }
-  }
-  for (const auto& [id, vote] : due) check(id, vote);
+  const auto ids = std::views::keys(unchecked_);
+  for (const BattleId& id : std::vector(ids.begin(), ids.end())) check(id);
   if (!kept_.empty() || !unchecked_.empty()) review_kept_.set_in(deadline::kVoteRetry);
 }
 
-void Voting::check(const BattleId& id, const VoteId& vote) {
-  const Unchecked unchecked = unchecked_.at(id).at(vote);
+// No copy passes the test, so the stage confirms it, with every ban up to the arrival of these votes.
+void Voting::check(const BattleId& id) {
+  const auto [first, asking] = *unchecked_.at(id).begin();
   battles_.get(
-      id, &unchecked.grant,
-      [unchecked](const Battle& copy) { return !copy.in_lobby() && unchecked.vote_in(copy); },
-      [this, id, unchecked](const Result<Battles::Held>& copy) {
+      id, battles_.find(id) == nullptr ? &asking.grant : nullptr,
+      [](const Battle& /*copy*/) { return false; },
+      [this, id, first = first, asked = node_.now()](const Result<Battles::Held>& copy) {
         const bool listed = node_.fleet().find_cell(id.shard.cell) != nullptr;
         if (!copy && verdict_for(copy.error().code) == Verdict::retry && listed) return;
-        const auto votes = unchecked_.find(id);
-        if (votes == unchecked_.end() || votes->second.erase(key_of(unchecked.vote, unchecked.grant)) == 0)
-          return;
-        if (votes->second.empty()) unchecked_.erase(votes);
-        router_.release(1);
-        if (const auto vote = copy ? unchecked.vote_in(*(*copy)->battle) : std::nullopt)
-          cast_in(
-              *(*copy)->battle, unchecked.grant.person, {&*vote, 1}, [](auto /*answers*/) {}, new_asker());
+        const bool only_first = !copy && copy.error().code == Code::forbidden;
+        std::vector<Unchecked> due;
+        absl::erase_if(unchecked_[id], [&](const auto& each) {
+          const bool judged = only_first ? each.first == first : each.second.arrived <= asked;
+          if (judged) due.push_back(each.second);
+          return judged;
+        });
+        if (unchecked_[id].empty()) unchecked_.erase(id);
+        for (const Unchecked& unchecked : due) {
+          router_.release(1);
+          if (!copy || !unchecked.grant.opens(*(*copy)->battle)) continue;
+          const Battle& battle = *(*copy)->battle;
+          if (const auto vote = unchecked.vote_in(battle); vote && came_after_start(battle, unchecked))
+            cast_in(
+                battle, unchecked.grant.person, {&*vote, 1}, [](auto /*answers*/) {}, new_asker());
+        }
       });
 }
 

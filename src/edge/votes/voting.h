@@ -22,6 +22,8 @@ class Voting {
     Time arrived;
     // In place of the vote's host number.
     std::optional<std::string> host_id{};
+    // By this edge's copy when it came.
+    bool in_lobby = false;
 
     // Nothing if the battle lacks its host.
     std::optional<Vote> vote_in(const Battle& battle) const;
@@ -36,7 +38,8 @@ class Voting {
   void cast(std::span<const Group> groups, std::span<const Vote> votes, VoteRouter::Answered answered);
   // For a viewer's vote that no resend shares an answer with. Sockets' askers have lower numbers.
   VoteRouter::Asker new_asker() { return VoteRouter::Asker{uint64_t{1} << 63U | ++askers_}; }
-  void keep_unchecked(const BattleId& id, const Unchecked& unchecked);
+  // Says whether it is kept.
+  bool keep_unchecked(const BattleId& id, Unchecked unchecked);
   // So many votes come one by one that a packet for each answer matters.
   bool in_rush() const { return router_.casts() >= kRushCasts; }
   // It also keeps the battle watched.
@@ -58,7 +61,9 @@ class Voting {
 
   void keep(const Battle& battle);
   void review_kept();
-  void check(const BattleId& id, const VoteId& vote);
+  bool may_lack_ban(const Battle& battle, const Grant& grant) const;
+  bool came_after_start(const Battle& battle, const Unchecked& unchecked) const;
+  void check(const BattleId& id);
   void renew_routes();
   void forget_routes();
   bool outlived_its_ids(const Battle& battle) const;

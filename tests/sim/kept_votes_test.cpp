@@ -1,0 +1,75 @@
+// Votes that an edge keeps while it is cut off, and whose retries another edge may refuse meanwhile.
+#include "sim/contest.h"
+
+namespace duelcast::test {
+namespace {
+
+class AKeptVote : public testing::Test {
+ protected:
+  void create(bool in_lobby) {
+    BattleSpec spec = thin_battle();
+    spec.manual_start = in_lobby;
+    battle = cluster.create(spec);
+    cluster.join(battle, {}, 0);
+  }
+  void cut_off(bool apart) {
+    for (const Role role : kAllRoles) contest.part({node_id("edge0")}, cluster.with_role(role), apart);
+    cluster.run_for(apart ? 2s : 6s);
+  }
+  Verdict vote(const char* edge, uint64_t person, HostNumber host = 0) {
+    const Grant grant{.battle = battle, .token = person, .person = person};
+    std::optional<Verdict> verdict;
+    cluster.sim().after(1ms, node_id(edge), [&] {
+      cluster.edge(node_id(edge))
+          ->edge.vote(
+              battle, {{person, person}, host}, [&](VoteAnswer answer) { verdict = answer.verdict; }, &grant);
+    });
+    cluster.await("an answer", [&] { return verdict.has_value(); });
+    return verdict.value();
+  }
+  uint64_t points(HostNumber host) {
+    return (*cluster.command(battle, command::Read{}))->points.at(host).total();
+  }
+
+  Contest contest{1, 0s, kSmallCluster, kVoting, 0};
+  Cluster& cluster = contest.cluster;
+  BattleId battle;
+};
+
+TEST_F(AKeptVote, FromTheLobbyDoesNotCountAfterTheStart) {
+  create(true);
+  cut_off(true);
+  EXPECT_EQ(vote("edge0", 1), Verdict::retry);
+  EXPECT_EQ(vote("edge1", 1), Verdict::forbidden);
+  ASSERT_TRUE(cluster.command(battle, command::Start{}));
+  cluster.run_for(3s);
+  EXPECT_EQ(vote("edge0", 2, 1), Verdict::retry);
+  cut_off(false);
+  EXPECT_EQ(points(0), 0);
+  EXPECT_EQ(points(1), 1);
+}
+
+TEST_F(AKeptVote, ForAGuestDoesNotCountOnceSheIsSeated) {
+  create(false);
+  cut_off(true);
+  EXPECT_EQ(vote("edge0", 1, 2), Verdict::retry);
+  EXPECT_EQ(vote("edge1", 1, 2), Verdict::unknown_host);
+  ASSERT_TRUE(cluster.command(battle, command::SeatHost{{"guest", "Guest", "guest"}}));
+  cut_off(false);
+  EXPECT_EQ(points(2), 0);
+}
+
+TEST_F(AKeptVote, DoesNotCountIfItsVoterWasBannedMeanwhile) {
+  create(false);
+  cut_off(true);
+  ASSERT_TRUE(cluster.command(battle, command::Ban{{1}}));
+  EXPECT_EQ(vote("edge0", 1), Verdict::retry);
+  EXPECT_EQ(vote("edge0", 2, 1), Verdict::retry);
+  EXPECT_EQ(vote("edge1", 1), Verdict::forbidden);
+  cut_off(false);
+  EXPECT_EQ(points(0), 0);
+  EXPECT_EQ(points(1), 1);
+}
+
+}  // namespace
+}  // namespace duelcast::test
