@@ -1,15 +1,17 @@
 // What the JavaScript client makes of new tokens, and of what stands between it and an edge.
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, before, test } from "node:test";
 import WebSocket from "ws";
 import { GRID, Viewer } from "../../web/client/index.js";
 import { decode, encodeVotes } from "../../web/client/messages.js";
-import { Cluster, until } from "../support/cluster.js";
+import { binary, Cluster, until } from "../support/cluster.js";
 
 globalThis.WebSocket = WebSocket;
 const LAYOUT = { focus: GRID, size: 0 };
+const [VOTE, LEAVE] = [18, 19];
 const LIMIT = { timeout: 30_000 };
 
 const cluster = new Cluster();
@@ -26,10 +28,10 @@ async function watching(t, token, listener = {}) {
 }
 
 /** Gives what `use` makes of a token, which has lapsed by then. */
-async function withLapsedToken(use) {
+async function withLapsedToken(use, claims = {}) {
   const key = { id: "brief", secret: "b".repeat(64) };
   await cluster.edit(({ secrets }) => secrets.token_keys.push(key));
-  const made = await use(tokenFor({}, key));
+  const made = await use(tokenFor(claims, key));
   await cluster.edit(({ secrets }) => secrets.token_keys.pop());
   return made;
 }
@@ -102,4 +104,61 @@ test("a gateway's error in JSON is no lasting refusal", LIMIT, async (t) => {
   const viewer = new Viewer([`http://127.0.0.1:${gateway.address().port}`, ...cluster.edges], tokenFor(), {});
   t.after(() => viewer.close());
   assert.equal((await viewer.get(battle)).status, 200);
+});
+
+async function finalPoints(id) {
+  const close = () => cluster.call("POST", `battles/${id}/close`);
+  await until("the final", async () => (await close()).outcome === "exact");
+  return (await close()).hosts.map(({ points }) => points);
+}
+
+test("no Leave overtakes a vote that waits for a token which the edge has put off", LIMIT, async (t) => {
+  const viewer = await watching(t, tokenFor({ sub: "a" }));
+  const sends = t.mock.method(WebSocket.prototype, "send");
+  const sent = () =>
+    sends.mock.calls.map((call) => call.arguments[0][0]).filter((type) => [VOTE, LEAVE].includes(type));
+  for (let count = 0; count < 100; count++) viewer.switchTo(LAYOUT);
+  viewer.setToken(tokenFor({ sub: "b" }));
+  const answer = viewer.vote(battle, 0);
+  viewer.leave();
+  assert.deepEqual(sent(), []);
+  assert.match((await answer).verdict, /counted/);
+  await until("the Leave", () => sent().includes(LEAVE));
+  assert.equal(sent()[0], VOTE);
+});
+
+test("under a limit, a vote counts once and for the sub that tapped it", LIMIT, async (t) => {
+  battle = await cluster.create(["Ana", "Bo"], { free_votes_per_viewer: 1 });
+  const viewer = await watching(t, tokenFor({ sub: "guest" }));
+  const answers = [viewer.vote(battle, 0)];
+  // The edge puts the new token off, and would take the next vote for the guest's.
+  for (let count = 0; count < 100; count++) viewer.switchTo(LAYOUT);
+  viewer.setToken(tokenFor({ sub: "user" }));
+  answers.push(viewer.vote(battle, 1));
+  for (const answer of answers) assert.match((await answer).verdict, /counted/);
+  viewer.setToken(tokenFor({ sub: "third" }));
+  const last = viewer.vote(battle, 1);
+  viewer.setToken(tokenFor({ sub: "fourth" }));
+  assert.match((await last).verdict, /counted/);
+  assert.deepEqual(await finalPoints(battle), [1, 2]);
+});
+
+test("a vote whose token has lapsed passes to another sub only where it cannot count twice", LIMIT, async (t) => {
+  for (const [settings, verdict, points] of [
+    [{}, /counted/, 1],
+    [{ free_votes_per_viewer: 3 }, /retry/, 0],
+  ]) {
+    battle = await cluster.create(["Ana", "Bo"], settings);
+    const listener = { token: async () => tokenFor({ sub: "user" }) };
+    const viewer = await withLapsedToken((brief) => watching(t, brief, listener), { sub: "guest" });
+    assert.match((await viewer.vote(battle, 0)).verdict, verdict);
+    assert.deepEqual(await finalPoints(battle), [points, 0]);
+  }
+});
+
+test("under a limit, `duelcast vote --id` counts once however often it is repeated", LIMIT, async () => {
+  const id = await cluster.create(["Ana", "Bo"], { free_votes_per_viewer: 10 });
+  for (const vote of ["ab".repeat(16), "ab".repeat(16), "ABABABAB-ABAB-ABAB-ABAB-ABABABABABAB"])
+    execFileSync(binary, ["vote", "--fleet", cluster.fleetPath, id, "host0", "--id", vote]);
+  assert.deepEqual(await finalPoints(id), [1, 0]);
 });

@@ -3,8 +3,11 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { join } from "node:path";
+import { text as textOf } from "node:stream/consumers";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import WebSocket from "ws";
 import { GRID, Viewer } from "../../web/client/index.js";
 import { binary, Cluster, until } from "../support/cluster.js";
@@ -127,4 +130,46 @@ test("a recording has every frame through an edge's death, and follows to the ne
     );
     assert.ok(times.at(-1) > (closed_ms - began) / 1000 + 1, `${track} ends at ${times.at(-1)}`);
   }
+});
+
+/** Records through a proxy, which first awaits `meddle` for each segment's index. That may give a refusal's name. */
+async function recordThrough(t, battle, meddle) {
+  const proxy = createServer(async ({ url, headers: { authorization } }, response) => {
+    const index = url.match(/segments\/.*\/(\d+)$/)?.[1];
+    const error = index && (await meddle(Number(index)));
+    if (error) return response.writeHead(410).end(JSON.stringify({ error, message: "" }));
+    if (url.endsWith("/edges")) return response.end('{"edges": []}');
+    const answer = await fetch(cluster.edges[1] + url, { headers: { authorization } }).catch(() => {});
+    response.writeHead(answer?.status ?? 502).end(answer && Buffer.from(await answer.arrayBuffer()));
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  t.after(() => proxy.close());
+  const file = join(cluster.folder, `${battle}.mp4`);
+  const options = ["--layout", "grid.portrait0", "--edge", `http://127.0.0.1:${proxy.address().port}`];
+  return textOf(cluster.spawn(binary, ["record", "--fleet", cluster.fleetPath, battle, file, ...options]).stdout);
+}
+
+test("a recorder whose every fetch takes longer than two segments keeps up, and is no voter", async (t) => {
+  const battle = await cluster.create(["Ana", "Bo"], { ...VIDEO, voting_s: 3, result_s: 0 });
+  let [open, most] = [0, 0];
+  const said = await recordThrough(t, battle, async () => {
+    most = Math.max(most, ++open);
+    await sleep(600);
+    open--;
+  });
+  assert.doesNotMatch(said, /gone/);
+  assert.ok(most * 250 > 600, `it had ${most} fetches open`);
+  assert.equal((await cluster.call("GET", `battles/${battle}`)).voters, 0);
+});
+
+test("a recorder names all that it lacks, also the end of a battle", async (t) => {
+  const battle = await cluster.create(["Ana", "Bo"], VIDEO);
+  let first;
+  const said = await recordThrough(t, battle, async (index) => {
+    first ??= index;
+    if (index === first + 1) return "out_of_window";
+    if (index > first + 2) return cluster.call("POST", `battles/${battle}/close`).then(() => "ended");
+  });
+  const { newest_index } = await cluster.call("GET", `battles/${battle}`);
+  assert.match(said, new RegExp(`Segment ${first + 1} is gone.*\\nSegments ${first + 3} to ${newest_index} are gone`));
 });

@@ -17,15 +17,17 @@ class ARecording : public testing::Test {
 
   ~ARecording() override { remove(path_); }
 
-  std::string fragment(Index index, size_t frame_bytes) const {
+  std::string fragment(Index index, size_t frame_bytes, size_t frames = kFrames) const {
     const size_t unit = frame_bytes - 4;
     std::string frame{0, static_cast<char>(unit >> 16), static_cast<char>(unit >> 8),
                       static_cast<char>(unit)};
     frame.resize(frame_bytes, '\x65');
-    return h264::cmaf_fragment(media_, index, encoding_, std::vector(kFrames, frame));
+    return h264::cmaf_fragment(media_, index, encoding_, std::vector(frames, frame));
   }
 
-  void add(const std::string& video) { recording_.add({video, ""}, recording_.length(), media_.segment()); }
+  void add(const std::string& video) {
+    recording_.add({video, ""}, media_, recording_.length() / media_.segment());
+  }
 
   Media media_;
   h264::Encoding encoding_{.width = 288, .height = 512};
@@ -34,6 +36,7 @@ class ARecording : public testing::Test {
 };
 
 TEST_F(ARecording, HasEveryFrameOfSegmentsOfAnySize) {
+  media_.fps = kFrames * 1000 / media_.segment_ms;
   std::vector<size_t> added;
   for (const size_t bytes : {100, 4'000, 5'000, 20'000, 200'000, 100}) {
     add(fragment(added.size() / kFrames, bytes));
@@ -45,6 +48,18 @@ TEST_F(ARecording, HasEveryFrameOfSegmentsOfAnySize) {
   ingest::Demuxer file(path_.string());
   while (const auto packet = file.next()) read.push_back(packet->size);
   EXPECT_EQ(read, added);
+}
+
+// A fragmented file's start counts no frames.
+TEST_F(ARecording, StatesItsLengthAndHasAnEvenFrameRate) {
+  for (Index index = 1; index <= 40; ++index)
+    recording_.add({fragment(index, 100, media_.frames_in(index)), ""}, media_, index);
+  recording_.finish();
+
+  ingest::Demuxer file(path_.string());
+  EXPECT_EQ(file.format().streams[0]->nb_frames, 300);
+  for (int64_t time = 0; const auto packet = file.next(); time += 90'000 / media_.fps)
+    ASSERT_EQ(packet->pts, time);
 }
 
 TEST_F(ARecording, RefusesASegmentThatIsCutShort) {

@@ -22,6 +22,14 @@ std::string Access::token(const std::string& host, const std::optional<BattleId>
                      : tools::own_token(fleet("--token").secrets.keys, other.value_or(battle()), host);
 }
 
+std::string Access::spectator_token(const BattleId& watched) const {
+  return has_token() ? token_ : tools::own_spectator_token(fleet("--token").secrets.keys, watched);
+}
+
+std::string Access::viewer_token(const std::string& sub) const {
+  return has_token() ? token_ : tools::own_viewer_token(fleet("--token").secrets.keys, battle(), sub);
+}
+
 std::string Access::platform_key() const {
   return has_token() ? token_ : fleet("--token").secrets.keys.platform.at(0);
 }

@@ -16,6 +16,10 @@ class Access {
   bool has_token() const { return !token_.empty(); }
   // The one given, or else a new one for a viewer, or for the host with this ID, and for BATTLE or another.
   std::string token(const std::string& host = {}, const std::optional<BattleId>& other = {}) const;
+  // The one given, or else a new one for a spectator of that battle.
+  std::string spectator_token(const BattleId& watched) const;
+  // The one given, or else a new one for the viewer with this `sub`.
+  std::string viewer_token(const std::string& sub) const;
   // The token given, or else the fleet's key.
   std::string platform_key() const;
   std::unique_ptr<tools::Gateway> connect() const;

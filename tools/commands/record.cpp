@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <deque>
 #include <set>
 
 #include "commands/access.h"
@@ -11,6 +12,7 @@ namespace duelcast {
 namespace {
 
 constexpr Duration kAskAgain = 250ms;
+constexpr size_t kMostOpenFetches = 16;
 
 struct RecordOptions {
   Access access;
@@ -19,7 +21,7 @@ struct RecordOptions {
 };
 
 // It fetches each segment by its index, which any edge can serve for some seconds. So a failure leaves no
-// gap.
+// gap. It asks for as many at once as it is behind, so it keeps up on a long path.
 class Recorder {
  public:
   explicit Recorder(const RecordOptions& options)
@@ -29,26 +31,40 @@ class Recorder {
     std::set<BattleId> passed;
     for (std::optional<BattleId> id = options_.access.battle(); id && passed.insert(*id).second;) {
       path_ = tools::battle_path(*id);
-      token_ = options_.access.token({}, id);
+      token_ = options_.access.spectator_token(*id);
       const Battle battle = read([](const Battle& /*any*/) { return true; });
       if (battle.phase == Phase::ended && !recording_) throw Refusal(Code::ended, "the battle has ended");
       gateway_->take_edges(parse_json(get("/edges")));
       open({get(fmt::format("/init/{}.mp4", size_name(layout_.size))), get("/sound.mp4")});
       say("Recording " + to_string(*id));
-      copy(battle.spec.media.segment());
-      id = read([](const Battle& copy) { return copy.phase == Phase::ended; }).next;
+      const Index end = copy(battle.spec.media);
+      const Battle ended = read([](const Battle& copy) { return copy.phase == Phase::ended; });
+      if (ended.newest) name_gap(end, *ended.newest + 1);
+      id = ended.next;
     }
   }
 
   void finish() {
     if (!recording_) return;
-    recording_->finish();
-    say(fmt::format("Wrote {:.1f} s to {}", to_seconds(recording_->length()), file().string()));
-    recording_.reset();
+    tools::Recording recording = *std::exchange(recording_, {});
+    recording.finish();
+    say(fmt::format("Wrote {:.1f} s to {}", to_seconds(recording.length()), file().string()));
   }
 
  private:
+  // The answer for one index, once it has come.
+  using Fetch = std::shared_ptr<std::optional<Result<std::string>>>;
+
   static void say(const std::string& line) { std::cout << line << '\n' << std::flush; }
+
+  static void name_gap(Index from, Index to) {
+    if (to == from + 1) say(fmt::format("Segment {} is gone, and was left out", from));
+    if (to > from + 1) say(fmt::format("Segments {} to {} are gone, and were left out", from, to - 1));
+  }
+
+  static bool is_worth_asking_again(Code code) { return is_transient(code) || code == Code::unknown_battle; }
+  static bool ends_pictures(Code code) { return code == Code::taken_down || code == Code::ended; }
+  static Segment decode(const std::string& body) { return wire::decode<Segment>(Bytes(body.substr(1))); }
 
   // Once it records, it outlasts any outage, and waits for a next battle to be created.
   std::string get(const std::string& rest) {
@@ -56,7 +72,7 @@ class Recorder {
       try {
         return gateway_->fetch({.target = path_ + rest, .bearer = token_});
       } catch (const Refusal& refusal) {
-        if (!recording_ || (!is_transient(refusal.code()) && refusal.code() != Code::unknown_battle)) throw;
+        if (!recording_ || !is_worth_asking_again(refusal.code())) throw;
       }
     }
   }
@@ -68,9 +84,24 @@ class Recorder {
     }
   }
 
-  Segment segment(const auto& index) {
-    return wire::decode<Segment>(
-        Bytes(get(fmt::format("/segments/{}/{}", to_string(layout_), index)).substr(1)));
+  std::string segment_path(const auto& index) const {
+    return fmt::format("/segments/{}/{}", to_string(layout_), index);
+  }
+
+  Fetch start_fetch(Index index, Duration queued) {
+    Fetch fetch = std::make_shared<Fetch::element_type>();
+    gateway_->send_for_bytes({.target = path_ + segment_path(index), .bearer = token_}, queued,
+                             [fetch](Result<std::string> answer) { *fetch = std::move(answer); });
+    return fetch;
+  }
+
+  // It outlasts any outage.
+  Result<std::string> lasting_answer(Fetch fetch, Index index) {
+    for (;; fetch = start_fetch(index, 0s)) {
+      gateway_->run_until([&] { return fetch->has_value(); });
+      if (**fetch || !is_worth_asking_again((*fetch)->error().code)) return std::move(**fetch);
+      gateway_->run_until([] { return false; }, kAskAgain);
+    }
   }
 
   std::filesystem::path file() const {
@@ -86,33 +117,66 @@ class Recorder {
     recording_.emplace(file(), std::move(inits));
   }
 
+  // Nothing if the battle's pictures can no longer be had.
+  std::optional<CutHeader> newest_header() {
+    try {
+      return decode(get(segment_path("newest"))).header;
+    } catch (const Refusal& refusal) {
+      if (ends_pictures(refusal.code()) || refusal.code() == Code::out_of_window) return std::nullopt;
+      throw;
+    }
+  }
+
   // A battle that follows is taken up at the moment when the last one ended.
-  Index first_index(Duration period) {
-    const CutHeader newest = segment("newest").header;
+  Index first_index(const CutHeader& newest, Duration period) const {
     const WallMs behind = last_cut_ms_ == 0 ? 0 : newest.cut_ms - std::min(newest.cut_ms, last_cut_ms_ + 1);
     return newest.index - std::min<Index>(newest.index, behind / (period / 1ms));
   }
 
-  void copy(Duration period) {
-    for (std::optional<Index> index;; ++*index) {
-      try {
-        if (!index) index = first_index(period);
-        const Segment next = segment(*index);
-        tools::Recording::Tracks fragments;
-        for (const Track& track : next.tracks) {
-          if (static_cast<size_t>(track.kind) < fragments.size())
-            fragments[static_cast<size_t>(track.kind)] = track.data.view();
-        }
-        recording_->add(fragments, period * static_cast<int64_t>(*index), period);
-        last_cut_ms_ = next.header.cut_ms;
-        if (next.header.has(CutHeader::kLast)) return;
-      } catch (const Refusal& refusal) {
-        if (refusal.code() == Code::taken_down || refusal.code() == Code::ended) return;
-        if (refusal.code() != Code::out_of_window) throw;
-        if (!index) return;
-        say(fmt::format("Segment {} is gone, and was left out", *index));
+  // It includes the distance between the stage's clock and this machine's.
+  static Duration age_of(const CutHeader& header) {
+    return client::steady_now().time_since_epoch() - static_cast<int64_t>(header.cut_ms) * 1ms;
+  }
+
+  // Returns the first index that it has neither written nor named as gone.
+  Index copy(const Media& media) {
+    const std::optional<CutHeader> newest = newest_header();
+    if (!newest) return 0;
+    Duration least_age = age_of(*newest);
+    Index unwritten = first_index(*newest, media.segment());
+    size_t behind = newest->index - unwritten;
+    std::deque<Fetch> fetches;
+    for (Index index = unwritten;; ++index) {
+      while (fetches.size() < std::min(1 + behind, kMostOpenFetches))
+        fetches.push_back(start_fetch(index + fetches.size(), media.segment() * std::ssize(fetches)));
+      const Result<std::string> answer = lasting_answer(fetches.front(), index);
+      fetches.pop_front();
+      if (!answer) {
+        if (ends_pictures(answer.error().code)) return unwritten;
+        if (answer.error().code != Code::out_of_window)
+          throw Refusal(answer.error().code, answer.error().message);
+        behind = kMostOpenFetches;
+        continue;
       }
+      const Segment segment = decode(*answer);
+      name_gap(unwritten, index);
+      write(segment, media);
+      unwritten = index + 1;
+      if (segment.header.has(CutHeader::kLast)) return unwritten;
+      const Duration age = age_of(segment.header);
+      least_age = std::min(least_age, age);
+      behind = (age - least_age) / media.segment();
     }
+  }
+
+  void write(const Segment& segment, const Media& media) {
+    tools::Recording::Tracks fragments;
+    for (const Track& track : segment.tracks) {
+      if (static_cast<size_t>(track.kind) < fragments.size())
+        fragments[static_cast<size_t>(track.kind)] = track.data.view();
+    }
+    recording_->add(fragments, media, segment.header.index);
+    last_cut_ms_ = segment.header.cut_ms;
   }
 
   const RecordOptions& options_;

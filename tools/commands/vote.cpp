@@ -23,7 +23,9 @@ void vote(const VoteOptions& options) {
   const client::HttpRequest request{
       .method = "POST",
       .target = tools::battle_path(options.access.battle()) + "/votes",
-      .bearer = options.points > 0 ? options.access.platform_key() : options.access.token(),
+      // Under a limit on free votes each `sub` has IDs of its own, so a repeat needs the same one.
+      .bearer =
+          options.points > 0 ? options.access.platform_key() : options.access.viewer_token("vote-" + id),
       .body = serialize(body)};
   const auto gateway = options.access.connect();
   const auto in_doubt = [&](Code code, const std::exception& error) {

@@ -15,6 +15,12 @@ constexpr Duration kFirstTimeout = 1s;
 // A client goes round all its edges, so those of a large fleet file must not crowd out the battle's.
 constexpr size_t kMostEdges = 6;
 
+std::string token_for_a_day(const Keys& keys, TokenRole role, const Grant& grant) {
+  return sign_token(
+      keys.tokens.at(0),
+      {.role = role, .grant = grant, .expires_s = static_cast<int64_t>(client::wall_now() / 1000 + 86'400)});
+}
+
 }  // namespace
 
 uint64_t random_number() {
@@ -22,12 +28,17 @@ uint64_t random_number() {
 }
 
 std::string own_token(const Keys& keys, const BattleId& battle, const std::string& host) {
+  if (!host.empty()) return token_for_a_day(keys, TokenRole::host, {.battle = battle, .host = host});
   // Viewers who share a token share its limits.
-  const std::string subject = host.empty() ? std::to_string(random_number()) : host;
-  return sign_token(keys.tokens.at(0),
-                    {.role = host.empty() ? TokenRole::viewer : TokenRole::host,
-                     .grant = {.battle = battle, .host = subject},
-                     .expires_s = static_cast<int64_t>(client::wall_now() / 1000 + 86'400)});
+  return own_viewer_token(keys, battle, std::to_string(random_number()));
+}
+
+std::string own_viewer_token(const Keys& keys, const BattleId& battle, const std::string& sub) {
+  return token_for_a_day(keys, TokenRole::viewer, {.battle = battle, .host = sub});
+}
+
+std::string own_spectator_token(const Keys& keys, const BattleId& battle) {
+  return token_for_a_day(keys, TokenRole::viewer, {.battle = battle, .only_watches = true});
 }
 
 Gateway::Gateway(const std::filesystem::path& ca, size_t connections_per_edge)
@@ -46,27 +57,32 @@ bool Gateway::run_until(const std::function<bool()>& done, Duration limit) {
 }
 
 void Gateway::send(client::HttpRequest request, Reply<boost::json::value> reply) {
-  attempt(
-      std::move(request),
-      [reply = std::move(reply)](const Result<std::string>& body) {
-        body ? reply(parse_json(*body)) : reply(body.error());
-      },
-      client::steady_now() + kPatience, 0);
+  send_for_bytes(std::move(request), 0s, [reply = std::move(reply)](const Result<std::string>& body) {
+    body ? reply(parse_json(*body)) : reply(body.error());
+  });
 }
 
-void Gateway::attempt(client::HttpRequest request, Reply<std::string> reply, Time deadline, size_t tries) {
-  const client::EdgeNumber edge = (*edges_)[(failures_ + passed_over_) % edges_->size()];
+void Gateway::send_for_bytes(client::HttpRequest request, Duration queued, Reply<std::string> reply) {
+  attempt(std::move(request), std::move(reply), client::steady_now() + kPatience, queued, 0);
+}
+
+void Gateway::attempt(client::HttpRequest request, Reply<std::string> reply, Time deadline, Duration queued,
+                      size_t tries) {
+  const size_t turn = turn_;
+  const client::EdgeNumber edge = (*edges_)[turn % edges_->size()];
   const size_t round = tries / std::max<size_t>(edges_->size(), 3);
   client::HttpRequest timed = request;
-  timed.timeout = std::min(request.timeout, kFirstTimeout * static_cast<int64_t>(1 + 3 * round));
+  timed.timeout = std::min(request.timeout, kFirstTimeout * static_cast<int64_t>(1 + 3 * round)) + queued;
   http_.send(edge, std::move(timed), [=, this](Result<client::HttpAnswer> answer) {
     if (answer) return reply(std::move(answer->body));
     if (!is_transient(answer.error().code) || (round > 0 && client::steady_now() >= deadline))
       return reply(answer.error());
     ++failures_;
+    // Requests that fail together pass over their edge only once.
+    if (turn == turn_) pass_over_edge();
     auto pause = std::make_shared<boost::asio::steady_timer>(io_, kRetryPause);
-    pause->async_wait([this, pause, request, reply, deadline, tries](auto) {
-      attempt(request, reply, deadline, tries + 1);
+    pause->async_wait([this, pause, request, reply, deadline, queued, tries](auto) {
+      attempt(request, reply, deadline, queued, tries + 1);
     });
   });
 }
@@ -77,9 +93,7 @@ boost::json::value Gateway::call(client::HttpRequest request) {
 
 std::string Gateway::fetch(client::HttpRequest request) {
   std::optional<Result<std::string>> answer;
-  attempt(
-      std::move(request), [&](Result<std::string> result) { answer = std::move(result); },
-      client::steady_now() + kPatience, 0);
+  send_for_bytes(std::move(request), 0s, [&](Result<std::string> result) { answer = std::move(result); });
   run_until([&] { return answer.has_value(); });
   if (answer->has_error()) throw Refusal(answer->error().code, answer->error().message);
   return **answer;

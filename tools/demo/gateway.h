@@ -20,6 +20,10 @@ inline VoteId random_vote_id() { return {random_number(), random_number()}; }
 
 // A token for a day, signed with a fleet's own key: a viewer's, or that of the host with this ID.
 std::string own_token(const Keys& keys, const BattleId& battle, const std::string& host = {});
+// The same for the viewer with this `sub`.
+std::string own_viewer_token(const Keys& keys, const BattleId& battle, const std::string& sub);
+// The same for a spectator, whom no close counts as a voter.
+std::string own_spectator_token(const Keys& keys, const BattleId& battle);
 
 inline std::string battle_path(const BattleId& battle) { return "/v1/battles/" + to_string(battle); }
 
@@ -35,12 +39,15 @@ class Gateway {
 
   // After a transient error it tries the next edge, for some seconds and until each has had its turn.
   void send(client::HttpRequest request, Reply<boost::json::value> reply);
-  // The same, running the loop meanwhile. Throws Refusal.
+  // The same for a body that is not JSON. Each attempt has `queued` more time, for requests that share its
+  // link.
+  void send_for_bytes(client::HttpRequest request, Duration queued, Reply<std::string> reply);
+  // As `send`, running the loop meanwhile. Throws Refusal.
   boost::json::value call(client::HttpRequest request);
   // The same for a body that is not JSON.
   std::string fetch(client::HttpRequest request);
   // Later calls begin at the next edge. One that is cut off answers from its old copy without an error.
-  void pass_over_edge() { ++passed_over_; }
+  void pass_over_edge() { ++turn_; }
   // Where the battle's clients should connect.
   client::Edges find_edges(const BattleId& battle, const std::string& token);
   // The edges of an answer to /edges, and behind them some that were given. Later calls may use any of them.
@@ -53,7 +60,8 @@ class Gateway {
   size_t failures() const { return failures_; }
 
  private:
-  void attempt(client::HttpRequest request, Reply<std::string> reply, Time deadline, size_t tries);
+  void attempt(client::HttpRequest request, Reply<std::string> reply, Time deadline, Duration queued,
+               size_t tries);
 
   boost::asio::io_context io_;
   boost::asio::signal_set signals_;
@@ -63,7 +71,8 @@ class Gateway {
   std::vector<client::EdgeNumber> spares_;
   client::Edges abroad_;
   size_t failures_ = 0;
-  size_t passed_over_ = 0;
+  // Picks the edge that the next attempt goes to.
+  size_t turn_ = 0;
   bool interrupted_ = false;
 };
 

@@ -1,5 +1,11 @@
 #include "demo/recording.h"
 
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "base/files.h"
+
 namespace duelcast::tools {
 namespace {
 
@@ -68,25 +74,45 @@ void Recording::Close::operator()(AVFormatContext* file) const {
 }
 
 Recording::Recording(const std::filesystem::path& path, Tracks inits)
-    : writing_("write " + path.string()), inits_(std::move(inits)) {
+    : path_(path), writing_("write " + path.string()), inits_(std::move(inits)) {
   av::silence_log();
   if (exists(path)) throw Refusal(Code::malformed, path.string() + " exists already");
+  file_ = create(path, "frag_keyframe+empty_moov+default_base_moof");
+}
+
+Recording::File Recording::create(const std::filesystem::path& path, const char* flags) const {
   AVFormatContext* file = nullptr;
-  av::check(avformat_alloc_output_context2(&file, nullptr, "mp4", nullptr), writing_);
-  file_.reset(file);
+  const std::string url = "file:" + path.string();
+  av::check(avformat_alloc_output_context2(&file, nullptr, "mp4", url.c_str()), writing_);
+  File owned(file);
   for (const std::string& init : inits_) {
     const TrackReader track(init);
     AVStream* stream = avformat_new_stream(file, nullptr);
     av::check(avcodec_parameters_copy(stream->codecpar, track.stream().codecpar), writing_);
     stream->time_base = track.stream().time_base;
   }
-  av_opt_set(file->priv_data, "movflags", "frag_keyframe+empty_moov+default_base_moof", 0);
+  av_opt_set(file->priv_data, "movflags", flags, 0);
   file->flush_packets = 1;
-  av::check(avio_open(&file->pb, ("file:" + path.string()).c_str(), AVIO_FLAG_WRITE), writing_);
+  av::check(avio_open(&file->pb, url.c_str(), AVIO_FLAG_WRITE), writing_);
   av::check(avformat_write_header(file, nullptr), writing_);
+  return owned;
 }
 
-void Recording::add(const Tracks& fragments, Duration start, Duration duration) {
+// A segment spreads its frames over its own duration, such as 7 and 8 in turn, from which tools guess a wrong
+// rate. So each frame moves to a free tick of the true rate. Gaps can crowd the ticks, so it returns
+// false for a frame that would fall behind the next segment's first.
+bool Recording::space_evenly(AVPacket& frame, const Media& media) const {
+  const AVRational unit = file_->streams[0]->time_base;
+  const AVRational period{1, media.fps};
+  const int64_t first_free = last_time_[0] < 0 ? 0 : av_rescale_q(last_time_[0], unit, period) + 1;
+  const int64_t tick = std::max(first_free, av_rescale_q_rnd(frame.dts, unit, period, AV_ROUND_DOWN));
+  frame.pts = frame.dts = av_rescale_q(tick, period, unit);
+  frame.duration = av_rescale_q(tick + 1, period, unit) - frame.dts;
+  return tick <= av_rescale_q((length_ + media.segment()) / 1ms, {1, 1000}, period);
+}
+
+void Recording::add(const Tracks& fragments, const Media& media, Index index) {
+  const Duration start = media.segment() * static_cast<int64_t>(index);
   for (size_t number = 0; number < fragments.size(); ++number) {
     TrackReader track(inits_[number] + fragments[number]);
     const AVRational unit = file_->streams[number]->time_base;
@@ -96,19 +122,48 @@ void Recording::add(const Tracks& fragments, Duration start, Duration duration) 
       packet->pts += shift;
       packet->dts += shift;
       packet->stream_index = static_cast<int>(number);
+      if (number == 0 && !space_evenly(*packet, media)) continue;
       // Frames of sound do not end with their segment, so two battles' can overlap.
       if (packet->dts <= last_time_[number]) continue;
       last_time_[number] = packet->dts;
       av::check(av_interleaved_write_frame(file_.get(), packet.get()), writing_);
     }
   }
-  length_ += duration;
+  length_ += media.segment();
+}
+
+void Recording::close(AVFormatContext& file) const {
+  av::check(av_write_trailer(&file), writing_);
+  // Some file systems tell only now that the disk is full.
+  av::check(avio_closep(&file.pb), writing_);
+}
+
+void Recording::copy_to(const std::filesystem::path& path) const {
+  AVFormatContext* opened = nullptr;
+  av::check(avformat_open_input(&opened, file_->url, av_find_input_format("mp4"), nullptr), writing_);
+  const av::Ptr<AVFormatContext> fragments(opened);
+  const File plain = create(path, "faststart");
+  const auto packet = av::own(av_packet_alloc());
+  while (av::got(av_read_frame(opened, packet.get()), writing_)) {
+    const int number = packet->stream_index;
+    av_packet_rescale_ts(packet.get(), opened->streams[number]->time_base, plain->streams[number]->time_base);
+    av::check(av_interleaved_write_frame(plain.get(), packet.get()), writing_);
+  }
+  close(*plain);
+  // Or a loss of power just after the rename could leave neither file.
+  if (fsync(OpenFile(path, O_WRONLY).descriptor()) != 0) av::check(AVERROR(errno), writing_);
 }
 
 void Recording::finish() {
-  av::check(av_write_trailer(file_.get()), writing_);
-  // Some file systems tell only now that the disk is full.
-  av::check(avio_closep(&file_->pb), writing_);
+  close(*file_);
+  const std::filesystem::path plain = fmt::format("{}.{}.part", path_.string(), getpid());
+  try {
+    copy_to(plain);
+  } catch (const Refusal& refusal) {
+    remove(plain);
+    throw Refusal(refusal.code(), fmt::format("{}. It is whole, but has no index", refusal.what()));
+  }
+  rename(plain, path_);
 }
 
 }  // namespace duelcast::tools

@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "common/media/h264/ffmpeg.h"
+#include "contracts/model/media.h"
 
 namespace duelcast::tools {
 
@@ -20,8 +21,9 @@ class Recording {
 
   const Tracks& inits() const { return inits_; }
   Duration length() const { return length_; }
-  // Appends the fragments of a segment that has that place on its battle's timeline.
-  void add(const Tracks& fragments, Duration start, Duration duration);
+  // Appends the fragments of the segment with that index in its battle.
+  void add(const Tracks& fragments, const Media& media, Index index);
+  // Makes it a plain MP4, whose start has its length and an index. If that fails, the fragments stay.
   void finish();
 
  private:
@@ -29,9 +31,17 @@ class Recording {
     void operator()(AVFormatContext* file) const;
   };
 
+  using File = std::unique_ptr<AVFormatContext, Close>;
+
+  File create(const std::filesystem::path& path, const char* flags) const;
+  void close(AVFormatContext& file) const;
+  void copy_to(const std::filesystem::path& path) const;
+  bool space_evenly(AVPacket& frame, const Media& media) const;
+
+  std::filesystem::path path_;
   std::string writing_;
   Tracks inits_;
-  std::unique_ptr<AVFormatContext, Close> file_;
+  File file_;
   Duration length_{};
   // By track.
   std::array<int64_t, 2> last_time_{-1, -1};
