@@ -1,4 +1,12 @@
-// What became of a page's votes, in whichever battle they were cast.
+// What became of a page's votes, in whichever battle they were cast. Open votes and counts outlast a reload.
+import { personOf } from "./client/claims.js";
+import { randomId } from "./client/wire.js";
+import { Kept } from "./kept.js";
+
+/**
+ * @typedef {import("./client/viewer.js").Viewer} Viewer
+ * @typedef {{battle: string, id: string, host: number, token: string}} Ballot The token names whose vote it is.
+ */
 
 // A vote's answer that is later than this is worth a word.
 const NOTICEABLE_MS = 500;
@@ -8,10 +16,26 @@ const READ_IN_MS = 5000;
 /** @param {number} count */
 const votes = (count) => `${count} ${count === 1 ? "vote" : "votes"}`;
 
+/**
+ * @param {string} battle
+ * @param {string} token
+ */
+export const voterKey = (battle, token) => `${battle}.${personOf(token) ?? ""}`;
+
 export class Ballots {
   lastTapAt = -Infinity;
-  /** @type {Set<{at: number}>} */
-  #open = new Set();
+  /** @type {Kept<Ballot>} */
+  #unanswered = new Kept("vote");
+  /** @type {Kept<number>} */
+  #counts = new Kept("counted");
+  #leftOver = this.#unanswered.values();
+  /** @type {Map<Ballot, {at: number, viewer: Viewer}>} */
+  #open = new Map();
+  /**
+   * The battles whose voting is over.
+   * @type {Set<string>}
+   */
+  #closed = new Set();
   #missed = 0;
   #doubtful = 0;
   /** When the bad news was first drawn as it is now. */
@@ -20,22 +44,67 @@ export class Ballots {
   #outdated = false;
 
   /**
-   * Gives whether the vote counted.
-   * @param {Promise<{verdict: string}>} answer
+   * A new vote.
+   * @param {string} battle
+   * @param {number} host
+   * @param {string} token
    */
-  async follow(answer) {
+  tap(battle, host, token) {
     this.lastTapAt = performance.now();
-    const open = { at: this.lastTapAt };
-    this.#open.add(open);
-    const { verdict } = await answer;
-    this.#open.delete(open);
+    const ballot = { battle, id: randomId(), host, token };
+    this.#unanswered.set(ballot.id, ballot);
+    return ballot;
+  }
+
+  /** The votes that had no answer when the page was last left. It gives them once. */
+  takeLeftOver() {
+    return this.#leftOver.splice(0);
+  }
+
+  /**
+   * A viewer's open votes that have no `sub` pass to its new token, and must stay with that after a reload.
+   * @param {Viewer} viewer
+   * @param {string} token
+   */
+  passOn(viewer, token) {
+    for (const [ballot, open] of this.#open) {
+      if (open.viewer !== viewer || personOf(ballot.token) !== undefined || personOf(token) === undefined) continue;
+      ballot.token = token;
+      this.#unanswered.set(ballot.id, ballot);
+    }
+  }
+
+  /**
+   * Gives the vote's verdict, and whether that means that it counted.
+   * @param {Viewer} viewer
+   * @param {Ballot} ballot
+   */
+  async cast(viewer, ballot) {
+    this.#open.set(ballot, { at: performance.now(), viewer });
+    const { verdict } = await viewer.vote(ballot.battle, ballot.host, ballot.id, ballot.token);
+    this.#open.delete(ballot);
+    this.#unanswered.delete(ballot.id);
     const counted = verdict === "counted" || verdict === "already_counted";
     this.#outdated = counted;
-    if (counted) return true;
-    if (verdict === "retry" || verdict === "expired") this.#doubtful++;
+    if (counted) this.#counts.set(voterKey(ballot.battle, ballot.token), this.countOf(ballot.battle, ballot.token) + 1);
+    else if (verdict === "retry" || verdict === "expired") this.#doubtful++;
     else this.#missed++;
-    this.#drawnAt = Infinity;
-    return false;
+    if (!counted) this.#drawnAt = Infinity;
+    return { verdict, counted };
+  }
+
+  /**
+   * How many votes have counted that the token's `sub` cast in this tab.
+   * @param {string} battle
+   * @param {string} token
+   */
+  countOf(battle, token) {
+    return this.#counts.get(voterKey(battle, token)) ?? 0;
+  }
+
+  /** @param {string} battle Its open votes are still sent, but only to learn what became of them. */
+  close(battle) {
+    this.#closed.add(battle);
   }
 
   /** The next battle has begun. */
@@ -48,11 +117,16 @@ export class Ballots {
     const now = performance.now();
     if (this.#outdated && now - this.#drawnAt > READ_IN_MS) [this.#missed, this.#doubtful] = [0, 0];
     this.#drawnAt = Math.min(this.#drawnAt, now);
-    const [open, late] = [this.#open.size, [...this.#open].some(({ at }) => now - at > NOTICEABLE_MS)];
+    const open = [...this.#open].map(([{ battle }, { at }]) => ({
+      closed: this.#closed.has(battle),
+      late: now - at > NOTICEABLE_MS,
+    }));
+    const waiting = open.filter(({ closed }) => !closed);
+    const doubtful = this.#doubtful + open.filter(({ closed, late }) => closed && late).length;
     const words = [
       this.#missed > 0 && `${votes(this.#missed)} did not count.`,
-      this.#doubtful > 0 && `${votes(this.#doubtful)} may not have counted.`,
-      late && `${votes(open)} ${open === 1 ? "is" : "are"} waiting.`,
+      doubtful > 0 && `${votes(doubtful)} may not have counted.`,
+      waiting.some(({ late }) => late) && `${votes(waiting.length)} ${waiting.length === 1 ? "is" : "are"} waiting.`,
     ];
     return words.filter(Boolean).join(" ");
   }

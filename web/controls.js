@@ -70,11 +70,12 @@ function drawTiles(show) {
     : tilesOf(segment, show?.style).map((tile) => {
         const host = segment.seating[tile.seat];
         const focus = tile.big || host === null ? GRID : seatFocus(tile.seat);
-        return { ...tile, focus, label: host === null || tile.big ? "Show everyone" : `Make ${show.nameOf(host)} big` };
+        const label = host === null || tile.big ? "Show everyone" : `Make ${show.nameOf(host)} big`;
+        return { ...tile, focus, label, disabled: !show.offers(focus === GRID ? "grid" : `seat${tile.seat}`) };
       });
   fill("tiles", tiles, () =>
-    tiles.map(({ seat, focus, label, x, y, width, height }) => {
-      const tile = Object.assign(button(label, seat), { value: focus });
+    tiles.map(({ seat, focus, label, disabled, x, y, width, height }) => {
+      const tile = Object.assign(button(label, seat), { value: focus, disabled });
       tile.style.inset = [y, 1 - x - width, 1 - y - height, x].map((share) => `${share * 100}%`).join(" ");
       return tile;
     }),
@@ -110,7 +111,7 @@ function paintOf(show, host, seat) {
 }
 
 /**
- * Each seat has its place for the whole battle, in the order of the grid's tiles.
+ * Each seat has its place for the whole battle.
  * @param {Show | undefined} show
  */
 function drawVotes(show) {
@@ -124,12 +125,14 @@ function drawVotes(show) {
       const made = Object.assign(button(`Vote for ${name}`, seat), { textContent: name, value: host, disabled });
       made.dataset.drum = "true";
       made.style.cssText = colour;
-      made.style.gridArea = `${1 + Math.floor(seat / 2)} / ${1 + (seat % 2)}`;
+      made.style.setProperty("--place", `${1 + Math.floor(seat / 2)} / ${1 + (seat % 2)}`);
       return made;
     }),
   );
-  element("votes").style.setProperty("--rows", String(show?.firstRows ?? 1));
-  onTap("votes", (host) => show?.viewer.countdown.leftMs && show.vote(host));
+  const { first = 2, most = 2 } = show?.seatCount ?? {};
+  element("votes").classList.toggle("grown", first <= 2 && most > 2);
+  document.body.style.setProperty("--rows", String(!show?.mayVote ? 0 : most > 2 ? 2 : 1));
+  onTap("votes", (host) => show?.viewer.enrolled && show.viewer.countdown.leftMs && show.vote(host));
 }
 
 /**
@@ -144,8 +147,10 @@ function resultOf(show, result, battle) {
   const doubt = result.inexact ? "Not all votes counted. " : "";
   if (winners.length === 0) return `${doubt}Voting has closed`;
   const points = winners[0].points.toLocaleString("en");
-  if (winners.length > 1) return `${doubt}A tie at ${points}`;
-  if (sides.some(({ gaveUp }) => gaveUp) && !result.inexact) return `${winners[0].name} wins after a forfeit`;
+  // The side that gave up may have more points than the winner.
+  const forfeit = sides.some(({ gaveUp }) => gaveUp) ? " after a forfeit" : "";
+  if (winners.length > 1) return `${doubt}A tie at ${points}${forfeit}`;
+  if (forfeit) return `${doubt}${winners[0].name} wins${forfeit}`;
   return `${doubt}${winners[0].name} ${result.inexact ? "is ahead" : "wins"} with ${points}`;
 }
 
@@ -166,31 +171,53 @@ function clockOf(show, { stale, overtime }) {
 export function statusOf(show) {
   if (show.final) return resultOf(show, show.final);
   if (!show.newest) return "";
-  const { phase, counts } = show.newest;
+  const { phase } = show.newest;
   if (phase === "lobby") return "Starting soon";
-  if (phase === "voting") {
-    if (!show.viewer.countdown.known) return "";
-    const teams = show.hasTeams ? show.sides(counts) : [];
-    const totals = teams.map(({ name, points }) => `${name} ${points.toLocaleString("en")}`);
-    return [clockOf(show, show.newest), ...totals].join(" · ");
-  }
+  if (phase === "voting") return show.viewer.countdown.known ? clockOf(show, show.newest) : "";
   return phase === "counting" ? "Counting" : resultOf(show, show.newest);
 }
 
+/**
+ * @param {string} className
+ * @param {(Node | string)[]} children
+ */
+function span(className, ...children) {
+  const made = Object.assign(document.createElement("span"), { className });
+  made.append(...children);
+  return made;
+}
+
+/**
+ * Teams' totals have a line of their own, on which only their names give way.
+ * @param {Show | undefined} show
+ */
+function drawStatus(show) {
+  const status = show ? statusOf(show) : "";
+  const voting = status && show?.hasTeams && !show.final && show.newest?.phase === "voting";
+  const teams = voting ? show.sides(show.newest?.counts ?? []) : [];
+  const totalOf = (/** @type {{name: string, points: number}} */ { name, points }) => [
+    span("", " · "),
+    span("name", name),
+    span("", ` ${points.toLocaleString("en")}`),
+  ];
+  fill("status", [status, teams], () => (voting ? [status, span("totals", ...teams.flatMap(totalOf))] : [status]));
+}
+
 /** @param {Show} show */
-function lastResultOf(show) {
+export function lastResultOf(show) {
   const { previous, newest, final } = show;
-  const recalls = previous && newest && !final && performance.now() - previous.at < RESULT_SHOWN_MS;
+  if (!previous || !newest || final) return "";
+  // A page in the background draws nothing.
+  previous.drawnAt ??= performance.now();
+  const recalls = performance.now() - previous.drawnAt < RESULT_SHOWN_MS;
   return recalls ? `Last battle: ${resultOf(show, previous.result, previous.battle)}` : "";
 }
 
 /** @param {Show | undefined} show */
 export function draw(show) {
   if (show) say(show.trouble);
-  write("status", show ? statusOf(show) : "");
-  const notices = show ? [show.notice, lastResultOf(show)] : [];
-  // One who cannot vote is told so all along.
-  write("notice", (show?.mayVote ? notices.find(Boolean) : notices.findLast(Boolean)) ?? "");
+  drawStatus(show);
+  write("notice", show ? [lastResultOf(show), show.notice].filter(Boolean).join("\n") : "");
   element("play").hidden = !show?.screen?.needsTap;
   onTap("play", () => show?.screen?.play());
   const video = /** @type {HTMLVideoElement} */ (document.getElementById("picture"));

@@ -7,8 +7,9 @@ import { Cluster, until } from "../support/cluster.js";
 import { newPage, openPhone, suspend } from "./browser.js";
 
 const LIGHT = { media: { codec: "h264", fps: 4 }, sizes: ["portrait0", "landscape0"], result_s: 0.5 };
-const [JOIN, VOTE, RUN_ENDED, VOTES] = [16, 18, 24, 25];
-const OUT_OF_WINDOW = 14;
+const [JOIN, VOTE, RUN_ENDED, VOTES, TOKEN_ANSWER] = [16, 18, 24, 25, 31];
+const JOIN_REFUSED = 21;
+const [OUT_OF_WINDOW, ENDED] = [14, 15];
 const SIX = ["Alexandra", "Alexander", "Alexandria Wolfeschlegelstein-Hausen the Third", "Alexa", "Alexei", "Alexis"];
 
 const cluster = new Cluster();
@@ -180,7 +181,7 @@ test("each kind of link gets a true message, and a spectator who is given a view
   await sees("Your votes: 1");
 });
 
-/** While `link.dark` is set, the page's sockets break at once. */
+/** While `link.dark` is set, the page's sockets break at once. The next Join gets `link.refusal`, if that is set. */
 async function breakableLink() {
   const sockets = [];
   const link = {
@@ -190,9 +191,16 @@ async function breakableLink() {
       for (const socket of sockets.splice(0)) socket.close();
     },
   };
-  await page.routeWebSocket(/watch/, (socket) =>
-    link.dark ? socket.close() : sockets.push(socket.connectToServer(), socket),
-  );
+  await page.routeWebSocket(/watch/, (socket) => {
+    if (link.dark) return socket.close();
+    const server = socket.connectToServer();
+    sockets.push(server, socket);
+    socket.onMessage((message) => {
+      if (!link.refusal || message[0] !== JOIN) return server.send(message);
+      socket.send(Buffer.of(JOIN_REFUSED, message[1], message[2], link.refusal));
+      link.refusal = undefined;
+    });
+  });
   return link;
 }
 
@@ -412,4 +420,189 @@ test("an old link leads past a take-down, and a wrong one is not called expired"
     await sees(words);
   }
   await cluster.call("POST", `battles/${next}/take-down`);
+});
+
+const pointsOf = async (id) => (await read(id)).hosts.map(({ points }) => points);
+const takeDown = (...ids) => Promise.all(ids.map((id) => cluster.call("POST", `battles/${id}/take-down`)));
+const shoot = (name) => process.env.SCREENSHOTS && page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png` });
+
+test("votes that wait outlast a reload, and stay with the sub that tapped them", async () => {
+  const link = await breakableLink();
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, free_votes_per_viewer: 3 });
+  await open(id, viewer({ sub: "guest" }));
+  link.cut();
+  for (const seat of [0, 0, 1]) await vote(seat);
+  await sees("3 votes are waiting");
+  await page.goto("about:blank");
+  link.dark = false;
+  await open(id, viewer({ sub: "user" }));
+  await until("the votes", async () => `${await pointsOf(id)}` === "2,1");
+  await vote(1);
+  await sees("Counted for Bo. Your votes: 1");
+  await open(id, viewer({ sub: "guest" }));
+  await sees("No votes left. Your votes: 3");
+  await finish(id);
+  assert.deepEqual(await pointsOf(id), [2, 2]);
+});
+
+test("a viewer learns that another device has used up her votes, and the next sub has its own", async () => {
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, free_votes_per_viewer: 2 });
+  const body = JSON.stringify({ id: randomUUID(), host: "host0" });
+  await fetch(`${cluster.edges[0]}/v1/battles/${id}/votes?token=${viewer({ sub: "a" })}`, { method: "POST", body });
+  await open(id, viewer({ sub: "a" }));
+  await vote(0);
+  await sees("Your votes: 1");
+  await vote(0);
+  await sees("1 vote did not count. No votes left. Your votes: 1");
+  await visit(id, viewer({ sub: "b" }));
+  for (const seat of [1, 1]) await vote(seat);
+  await sees("No votes left. Your votes: 2");
+  await takeDown(id);
+});
+
+test("a vote with no answer is not said to wait once the battle has its result", async () => {
+  await page.routeWebSocket(/watch/, (socket) => {
+    const server = socket.connectToServer();
+    socket.onMessage((message) => [VOTE, VOTES].includes(message[0]) || server.send(message));
+  });
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, result_s: 30 });
+  await open(id);
+  await vote(0);
+  await sees("1 vote is waiting");
+  await cluster.call("POST", `battles/${id}/close`);
+  await sees(/^1 vote may not have counted.$/);
+  await takeDown(id);
+});
+
+test("the last battle's winner is named beside another notice", async () => {
+  const next = await cluster.create(["Cy", "Di"], { ...LIGHT, free_votes_per_viewer: 0 });
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, result_s: 0 });
+  await open(id, viewer({ sub: "fan" }));
+  await gift(id, "host1", 7);
+  await Promise.all([finish(id, next), sees(/Last battle: Bo wins with 7\sNo votes left/)]);
+  await shoot("last-battle");
+  await takeDown(next);
+});
+
+test("a viewer who was offline over the end is told the winner in the next battle", async () => {
+  const link = await breakableLink();
+  const [id, next] = [await cluster.create(["Ana", "Bo"], LIGHT), await cluster.create(["Cy", "Di"], LIGHT)];
+  await open(id);
+  link.cut();
+  await gift(id, "host1", 7);
+  await finish(id, next);
+  link.refusal = ENDED;
+  link.dark = false;
+  await sees("Last battle: Bo wins with 7");
+  await takeDown(next);
+});
+
+test("no vote button lies over the picture or moves, as a battle grows from two hosts to six", async () => {
+  for (const [width, height] of [
+    [390, 844],
+    [390, 664],
+    [320, 568],
+  ]) {
+    await page.setViewportSize({ width, height });
+    const id = await cluster.create(SIX.slice(0, 2), LIGHT);
+    await open(id);
+    await page.tap("#grid");
+    const first = await placeOf(0);
+    await shoot(`two-${height}`);
+    for (const seat of [2, 3, 4, 5]) await cluster.call("PUT", `battles/${id}/hosts/host${seat}`, { name: SIX[seat] });
+    await page.waitForSelector('#tiles [data-seat="5"]');
+    await page.waitForSelector('#votes [data-seat="5"]:enabled');
+    await shoot(`grown-${height}`);
+    assert.deepEqual(await placeOf(0), first);
+    const picture = await page.locator("#stage").boundingBox();
+    for (const seat of SIX.keys()) {
+      const { top, bottom } = await placeOf(seat);
+      assert.ok(top >= picture.y + picture.height && bottom <= height, `seat ${seat} at ${width}x${height}`);
+    }
+    const covered = await page.$$eval("#tiles button", (tiles) =>
+      tiles.filter((tile) => {
+        const { x, y, width, height } = tile.getBoundingClientRect();
+        return document.elementFromPoint(x + width / 2, y + height / 2) !== tile;
+      }),
+    );
+    assert.equal(covered.length, 0);
+    await takeDown(id);
+  }
+});
+
+test("a swipe along a vote button is no vote, even if it comes back, but a tap may slip a little", async () => {
+  const id = await cluster.create(["Ana", "Bo"], LIGHT);
+  await open(id);
+  await page.waitForSelector("#votes button:enabled");
+  const input = await page.context().newCDPSession(page);
+  const touch = (type, ...touchPoints) => input.send("Input.dispatchTouchEvent", { type, touchPoints });
+  async function move(seat, ...path) {
+    const { x, y } = await placeOf(seat);
+    await touch("touchStart", { x: x + 14, y: y + 22 });
+    for (const px of path) await touch("touchMove", { x: x + 14 + px, y: y + 22 });
+    await touch("touchEnd");
+  }
+  await move(0, 30, 60, 90);
+  await move(0, 40, 80, 40, 0);
+  await move(1, 18);
+  await sees("Counted for Bo.");
+  await finish(id);
+  assert.deepEqual(await pointsOf(id), [0, 1]);
+});
+
+test("a tile offers no view that its battle lacks", async () => {
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, focuses: ["grid", "seat1"] });
+  await open(id);
+  await page.tap("#grid");
+  await page.waitForSelector('#tiles [data-seat="0"][aria-label^="Make"]');
+  assert.deepEqual(await page.$$eval("#tiles button", (tiles) => tiles.map(({ disabled }) => disabled)), [true, false]);
+  await takeDown(id);
+});
+
+test("the clock and both teams' totals fit on a small phone, whatever the teams are called", async () => {
+  const teams = [0, 1].map((n) => ({ id: `team${n}`, name: `WWW Wolfeschlegelstein ${n}`, hosts: [`host${n}`] }));
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, teams });
+  await Promise.all([gift(id, "host0", 1_234_567), gift(id, "host1", 7_654_321)]);
+  await open(id);
+  await sees("7,654,321");
+  for (const [width, height] of [
+    [320, 568],
+    [667, 300],
+  ]) {
+    await page.setViewportSize({ width, height });
+    await shoot(`teams-${width}`);
+    const over = (status) => [status.scrollWidth - status.clientWidth, status.scrollHeight - status.clientHeight];
+    assert.deepEqual(await page.$eval("#status", over), [0, 0]);
+  }
+  await takeDown(id);
+});
+
+test("a spectator who signs in is offered no vote until the edge has confirmed it", async () => {
+  let held = [];
+  await page.routeWebSocket(/watch/, (socket) => {
+    const server = socket.connectToServer();
+    server.onMessage((message) =>
+      held && message[0] === TOKEN_ANSWER ? held.push(() => socket.send(message)) : socket.send(message),
+    );
+  });
+  const id = await cluster.create(["Ana", "Bo"], LIGHT);
+  await open(id, viewer({ role: "spectator" }));
+  await visit(id);
+  await until("the edge's answer", () => held.length > 0);
+  await page.waitForSelector("#votes button");
+  assert.equal(await page.locator("#votes button:disabled").count(), 2);
+  for (const send of held) send();
+  held = undefined;
+  await page.waitForSelector("#votes button:enabled");
+  await takeDown(id);
+});
+
+test("a viewer who goes to another page is not counted as unheard", async () => {
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, start: "manual", voting_s: 1 });
+  await open(id);
+  await page.goto("about:blank");
+  await cluster.call("POST", `battles/${id}/start`);
+  await until("the final", async () => (await read(id)).voters !== null);
+  const { voters, unheard_voters } = await read(id);
+  assert.deepEqual([voters, unheard_voters], [1, 0]);
 });
