@@ -35,7 +35,7 @@ test("the picture has the style, fills a phone, and has its tiles where taps loo
   }
   const { browser, page } = await openPhone();
   t.after(() => browser.close());
-  await page.setViewportSize({ width: 390, height: 720 });
+  await page.setViewportSize({ width: 390, height: 744 });
   await page.goto(`${cluster.edges[0]}/player/#battle=${battle}&token=${cluster.token({ role: "viewer", battle })}`);
   const sees = (...where) => page.waitForFunction(shows, where, { timeout: 10_000 });
   await sees(0.05, 0.125, [0, 255, 0]);
