@@ -45,7 +45,49 @@ TEST_F(Folder, ItsGenerationFollowsTheFileThatItIsGiven) {
   const uint64_t first = disk.generation();
   EXPECT_EQ(disk.generation(), first);
   show('b');
-  EXPECT_NE(disk.generation(), first);
+  const uint64_t second = disk.generation();
+  EXPECT_NE(second, first);
+
+  // An edit of the fleet file is no revert.
+  for (const std::filesystem::path& next : {std::filesystem::path(), file}) {
+    disk.read_generation_from(next);
+    EXPECT_EQ(disk.generation(), second);
+  }
+}
+
+TEST_F(Folder, SavesNothingOnceItIsReplacedOrEmptied) {
+  namespace fs = std::filesystem;
+  const std::map<std::string, std::function<void(const fs::path&)>> mishaps = {
+      {"swapped",
+       [](const fs::path& path) {
+         fs::rename(path, path.string() + ".old");
+         fs::create_directory(path);
+       }},
+      {"deleted",
+       [](const fs::path& path) {
+         fs::remove_all(path);
+         fs::create_directory(path);
+       }},
+      {"emptied", [](const fs::path& path) { fs::remove(path / "log"); }},
+  };
+  for (const auto& [name, mishap] : mishaps) {
+    for (const bool is_open : {false, true}) {
+      const fs::path path = root_ / (name + (is_open ? "-open" : ""));
+      FolderDisk disk(path);
+      const auto save = [&](const std::string& file) {
+        disk.append(file, std::array{Bytes("vote")});
+        disk.sync(file);
+      };
+      save("log");
+      if (is_open) disk.append("log", std::array{Bytes("mark")});
+      disk.check_in_place();
+      mishap(path);
+      EXPECT_THAT([&] { save("log"); }, ThrowsMessage<std::system_error>(HasSubstr("restart the node")))
+          << path;
+      EXPECT_THROW(save("next"), std::system_error) << path;
+      EXPECT_TRUE(fs::is_empty(path)) << path;
+    }
+  }
 }
 
 TEST_F(Folder, KeepsWhatIsAppendedTruncatedAndRenamed) {

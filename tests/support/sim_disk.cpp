@@ -38,6 +38,10 @@ void SimDisk::append(const std::string& name, std::span<const Bytes> pieces) {
   fail_if(append_error, name);
 }
 
+void SimDisk::rewrite(const std::string& name, size_t offset, const Bytes& bytes) {
+  existing(name).bytes.replace(offset, bytes.size(), bytes.view());
+}
+
 void SimDisk::sync(const std::string& name) {
   File& file = existing(name);
   if (sync_error != 0) std::fill(file.bytes.begin() + file.synced, file.bytes.end(), '\0');

@@ -13,6 +13,7 @@ class SimDisk : public Disk {
   std::vector<std::string> list() override;
   Bytes read(const std::string& name) override;
   void append(const std::string& name, std::span<const Bytes> pieces) override;
+  void rewrite(const std::string& name, size_t offset, const Bytes& bytes) override;
   void sync(const std::string& name) override;
   void truncate(const std::string& name, size_t size) override;
   void rename(const std::string& from, const std::string& to) override;

@@ -40,17 +40,24 @@ class FolderDisk::OpenFile {
     checked(::flock(descriptor_, LOCK_EX | LOCK_NB), "share with another running node the folder", path_);
   }
   void sync() const { checked(::fsync(descriptor_), "sync", path_); }
+  bool is_at_its_path() const {
+    struct stat opened {};
+    struct stat named {};
+    checked(::fstat(descriptor_, &opened), "inspect", path_);
+    const int result = ::stat(path_.c_str(), &named);
+    if (result != 0 && errno == ENOENT) return false;
+    checked(result, "inspect", path_);
+    return opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
+  }
   void give_to_owner_of(const OpenFile& folder) const {
     struct stat state {};
     checked(::fstat(folder.descriptor_, &state), "inspect", folder.path_);
     if (::geteuid() != state.st_uid)
       checked(::fchown(descriptor_, state.st_uid, state.st_gid), "give away", path_);
   }
+  void sync_data() const { checked(::fdatasync(descriptor_), "sync", path_); }
   // FUSE and network file systems may report a failure only at the close.
-  void sync_and_close() {
-    checked(::fdatasync(descriptor_), "sync", path_);
-    checked(::close(std::exchange(descriptor_, -1)), "close", path_);
-  }
+  void close() { checked(::close(std::exchange(descriptor_, -1)), "close", path_); }
 
   // Each further byte that a hypervisor serves is an exit from the VM. QEMU's ID is bytes 40 to 55.
   uint64_t hash_of_start() const {
@@ -77,6 +84,9 @@ class FolderDisk::OpenFile {
     return bytes;
   }
 
+  void seek(size_t offset) const {
+    checked(::lseek(descriptor_, static_cast<off_t>(offset), SEEK_SET), "seek in", path_);
+  }
   void write(std::span<iovec> rest) const {
     while (!rest.empty()) {
       size_t written =
@@ -103,10 +113,29 @@ FolderDisk::FolderDisk(fs::path path, Access access)
 FolderDisk::~FolderDisk() = default;
 
 void FolderDisk::read_generation_from(const fs::path& file) {
-  generation_ = std::make_unique<OpenFile>(file, O_RDONLY | O_NONBLOCK);
+  auto next = file.empty() ? nullptr : std::make_unique<OpenFile>(file, O_RDONLY | O_NONBLOCK);
+  const uint64_t start = next ? next->hash_of_start() : 0;
+  generation_offset_ = generation() - start;
+  generation_ = std::move(next);
 }
 
-uint64_t FolderDisk::generation() { return generation_ ? generation_->hash_of_start() : 0; }
+uint64_t FolderDisk::generation() {
+  return generation_offset_ + (generation_ ? generation_->hash_of_start() : 0);
+}
+
+void FolderDisk::check_in_place() {
+  check_in_place(*folder_);
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, writer] : writers_) check_in_place(*writer);
+}
+
+void FolderDisk::check_in_place(const OpenFile& file) {
+  if (!file.is_at_its_path()) displaced_ = true;
+  if (!displaced_) return;
+  throw std::system_error(
+      ESTALE, std::generic_category(),
+      path_.string() + " was replaced or emptied while the node ran, so restart the node");
+}
 
 std::vector<std::string> FolderDisk::list() {
   std::vector<std::string> names;
@@ -123,14 +152,24 @@ void FolderDisk::append(const std::string& name, std::span<const Bytes> pieces) 
   std::vector<iovec> vectors;
   vectors.reserve(pieces.size());
   for (const Bytes& piece : pieces) vectors.push_back({const_cast<char*>(piece.data()), piece.size()});
-  auto file = take_writer(name, O_CREAT);
+  auto file = take_writer(name, O_CREAT | O_APPEND);
   file->write(vectors);
-  const std::scoped_lock lock(mutex_);
-  writers_[name] = std::move(file);
+  keep_writer(name, std::move(file));
+}
+
+void FolderDisk::rewrite(const std::string& name, size_t offset, const Bytes& bytes) {
+  auto file = take_writer(name, 0);
+  file->seek(offset);
+  iovec all{const_cast<char*>(bytes.data()), bytes.size()};
+  file->write({&all, 1});
+  keep_writer(name, std::move(file));
 }
 
 void FolderDisk::sync(const std::string& name) {
-  take_writer(name, 0)->sync_and_close();
+  const auto file = take_writer(name, 0);
+  file->sync_data();
+  check_in_place(*file);
+  file->close();
   if (is_durable(name)) return;
   folder_->sync();
   const std::scoped_lock lock(mutex_);
@@ -144,6 +183,7 @@ void FolderDisk::truncate(const std::string& name, size_t size) {
 }
 
 void FolderDisk::rename(const std::string& from, const std::string& to) {
+  check_in_place(*folder_);
   forget(from);
   forget(to);
   fs::rename(path_ / from, path_ / to);
@@ -151,6 +191,7 @@ void FolderDisk::rename(const std::string& from, const std::string& to) {
 }
 
 void FolderDisk::remove(const std::string& name) {
+  check_in_place(*folder_);
   forget(name);
   if (fs::remove(path_ / name)) folder_->sync();
 }
@@ -160,9 +201,16 @@ std::unique_ptr<FolderDisk::OpenFile> FolderDisk::take_writer(const std::string&
   auto kept = writers_.extract(name);
   lock.unlock();
   if (kept) return std::move(kept.mapped());
-  auto file = std::make_unique<OpenFile>(path_ / name, O_WRONLY | O_APPEND | flags);
+  if (is_durable(name) && !fs::exists(path_ / name)) displaced_ = true;
+  check_in_place(*folder_);
+  auto file = std::make_unique<OpenFile>(path_ / name, O_WRONLY | flags);
   if (repairs_) file->give_to_owner_of(*folder_);
   return file;
+}
+
+void FolderDisk::keep_writer(const std::string& name, std::unique_ptr<OpenFile> file) {
+  const std::scoped_lock lock(mutex_);
+  writers_[name] = std::move(file);
 }
 
 bool FolderDisk::is_durable(const std::string& name) {

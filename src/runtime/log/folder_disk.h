@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <map>
 #include <mutex>
@@ -24,20 +25,27 @@ class FolderDisk : public Disk {
   std::vector<std::string> list() override;
   Bytes read(const std::string& name) override;
   void append(const std::string& name, std::span<const Bytes> pieces) override;
+  void rewrite(const std::string& name, size_t offset, const Bytes& bytes) override;
   void sync(const std::string& name) override;
   void truncate(const std::string& name, size_t size) override;
   void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   uint64_t generation() override;
 
-  // The generation is then the start of that file, which must change in place. Throws std::system_error.
+  // The generation then changes with the start of that file, which must change in place, or never if the path
+  // is empty. The call itself leaves it as it is. Throws std::system_error.
   void read_generation_from(const std::filesystem::path& file);
+  // Throws std::system_error if the folder, or a file that is being written, has left its path. From then on
+  // every change does too, since the next start would not find it.
+  void check_in_place();
 
  private:
   class OpenFile;
 
   // The descriptor that has written to the file since its last sync, or else a new one.
   std::unique_ptr<OpenFile> take_writer(const std::string& name, int flags);
+  void keep_writer(const std::string& name, std::unique_ptr<OpenFile> file);
+  void check_in_place(const OpenFile& file);
   bool is_durable(const std::string& name);
   void forget(const std::string& name);
 
@@ -45,6 +53,8 @@ class FolderDisk : public Disk {
   bool repairs_;
   std::unique_ptr<OpenFile> folder_;
   std::unique_ptr<OpenFile> generation_;
+  uint64_t generation_offset_ = 0;
+  std::atomic<bool> displaced_ = false;
   // Syncing these files again needs no sync of the folder.
   std::set<std::string> durable_names_;
   // A failed write-back is reported only to a descriptor that was open, so each stays open until its sync.

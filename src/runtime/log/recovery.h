@@ -32,6 +32,12 @@ struct StoredLog {
   bool damaged() const { return reached > entries.last(); }
 };
 
+// A file from its last mark on, which may never have been synced.
+struct FileTail {
+  size_t offset = 0;
+  Bytes bytes;
+};
+
 struct Stored {
   // Its epoch is 0 if the disk is empty, and its cell is 0 if no file's head can be read.
   FileHead head;
@@ -39,8 +45,8 @@ struct Stored {
   Format format = 0;
   std::vector<StoredLog> logs;
   std::vector<WalFile> files;
-  // The bytes of the last of them, whose end may never have been synced.
-  Bytes last_file;
+  // Of the last of them.
+  std::optional<FileTail> tail;
   // The files in which something that was saved cannot be read, and those that end in a torn write.
   std::set<std::string> damaged;
   std::set<std::string> torn;

@@ -15,16 +15,19 @@ struct Wal::Batch {
   size_t synced = 0;
   MarkHead mark;
   size_t mark_bytes = 0;
-  // The last file of the process before. What was read of it may exist only in the page cache, and a sync
-  // that once failed there will now succeed without saving it, so it is written again.
+  // The last file of the process before. The end that was read of it may exist only in the page cache, and a
+  // sync that once failed there will now succeed without saving it, so it is written again.
   std::string inherited_file;
-  Bytes inherited;
+  std::optional<FileTail> inherited;
   bool failed = false;
   bool renews_ends = false;
 
   void write(Disk& disk) {
-    if (!inherited.empty()) replace_file(disk, inherited_file, {inherited});
-    inherited = {};
+    if (inherited) {
+      disk.rewrite(inherited_file, inherited->offset, inherited->bytes);
+      disk.sync(inherited_file);
+      inherited.reset();
+    }
     if (failed) {
       // After a failed sync the file may hold anything, so syncing again would prove nothing.
       disk.append(file, {});
@@ -54,7 +57,7 @@ Wal::Wal(Node& node, Disk& disk, const Stored& stored, std::function<void()> cha
       head_(stored.head),
       saved_format_(stored.format),
       files_(stored.files),
-      inherited_(stored.last_file) {
+      inherited_(stored.tail) {
   for (const StoredLog& log : stored.logs) {
     ballots_.push_back(log.ballot);
     covered_.push_back(log.entries.base());
@@ -87,7 +90,7 @@ void Wal::flush() {
   const bool first = next_ticket_ == kFirstTicket || head_.version != node_.format();
   if (batch_ || head_.epoch == 0 || (waiting_.empty() && !first && quick())) return;
   batch_ = std::make_shared<Batch>();
-  if (!inherited_.empty()) {
+  if (inherited_) {
     batch_->inherited_file = wal_name(files_.back().number);
     batch_->inherited = std::exchange(inherited_, {});
   }

@@ -67,7 +67,7 @@ class Wal {
   std::vector<WalFile> files_;
   // The mark at the end of the newest file, which no sync has covered yet.
   size_t mark_bytes_ = 0;
-  Bytes inherited_;
+  std::optional<FileTail> inherited_;
   // Files from this number on are still in use, whatever their entries.
   uint64_t newest_saved_file_ = 0;
   bool removing_ = false;

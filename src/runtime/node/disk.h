@@ -29,6 +29,8 @@ class Disk {
   virtual Bytes read(const std::string& name) = 0;
   // Creates the file if need be. A crash may lose or tear whatever was appended since the last sync.
   virtual void append(const std::string& name, std::span<const Bytes> pieces) = 0;
+  // Writes again what has been read there, which takes no more room. The file's next call must be a sync.
+  virtual void rewrite(const std::string& name, size_t offset, const Bytes& bytes) = 0;
   // Makes the file and its name durable.
   virtual void sync(const std::string& name) = 0;
   // These three are durable on return. A rename replaces its target atomically.
