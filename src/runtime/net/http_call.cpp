@@ -36,7 +36,8 @@ class Transfers {
   void turn() {
     using Clock = net::HttpTransfer::Clock;
     Clock::time_point until = Clock::now() + 1min;
-    for (const auto& [handle, open] : open_) until = std::min(until, open.transfer->deadline());
+    for (const auto& [handle, open] : open_)
+      until = std::min(until, open.transfer->take_moved_on() ? Clock::now() : open.transfer->deadline());
     const auto wait = std::max(std::chrono::ceil<std::chrono::milliseconds>(until - Clock::now()), 0ms);
     curl_multi_poll(multi_.get(), nullptr, 0, static_cast<int>(wait.count()), nullptr);
 

@@ -74,6 +74,7 @@ CURLcode HttpTransfer::trust(CURL* /*handle*/, SSL_CTX* context, HttpTransfer* s
 curl_socket_t HttpTransfer::open_socket(HttpTransfer* self, curlsocktype /*purpose*/,
                                         curl_sockaddr* address) {
   self->deadline_ = std::min(self->deadline_, Clock::now() + self->call_.limit);
+  self->moved_on_ = true;
   const std::string host = numeric_host(*address);
   if ((self->choice_ == Choice::answering && host != self->known_.answering) ||
       (self->choice_ == Choice::not_silent && self->known_.silent.contains(host))) {

@@ -27,6 +27,9 @@ class HttpTransfer {
   CURL* handle() const { return handle_.get(); }
   // The end of time while the name is being looked up.
   Clock::time_point deadline() const { return deadline_; }
+  // Whether libcurl has come to another address since the last call. If that one failed at once, libcurl 7.88
+  // sets no timer to try the next, so it must be run again without a wait.
+  bool take_moved_on() { return std::exchange(moved_on_, false); }
   // Takes libcurl's outcome. Empty if the handle must run again, to try addresses that it has passed over.
   std::optional<Result<HttpAnswer>> finish(CURLcode code);
 
@@ -47,6 +50,7 @@ class HttpTransfer {
   KnownAddresses& known_;
   Choice choice_ = Choice::answering;
   bool passed_over_ = false;
+  bool moved_on_ = false;
   std::vector<std::string> dialled_;
   Clock::time_point deadline_ = Clock::time_point::max();
   HttpAnswer answer_;
