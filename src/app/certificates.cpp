@@ -17,19 +17,42 @@ int64_t seconds_of(const ASN1_TIME* time) {
   return timegm(&parts);
 }
 
-std::vector<Expiry> expiries_in(const std::filesystem::path& path) {
-  std::vector<Expiry> all;
+using Parsed = std::unique_ptr<X509, decltype(&X509_free)>;
+
+std::vector<Parsed> certificates_in(const std::filesystem::path& path) {
+  std::vector<Parsed> all;
   const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_file(path.c_str(), "r"), BIO_free);
   std::string no_prompt;
   while (X509* certificate =
-             file ? PEM_read_bio_X509_AUX(file.get(), nullptr, nullptr, no_prompt.data()) : nullptr) {
-    all.push_back(
-        {path, seconds_of(X509_get0_notBefore(certificate)), seconds_of(X509_get0_notAfter(certificate))});
-    X509_free(certificate);
-  }
+             file ? PEM_read_bio_X509_AUX(file.get(), nullptr, nullptr, no_prompt.data()) : nullptr)
+    all.emplace_back(certificate, X509_free);
   // The end of the file counts as an error.
   ERR_clear_error();
   return all;
+}
+
+Expiry expiry_of(const Parsed& certificate, const std::filesystem::path& path) {
+  return {path, seconds_of(X509_get0_notBefore(certificate.get())),
+          seconds_of(X509_get0_notAfter(certificate.get()))};
+}
+
+bool vouches_for(const Parsed& authority, const Parsed& certificate) {
+  const bool vouches = X509_cmp(authority.get(), certificate.get()) == 0 ||
+                       X509_verify(certificate.get(), X509_get0_pubkey(authority.get())) == 1;
+  ERR_clear_error();
+  return vouches;
+}
+
+// Other authorities may be listed beside it, and so may its own renewal.
+std::optional<Expiry> expiry_of_own_authority(const TlsFiles& files, WallMs now) {
+  const std::vector<Parsed> chain = certificates_in(files.cert);
+  std::optional<Expiry> best;
+  for (const Parsed& authority : certificates_in(files.ca)) {
+    if (std::ranges::none_of(chain, [&](const Parsed& own) { return vouches_for(authority, own); })) continue;
+    const Expiry expiry = expiry_of(authority, files.ca);
+    if (!best || expiry.reach(now) > best->reach(now)) best = expiry;
+  }
+  return best;
 }
 
 }  // namespace
@@ -49,18 +72,16 @@ std::string Expiry::notice(WallMs now) const {
 
 std::optional<Expiry> first_expiry(const FleetFile& file, Role role, WallMs now) {
   std::vector<Expiry> all;
-  if (file.client_tls && (role == Role::edge || role == Role::ingest))
-    all = expiries_in(file.client_tls->cert);
+  const auto add_all = [&](const std::filesystem::path& path) {
+    for (const Parsed& certificate : certificates_in(path)) all.push_back(expiry_of(certificate, path));
+  };
+  if (file.client_tls && (role == Role::edge || role == Role::ingest)) add_all(file.client_tls->cert);
   if (file.link_tls) {
-    std::ranges::copy(expiries_in(file.link_tls->cert), std::back_inserter(all));
-    // An old authority may be listed beside its successor.
-    std::vector<Expiry> authorities = expiries_in(file.link_tls->ca);
-    std::erase_if(authorities,
-                  [now](const Expiry& each) { return std::cmp_greater(each.from_s, now / 1000); });
-    if (!authorities.empty()) all.push_back(std::ranges::max(authorities, {}, &Expiry::until_s));
+    add_all(file.link_tls->cert);
+    if (const auto authority = expiry_of_own_authority(*file.link_tls, now)) all.push_back(*authority);
   }
-  const auto urgency = [now](const Expiry& each) { return std::pair(each.valid(now), each.until_s); };
-  return all.empty() ? std::nullopt : std::optional(std::ranges::min(all, {}, urgency));
+  if (all.empty()) return std::nullopt;
+  return std::ranges::min(all, {}, [now](const Expiry& each) { return each.reach(now); });
 }
 
 }  // namespace duelcast

@@ -10,6 +10,8 @@ namespace duelcast {
 // When a certificate runs out.
 struct Expiry {
   bool valid(WallMs now) const;
+  // Lower for one that is in trouble sooner.
+  auto reach(WallMs now) const { return std::pair(valid(now), until_s); }
   // Empty from its start until its last 14 days, or the last quarter of a shorter life.
   std::string notice(WallMs now) const;
 

@@ -323,9 +323,9 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
     });
     if (best == machines.end()) throw Refusal(Code::malformed, "the fleet has no machines");
     if (by_address[best->address].cells.contains(node.member.cell)) {
-      throw Refusal(
-          Code::malformed,
-          fmt::format("too few machines: each member of cell {} needs one of its own", node.member.cell));
+      throw Refusal(Code::malformed, fmt::format("too few machines: each member of cell {} needs one of its "
+                                                 "own, so name more or give a smaller --cell-size",
+                                                 node.member.cell));
     }
     node.machine = best->name;
     node.address = best->address;

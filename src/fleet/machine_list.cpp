@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <boost/asio/io_context.hpp>
@@ -21,6 +22,14 @@ std::pair<bool, bool> kind_of(const ip::address& address) { return {address.is_l
 ip::address look_up(const std::string& host, const FleetFile& file) {
   boost::asio::io_context io;
   boost::system::error_code error;
+  ip::make_address(host, error);
+  // The resolver would take 192.168.1.010 for octal, and 8 for 0.0.0.8.
+  if (in_addr lenient{}; error && inet_aton(host.c_str(), &lenient) != 0) {
+    throw Refusal(
+        Code::malformed,
+        fmt::format("machine \"{}\" is no host name, and no address like 192.168.1.10, without leading zeros",
+                    host));
+  }
   const auto found = ip::tcp::resolver(io).resolve(host, "0", {}, error);
   if (error)
     throw Refusal(Code::malformed, fmt::format("cannot find machine \"{}\": {}", host, error.message()));

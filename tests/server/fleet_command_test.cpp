@@ -1,4 +1,4 @@
-// `duelcast fleet` only writes a file, so these machines' addresses are never dialled.
+// No node runs here. An edit that removes a cell or moves a member dials the machines, so it needs loopback.
 #include <gmock/gmock.h>
 
 #include <future>
@@ -387,6 +387,9 @@ TEST_F(FleetCommand, WhatWouldGiveABrokenFleetLeavesTheFileAlone) {
   write(machines(1, 5));
   expect_refusal("--proxy https://user:password@live.example", "no user or password");
   expect_refusal("--replace m3 =127.9.0.9", "has no name");
+  for (const std::string misread : {"m6=127.9.0.010", "127.9.0.6,8"})
+    expect_refusal("--edges 9 --machines " + misread, "no address like");
+  expect_refusal("--machines m6=127.9.0.6,m7=127.9.0.7,m8=127.9.0.8 --tally-cells 9", "--cell-size");
   expect_refusal("--machines m6=127.9.0.6,m6=127.9.0.7 --edges 9", "cannot be at both");
   expect_refusal("--replace m3 m9=192.0.2.9", "could not reach each other");
   expect_refusal("--replace m3 m9=::1", "could not reach each other");

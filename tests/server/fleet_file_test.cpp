@@ -1,6 +1,7 @@
 #include "fleet/fleet_file.h"
 
 #include <absl/strings/str_replace.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "base/files.h"
@@ -67,6 +68,15 @@ TEST_F(FleetFileTest, NodesListenOnLoopbackUnlessToldOtherwise) {
   EXPECT_EQ(file.node("tally0").admin_url(), "http://127.0.0.1:7002");
   EXPECT_THAT(file.edge_urls(), testing::ElementsAre("http://127.0.0.1:7005"));
   EXPECT_EQ(file.fleet()->find_cell(1)->members.size(), 1);
+}
+
+TEST_F(FleetFileTest, AKeyThatIsPastedInPlaceOfItsPathIsNotQuoted) {
+  const std::string key = "MC4CAQAwBQYDK2VwBCIEI" + std::string(40, 'x') + "/+A";
+  for (const std::string& pasted : {key, key + "\\n", "-----BEGIN PRIVATE KEY----- " + key}) {
+    EXPECT_THAT(
+        complaint_about(fmt::format("{}[client_tls]\ncert = \"edge.crt\"\nkey = \"{}\"\n", kSmall, pasted)),
+        AllOf(HasSubstr("must be a file's path"), Not(HasSubstr("xxxx"))));
+  }
 }
 
 TEST_F(FleetFileTest, AFileSavedOnWindowsReadsTheSame) {
