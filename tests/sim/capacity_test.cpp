@@ -391,6 +391,19 @@ TEST_P(AStoppingNode, ServesUntilItGivesUpIfAllOthersStopToo) {
 
 INSTANTIATE_TEST_SUITE_P(, AStoppingNode, testing::Values(Role::mixer, Role::relay));
 
+TEST(AStoppingEdge, ThatGetsNoSegmentsStillSaysGoodbye) {
+  Cluster cluster({.edges = 1, .relays = 1, .mixers = 1, .stage_cells = 1, .tally_cells = 1});
+  const BattleId battle = cluster.create();
+  for (size_t i = 0; i < 20; ++i) cluster.join(battle);
+  const NodeId edge = node_id("edge0");
+  for (const Role role : {Role::relay, Role::mixer, Role::stage}) {
+    for (const NodeId id : cluster.with_role(role)) cluster.crash(id, Crash::kill);
+  }
+  cluster.drain(edge);
+  cluster.run_for(3s);
+  EXPECT_TRUE(std::ranges::all_of(cluster.sim().node(edge).parts(), &Part::drained));
+}
+
 class ASlowMember : public Capacity, public testing::WithParamInterface<Role> {
  protected:
   void SetUp() override {

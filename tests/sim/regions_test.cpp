@@ -5,6 +5,7 @@
 #include "contracts/messages/delivery.h"
 #include "contracts/placement/homes.h"
 #include "sim/cluster.h"
+#include "support/fleet_draft.h"
 
 namespace duelcast::test {
 namespace {
@@ -382,6 +383,32 @@ TEST_P(Regions, ADeadOnesViewersMoveAndItsBattlesReturnWithTheirVotes) {
   EXPECT_THAT(cluster.end(own).value(), testing::ElementsAre(2, 2, 0, 0));
   EXPECT_THAT(cluster.end(foreign).value(), testing::ElementsAre(1, 1, 0, 0));
   expect_every_promise();
+}
+
+TEST_P(Regions, ADrainedRegionSendsItsViewersAbroadWithoutAGap) {
+  const BattleId battle = create();
+  const std::vector<SimViewer*> viewers = audience(battle, kAbroad, 2);
+  std::vector<std::string> drained;
+  for (const NodeId edge : homes().regions()[kAbroad].with_role(Role::edge))
+    drained.push_back(cluster.member(edge).url);
+  for (SimViewer* viewer : viewers) viewer->use_edges(drained);
+  const NodeId gate = edge_of(battle, kAbroad, 0);
+  cluster.run_for(2s);
+
+  cluster.sim().change_fleet(edited(cluster.sim().fleet(), [&](Draft& draft) {
+    for (Member& member : draft.members) member.draining = homes().region_of(member.id()) == kAbroad;
+  }));
+  EXPECT_LE(longest_gap(viewers, 5s) / 1ms, 2000);
+  for (SimViewer* viewer : viewers) EXPECT_TRUE(cluster.vote(*viewer, 1).saved());
+
+  for (const bool for_host : {false, true})
+    EXPECT_THAT(drained,
+                testing::Not(testing::Contains(cluster.edge(gate)->edge.find_edges(battle, for_host).at(0))));
+  SimViewer& latecomer = cluster.add_viewer(std::stoul(cluster.member(gate).name.substr(4)));
+  latecomer.use_edges(drained);
+  latecomer.join(battle, {});
+  cluster.await(
+      "the latecomer's picture", [&] { return !latecomer.segments.empty(); }, 3s);
 }
 
 TEST_P(Regions, ABattleAndItsLanesAreWhereThePlatformSaysOrNearItsCall) {

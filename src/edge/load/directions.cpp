@@ -44,6 +44,31 @@ std::vector<NodeId> Directions::edges_here(const BattleId& battle, size_t count)
   return homes.ranked_in(homes.region_of(node_.id()), battle, Role::edge, count);
 }
 
+// The nearest region comes first, and then the others take turns, since any may be down as a whole.
+std::vector<NodeId> Directions::edges_abroad(const BattleId& battle, Viewers viewers) const {
+  const Homes& homes = node_.fleet().homes();
+  std::multimap<std::pair<bool, size_t>, NodeId> ordered;
+  for (const RegionNumber region : regions_by_distance(node_)) {
+    if (region == homes.region_of(node_.id())) continue;
+    const std::vector<NodeId> wide = homes.ranked_in(region, battle, Role::edge, width_for(viewers));
+    const MachineNumber start = homes.machine_of(wide[node_.world().random() % wide.size()]);
+    size_t turn = 0;
+    for (const NodeId edge : homes.apart(start, Role::edge, key_for(battle, viewers), kChoices)) {
+      if (!node_.fleet().find(edge)->draining) ordered.emplace(std::pair(!node_.healthy(edge), turn++), edge);
+    }
+  }
+  const auto edges = std::views::values(ordered);
+  return {edges.begin(), edges.end()};
+}
+
+std::vector<std::string> Directions::served(const std::vector<NodeId>& choices, const BattleId& battle,
+                                            Viewers viewers) const {
+  if (!choices.empty() && !node_.fleet().find(choices.front())->draining) return urls_of(choices);
+  std::vector<NodeId> edges = edges_abroad(battle, viewers);
+  edges.insert(edges.end(), choices.begin(), choices.end());
+  return urls_of(edges);
+}
+
 size_t Directions::width_for(Viewers viewers) const {
   return edges_for_audience(viewers.everywhere, viewers.bits_per_s, node_.settings());
 }
@@ -70,7 +95,7 @@ std::vector<std::string> Directions::for_viewer(const BattleId& battle, Viewers 
   std::vector<NodeId> choices = starting_at(edge, key);
   choices.resize(std::min(choices.size(), kChoices));
   scatter_fallbacks(choices, wide);
-  return urls_of(filled_up(std::move(choices), key));
+  return served(filled_up(std::move(choices), key), battle, viewers);
 }
 
 // A machine's share of a finale would flood its few neighbours. A battle that reaches beyond them is on its
@@ -91,7 +116,7 @@ void Directions::scatter_fallbacks(std::vector<NodeId>& choices, std::span<const
 
 std::vector<std::string> Directions::for_host(const BattleId& battle) const {
   const NodeId home = edges_here(battle, 1).front();
-  return urls_of(filled_up(starting_at(home, battle.nonce), battle.nonce));
+  return served(filled_up(starting_at(home, battle.nonce), battle.nonce), battle, {});
 }
 
 std::vector<std::string> Directions::spares(const BattleId& battle, std::span<const std::string> named,
@@ -129,7 +154,7 @@ std::vector<std::string> Directions::spares_in(RegionNumber region,
 }
 
 std::vector<std::string> Directions::away_from_here(const BattleId& battle, Viewers viewers) const {
-  return urls_of(fallbacks(node_.id(), key_for(battle, viewers)));
+  return served(fallbacks(node_.id(), key_for(battle, viewers)), battle, viewers);
 }
 
 // A battle that fits on one edge gets the same draw each time, and so stays together.

@@ -11,7 +11,7 @@ std::vector<RegionNumber> regions_by_distance(Node& node);
 
 // Tells clients which edges to connect to. A small battle stays on one edge of its home, which keeps its
 // renditions few, and a large one widens with its audience, machine by machine. A client stays in the region
-// of the edge that it asks, where the battle's gate stands for its home.
+// of the edge that it asks, where the battle's gate stands for its home, unless no edge serves there.
 //
 // The answer is only a hint, so a rough count of the audience does no harm. Edges that are known to be
 // crowded or out of reach are passed over, or come last if there are few others.
@@ -45,6 +45,10 @@ class Directions {
 
  private:
   std::vector<NodeId> edges_here(const BattleId& battle, size_t count) const;
+  std::vector<NodeId> edges_abroad(const BattleId& battle, Viewers viewers) const;
+  // Those choices, behind edges abroad if the first of them takes nobody.
+  std::vector<std::string> served(const std::vector<NodeId>& choices, const BattleId& battle,
+                                  Viewers viewers) const;
   std::vector<std::string> spares_in(RegionNumber region, std::span<const std::string> named) const;
   size_t width_for(Viewers viewers) const;
   double crowded_above() const;

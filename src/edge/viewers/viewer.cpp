@@ -410,12 +410,15 @@ void Viewer::step() {
   // Just after a segment or a Hold, the viewer has the most time to resume. The move could outlast an open
   // tap.
   const bool awaits_tap = run_ && run_->has_tap() && now - deadline::kTapAtEdge < leave_at_;
-  if (now >= leave_at_ && (!run_ || outlet_.last_beat() == now) && !awaits_tap)
+  if (now >= leave_at_ && (!run_ || outlet_.last_beat() == now || is_silenced(now)) && !awaits_tap)
     return close(leave_for_, "go on at another edge");
   if (leave_at_ > now) wake = std::min(wake, leave_at_);
   if (!run_ && now >= alive_until) return close(Code::timeout, "the connection was idle");
   wake_.set(outlet_.beat().wake_at(std::min(wake, alive_until)));
 }
+
+// The run gets neither segments nor Holds.
+bool Viewer::is_silenced(Time now) const { return !audience_.supplied() || run_->stranded(now); }
 
 // Says Hold when a run has been silent for too long. Returns when to look again.
 Time Viewer::keep_alive(Time now) {
@@ -425,7 +428,7 @@ Time Viewer::keep_alive(Time now) {
   if (outlet_.last_beat() < run_->joined_at() && run_->joined_at() < outlet_.doubted_at())
     due = std::min(due, outlet_.doubted_at() - deadline::kLeastSlack);
   if (now < due) return due;
-  if (!audience_.supplied() || run_->stranded(now)) {
+  if (is_silenced(now)) {
     // A viewer who brought a tap here has found no better edge, and may go before the tap is due.
     if (!run_->started()) run_->answer_tap(Code::timeout);
     return now + deadline::kHoldAfter / 2;

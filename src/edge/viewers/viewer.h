@@ -77,6 +77,7 @@ class Viewer : public Session, private Prefetching {
   bool may_tap();
   void step();
   void prefetch_parts(Reach reach) const override;
+  bool is_silenced(Time now) const;
   Time keep_alive(Time now);
 
   Audience& audience_;
