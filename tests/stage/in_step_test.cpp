@@ -3,6 +3,7 @@
 
 #include "contracts/protocol/stepping.h"
 #include "stage/rig.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -45,6 +46,22 @@ class InStep : public StageTest {
     const auto place = std::ranges::find(host.sent, newest(id).tiles[0].chunk) - host.sent.begin();
     return cuts(id).back().when - host.sent_at.at(place);
   }
+  void expect_no_more_holds(const Delay& uplink, uint32_t pairs) {
+    std::vector<BattleId> ids;
+    BattleSpec spec = small_spec();
+    spec.media.segment_ms = 250;
+    for (uint32_t seed = 0; seed < pairs; ++seed) {
+      ids.push_back(create(spec));
+      film(ids.back(), uplink, seed);
+    }
+    sim.run_for(60s);
+    std::array<int64_t, 2> held{};
+    for (const BattleId& id : ids) {
+      for (const Seat seat : {0, 1}) held[seat] += std::ranges::count(states(id, seat), 'H');
+    }
+    EXPECT_LE(held[0], held[1]);
+    for (Camera& camera : cameras) camera.host.closed = true;
+  }
 
   std::deque<Camera> cameras;
 };
@@ -70,24 +87,18 @@ TEST_F(InStep, AHostWithJitterIsHeldNoMoreOften) {
       // A lost packet is sent again in every third chunk, or in one of thirty.
       [](auto& random) { return random() % 20 * 1ms + (random() % 3 == 0 ? 100ms : 0ms); },
       [](auto& random) { return random() % 20 * 1ms + (random() % 30 == 0 ? 100ms : 0ms); },
-      [](auto& random) { return random() % 20 * 1ms + (random() % 30 == 0 ? 220ms : 0ms); },
   };
   for (const Delay& uplink : uplinks) {
-    std::vector<BattleId> ids;
-    BattleSpec spec = small_spec();
-    spec.media.segment_ms = 250;
-    for (uint32_t seed = 0; seed < 20; ++seed) {
-      ids.push_back(create(spec));
-      film(ids.back(), uplink, seed);
-    }
-    sim.run_for(60s);
-    std::array<int64_t, 2> held{};
-    for (const BattleId& id : ids) {
-      for (const Seat seat : {0, 1}) held[seat] += std::ranges::count(states(id, seat), 'H');
-    }
-    EXPECT_LE(held[0], held[1]) << &uplink - uplinks.data();
-    for (Camera& camera : cameras) camera.host.closed = true;
+    SCOPED_TRACE(&uplink - uplinks.data());
+    expect_no_more_holds(uplink, 20);
   }
+}
+
+// The advice gives up room before the first such delay has shown that it is needed. Among 20 pairs, luck
+// decides which host is held more.
+TEST_F(InStep, AHostWithRareLongDelaysIsHeldNoMoreOften) {
+  const Delay uplink = [](auto& random) { return random() % 20 * 1ms + (random() % 30 == 0 ? 220ms : 0ms); };
+  EXPECT_KNOWN_BUG(expect_no_more_holds(uplink, 160), "held[0]");
 }
 
 }  // namespace
