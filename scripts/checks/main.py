@@ -30,7 +30,14 @@ class Choice:
         if unknown := self.steps - {"build", *STEPS}:
             sys.exit(f'There is no step "{min(unknown)}". The steps are: {", ".join(STEPS)}.')
         # A build is made for a step that needs it.
-        for build, step in ("plain", "plain"), ("sanitized", "sanitized"), ("program", "bugs"), ("ahead", "upgrade"):
+        needs = {
+            "plain": "plain",
+            "sanitized": "sanitized",
+            "program": "bugs",
+            "ahead": "upgrade",
+            "released": "upgrade",
+        }
+        for build, step in needs.items():
             if self.has(f"build:{build}"):
                 self.steps.add(step)
 

@@ -12,7 +12,7 @@ from job import Job, Kind
 STEPS = ("plain", "clients", "sanitized", "long", "bugs", "upgrade", "simulated", "spec", "lint")
 SANITIZED_STEPS = {"sanitized", "long", "simulated"}
 # Builds share the compilers by this, so that they end together.
-BUILD_WORK = {"sanitized": 12, "plain": 6, "program": 3, "ahead": 2.5}
+BUILD_WORK = {"sanitized": 12, "plain": 6, "program": 3, "ahead": 2.5, "released": 3}
 # Huge pages for their memory: see journal/build-time.md.
 FASTER_COMPILERS = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 # A test with any other property is left to CTest, which takes longer to start than most tests run.
@@ -32,8 +32,10 @@ def first_jobs(steps: set[str], compilers: int):
     if steps & SANITIZED_STEPS:
         command = ["scripts/checks/build", "build-asan", "-DDUELCAST_SANITIZE=ON"]
         builds.append(("sanitized", command, partial(cpp_tests, "build-asan")))
-    if "upgrade" in steps:
+    if steps & {"bugs", "upgrade"}:
         builds.append(("ahead", ["tests/formats/build-ahead.py"], tuple))
+    if "upgrade" in steps:
+        builds.append(("released", ["tests/formats/build-released"], tuple))
     for name, command, then in builds:
         share = BUILD_WORK[name] / sum(BUILD_WORK[build[0]] for build in builds)
         settings = {"JOBS": str(math.ceil(share * compilers)), **FASTER_COMPILERS}
@@ -71,6 +73,8 @@ def program_tests():
         yield Job(f"bugs:{case}", Kind.TIMED, ["tests/bugs/run", case], seconds=60, cores=2)
     audit = "node --import tsx tests/auditor/main.ts --faults upgrade --seed 1 --seconds 16 --viewers 30"
     yield Job("upgrade:audit", Kind.TIMED, audit.split(), seconds=100, cores=3)
+    released = {"DUELCAST": "build-released/build/duelcast", "DUELCAST_AHEAD": "build/duelcast"}
+    yield Job("upgrade:from-released", Kind.TIMED, audit.split(), seconds=100, cores=3, environment=released)
 
 
 def cpp_tests(build: str):

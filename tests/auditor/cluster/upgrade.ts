@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { cp, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { ahead, binary } from "../binary.ts";
+import { ahead, binary, madeUp } from "../binary.ts";
 import { type Session, until } from "../clients/session.ts";
 import { now } from "../record.ts";
 import type { Fleet } from "./fleet.ts";
@@ -12,6 +12,7 @@ import type { Machine } from "./machine.ts";
 import { run } from "./network.ts";
 
 const PACKAGES = { "./duelcast_OLD_amd64.deb": binary, "./duelcast_NEW_amd64.deb": ahead };
+const NEW_FIELD = ahead === madeUp ? 7 : 0;
 const REFUSAL = /^1 .*the upgrade to a later release has been finalized/s;
 
 function readManual() {
@@ -187,7 +188,11 @@ export class Upgrade {
       seen.add(formatsAhead);
       session.record.add("probe", {
         what: `the codec version, the new field and the gifts' points of ${id}`,
-        expected: String([this.#codecVersion + formatsAhead, 7 * formatsAhead, sumOf(battle.hosts, "gift_points")]),
+        expected: String([
+          this.#codecVersion + formatsAhead,
+          NEW_FIELD * formatsAhead,
+          sumOf(battle.hosts, "gift_points"),
+        ]),
         got: String([battle.media.codec_version, battle.ahead ?? 0, sumOf(gifts, "points")]),
       });
     }
