@@ -41,6 +41,12 @@ boost::json::object report_of(const NodeEntry& node, const Result<HttpAnswer>& a
           {"error", answer ? fmt::format("it answered {}", answer->status) : answer.error().message}};
 }
 
+// Empty for a node that gave no answer, or is in no cell.
+std::optional<Epoch> epoch_in(const boost::json::value& report) {
+  const boost::json::value* epoch = report.as_object().if_contains("epoch");
+  return epoch != nullptr ? std::optional(epoch->to_number<Epoch>()) : std::nullopt;
+}
+
 std::string proof_of(std::string_view secret, const std::string& order) {
   return "Proof " + absl::BytesToHexString(hmac_sha256(secret, order));
 }
@@ -99,6 +105,12 @@ boost::json::array ask_statuses(const FleetFile& file, const std::string& query)
   return reports;
 }
 
+// A release that knows other settings has another digest of the same file.
+bool has_another_file(const boost::json::value& report, const std::string& digest) {
+  const boost::json::value* theirs = report.as_object().if_contains("fleet_file_digest");
+  return theirs != nullptr && report.at("version") == DUELCAST_VERSION && theirs->as_string() != digest;
+}
+
 void repeat_until_done(Duration limit, const std::function<std::string()>& attempt) {
   const auto deadline = std::chrono::steady_clock::now() + limit;
   for (std::string trouble = attempt(); !trouble.empty(); trouble = attempt()) {
@@ -111,6 +123,9 @@ std::map<CellNumber, Epoch> found_cells(const FleetFile& file, std::vector<CellN
                                         const std::function<void()>& check) {
   std::map<CellNumber, Epoch> epochs;
   std::set<CellNumber> were_empty;
+  const auto has_data = [](const boost::json::value& report) { return epoch_in(report).value_or(0) != 0; };
+  const bool may_be_new =
+      cells.size() == file.cells.size() && std::ranges::none_of(ask_statuses(file), has_data);
   repeat_until_done(limit, [&] {
     check();
     std::vector<std::string> founders;
@@ -121,7 +136,7 @@ std::map<CellNumber, Epoch> found_cells(const FleetFile& file, std::vector<CellN
     calls.reserve(cells.size());
     for (size_t i = 0; i < cells.size(); ++i) {
       boost::json::object report = report_of(file.node(founders[i]), statuses[i]);
-      if (report["epoch"] == 0) were_empty.insert(cells[i]);
+      if (epoch_in(report) == 0) were_empty.insert(cells[i]);
       const boost::json::string* challenge = report["challenge"].if_string();
       const std::string proof = founding_proof(file.secrets.node, challenge != nullptr ? *challenge : "");
       calls.push_back({file.node(founders[i]).admin_url() + "/found", "", {{"Authorization", proof}}, 3s});
@@ -139,7 +154,7 @@ std::map<CellNumber, Epoch> found_cells(const FleetFile& file, std::vector<CellN
     std::erase_if(cells, [&](CellNumber cell) { return epochs.contains(cell); });
     return trouble;
   });
-  if (were_empty.size() == file.cells.size()) {
+  if (may_be_new && were_empty.size() == file.cells.size()) {
     if (const UpgradeView view(file, ask_statuses(file)); view.objection().empty())
       raise_format(file, view.newest_format(), limit);
   }

@@ -15,6 +15,8 @@ std::vector<Result<HttpAnswer>> ask_nodes(const FleetFile& file, const std::vect
                                           const std::string& target, Duration limit = 2s);
 // Each node's /status, in the file's order. Of one that gave none, only its name, its role and an "error".
 boost::json::array ask_statuses(const FleetFile& file, const std::string& query = "");
+// Whether that node is known to run on another fleet file than the one with this FleetFile::digest.
+bool has_another_file(const boost::json::value& report, const std::string& digest);
 
 // Calls `attempt` until it gives an empty text. After the limit it throws the last text.
 void repeat_until_done(Duration limit, const std::function<std::string()>& attempt);

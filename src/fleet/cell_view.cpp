@@ -15,6 +15,9 @@ CellView::CellView(Cell cell, const Reports& reports) : cell_(std::move(cell)), 
       continue;
     }
     running_.insert(name);
+    const json::value* holds = report.if_contains("holds");
+    holdings_.merge(holds != nullptr ? json::value_to<Names>(*holds)
+                                     : Names{"whatever an earlier release does not report"});
     for (const std::string& peer : json::value_to<Names>(report.at("unreachable")))
       apart_.insert({{name, peer}, {peer, name}});
     if (const auto epoch = report.at("epoch").to_number<uint64_t>(); epoch != 0) epochs_[epoch].insert(name);
@@ -49,7 +52,7 @@ void CellView::read_log(size_t number, const Reports& reports) {
 }
 
 std::string CellView::verdict() const {
-  if (epochs_.empty() && missing_.empty()) {
+  if (is_unfounded()) {
     return fmt::format(
         "is not founded. If it has ever run, bring back its folders: `duelcast found {}` is for a new cell, "
         "and starts it with NO DATA",
@@ -108,6 +111,22 @@ CellView::Names CellView::unsafe_to_stop() const {
   return needed;
 }
 
+// While a cell waits, no member may have a vote, and so any that has data of its own counts.
+CellView::Names CellView::keepers() const {
+  Names keepers;
+  for (const auto& [epoch, names] : epochs_) keepers.insert(names.begin(), names.end());
+  if (leaderless_ > 0) return keepers;
+  for (const Names& voters : voters_)
+    std::erase_if(keepers, [&](const std::string& name) { return !voters.contains(name); });
+  return keepers;
+}
+
+std::string CellView::why_needed() const {
+  if (!holdings_.empty()) return fmt::format("it has {}", fmt::join(holdings_, ", and "));
+  if (!missing_.empty()) return fmt::format("it is without {}", fmt::join(missing_, ", "));
+  return leaderless_ > 0 && !is_unfounded() ? "it has no leader to tell what it holds" : "";
+}
+
 std::string CellView::text() const {
   std::string text = fmt::format("{}{} cell {} {}\n{}", cell_.draining ? "draining " : "",
                                  name_of(cell_.role), cell_.number, verdict(), on_epochs());
@@ -117,6 +136,18 @@ std::string CellView::text() const {
         fmt::join(needed, ", "));
   }
   return text;
+}
+
+std::vector<CellView> view_cells(const FleetFile& file, const json::array& reports) {
+  std::map<CellNumber, CellView::Reports> members;
+  for (size_t i = 0; i < reports.size(); ++i) {
+    const Member& member = file.nodes[i].member;
+    if (member.cell != 0) members[member.cell][member.name] = reports[i].as_object();
+  }
+  std::vector<CellView> views;
+  const FleetPtr fleet = file.fleet();
+  for (const auto& [number, cell] : fleet->cells()) views.emplace_back(cell, members[number]);
+  return views;
 }
 
 }  // namespace duelcast

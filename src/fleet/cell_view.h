@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "contracts/placement/fleet.h"
+#include "fleet/fleet_file.h"
 
 namespace duelcast {
 
@@ -21,6 +21,12 @@ class CellView {
   // The cell's lines in `duelcast status`.
   std::string text() const;
   Names unsafe_to_stop() const;
+  const Cell& cell() const { return cell_; }
+  // The members that are seen to have the cell's data.
+  Names keepers() const;
+  // Why its members cannot call the cell idle, or empty.
+  std::string why_needed() const;
+  bool is_unfounded() const { return epochs_.empty() && missing_.empty(); }
 
  private:
   void read_log(size_t number, const Reports& reports);
@@ -41,6 +47,10 @@ class CellView {
   // For each log, those that count towards its majority.
   std::vector<Names> voters_;
   uint64_t lag_ = 0;
+  std::set<std::string> holdings_;
 };
+
+// See ask_statuses.
+std::vector<CellView> view_cells(const FleetFile& file, const boost::json::array& reports);
 
 }  // namespace duelcast

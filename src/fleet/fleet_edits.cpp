@@ -212,16 +212,23 @@ std::vector<std::string> roles_out_of_service(const FleetFile& file) {
   return roles;
 }
 
-std::vector<CellNumber> cells_moved_away(const FleetFile& before, const FleetFile& after) {
-  std::map<CellNumber, int> moved_less_kept;
+std::map<CellNumber, std::set<std::string>> moved_members(const FleetFile& before, const FleetFile& after) {
+  std::map<CellNumber, std::set<std::string>> moved;
   for (const NodeEntry& old : before.nodes) {
     const NodeEntry* now = after.find(old.member.name);
     if (old.member.cell == 0 || now == nullptr) continue;
-    moved_less_kept[old.member.cell] += now->machine != old.machine || now->address != old.address ? 1 : -1;
+    if (now->machine != old.machine || now->address != old.address)
+      moved[old.member.cell].insert(old.member.name);
   }
+  return moved;
+}
+
+std::vector<CellNumber> cells_moved_away(const FleetFile& before, const FleetFile& after) {
   std::vector<CellNumber> cells;
-  for (const auto& [cell, balance] : moved_less_kept) {
-    if (balance >= 0) cells.push_back(cell);
+  for (const auto& [cell, moved] : moved_members(before, after)) {
+    const size_t size =
+        std::ranges::count(before.nodes, cell, [](const NodeEntry& node) { return node.member.cell; });
+    if (2 * moved.size() >= size) cells.push_back(cell);
   }
   return cells;
 }

@@ -5,6 +5,8 @@
 #include <boost/json.hpp>
 #include <cstring>
 
+#include "fleet/admin_client.h"
+
 namespace duelcast {
 
 UpgradeView::UpgradeView(const FleetFile& file, const boost::json::array& reports) {
@@ -20,6 +22,7 @@ UpgradeView::UpgradeView(const FleetFile& file, const boost::json::array& report
     newest_format_ = std::max(newest_format_, format_in(reports[i], "newest_format"));
     if (file.nodes[i].member.cell != 0) format_ = std::max(format_, format_in(reports[i], "format"));
   }
+  const std::string digest = file.digest();
   for (size_t i = 0; i < reports.size(); ++i) {
     const NodeEntry& node = file.nodes[i];
     const std::string& machine = node.machine.empty() ? node.address : node.machine;
@@ -29,6 +32,8 @@ UpgradeView::UpgradeView(const FleetFile& file, const boost::json::array& report
       silent_.insert(machine);
       continue;
     }
+    if (has_another_file(reports[i], digest)) on_other_file_.insert(machine);
+    can_compare_files_ |= *version == DUELCAST_VERSION;
     if (format_in(reports[i], "newest_format") < newest_format_) unable_.insert(machine);
     if (version->as_string() != newest_version_ || unable_.contains(machine)) earlier_.insert(machine);
   }
@@ -44,6 +49,12 @@ std::string UpgradeView::obstacle() const {
 
 std::string UpgradeView::objection() const {
   if (!unable_.empty()) return fmt::format("an earlier release still runs on {}", fmt::join(unable_, ", "));
+  if (!on_other_file_.empty())
+    return fmt::format("this fleet file may lack machines, since another is in force on {}",
+                       fmt::join(on_other_file_, ", "));
+  if (!can_compare_files_ && !newest_version_.empty())
+    return fmt::format("only the nodes' own release, {}, can tell whether this is their fleet file",
+                       newest_version_);
   return "";
 }
 

@@ -41,6 +41,8 @@ class UpgradeView {
   Names silent_;
   Names earlier_;
   Names unable_;
+  Names on_other_file_;
+  bool can_compare_files_ = false;
 };
 
 }  // namespace duelcast

@@ -1,6 +1,7 @@
 // What `duelcast status` tells an operator whose machines differ.
 #include <sys/resource.h>
 
+#include <fstream>
 #include <thread>
 
 #include "base/files.h"
@@ -106,6 +107,72 @@ TEST_F(Operator, StatusFailsWhileANodeRunsOnAnotherFleetFile) {
   expect_status("--fleet desk/fleet.toml", 1, ContainsRegex("edge0 [^\n]* ANOTHER fleet file"));
   rotated.save(cluster->fleet_path());
   expect_status("--fleet desk/fleet.toml", 0, Not(HasSubstr("ANOTHER")));
+}
+
+TEST_F(Operator, AnIdleMemberIsNotReadyOnceItsFolderIsSwapped) {
+  start();
+  rename(cluster->data_folder("tally1"), cluster->data_folder("tally1.old"));
+  create_directory(cluster->data_folder("tally1"));
+  expect_status("", 1, ContainsRegex("tally1 [^\n]*replaced or emptied"));
+  cluster->kill("tally1");
+  cluster->start("tally1");
+  expect_status("", 0, Not(HasSubstr("replaced or emptied")));
+}
+
+TEST_F(Operator, ACellMayBeRemovedOnlyOnceItHoldsNoBattle) {
+  options.settings.keep_vote_ids = 1s;
+  options.settings.cut_window = 3s;
+  start();
+  const std::string battle = create_battle();
+  send_gift(battle, 7);
+  const std::string edit = "fleet duelcast-data/fleet.toml ";
+  EXPECT_THAT(
+      command(edit + "--drain 1 --remove 1 --stage-cells 1 --cell-size 1 --machines m9=127.9.9.9").output,
+      HasSubstr("LOSE data of cell 1: it still takes new battles"));
+  ASSERT_EQ(command(edit + "--drain 1,2").status, 0);
+  expect_status("", 1,
+                AllOf(HasSubstr("UNSAFE to remove: it has battles that are running"),
+                      ContainsRegex("UNSAFE to remove: it has [^\n]*vote IDs")));
+  EXPECT_THAT(command(edit + "--remove 1 --stage-cells 1 --cell-size 1 --machines m9=127.9.9.9").output,
+              HasSubstr("LOSE data of cell 1: it has battles"));
+  insist("POST", battle + "/end");
+  expect_status("", 1, AllOf(HasSubstr("may be removed"), Not(HasSubstr("UNSAFE to remove"))));
+}
+
+TEST_F(Operator, ASecondMachineIsNotReplacedBeforeTheFirstHasCaughtUp) {
+  start();
+  FleetFile file = cluster->file();
+  for (NodeEntry& node : file.nodes) node.machine = "m-" + node.member.name;
+  file.save(folder / "desk.toml");
+  Ran first;
+  EXPECT_TRUE(eventually([&] {
+    return (first = command("fleet desk.toml --replace m-stage0 m8=127.9.9.8")).status == 0;
+  })) << first.output;
+  const std::string second = "fleet desk.toml --replace m-stage1 m9=127.9.9.9";
+  EXPECT_THAT(command(second).output, HasSubstr("LOSE data of cell 1: only 1 of its 3 members"));
+  EXPECT_EQ(FleetFile::load(folder / "desk.toml").node("stage1").machine, "m-stage1");
+  EXPECT_EQ(command(second + " --unchecked").status, 0);
+}
+
+TEST_F(Operator, AnEditTurnsOnTheGuardAgainstRevertedMachines) {
+  start();
+  const std::string battle = create_battle();
+  FleetFile file = cluster->file();
+  file.vm_generation_file = folder / "generation";
+  file.save(cluster->fleet_path());
+  expect_status("", 1, ContainsRegex("tally0 [^\n]*refused the fleet file: cannot open"));
+  replace_file(file.vm_generation_file, "first");
+  file.save(cluster->fleet_path());
+  expect_status("", 0, Not(HasSubstr("refused")));
+
+  const auto noticed = [&](const std::string& name) {
+    return testing::Value(read_whole_file(cluster->log_path(name)), HasSubstr("back in time"));
+  };
+  send_gift(battle, 1);
+  EXPECT_FALSE(noticed("stage0") || noticed("tally0"));
+  std::ofstream(file.vm_generation_file, std::ios::app) << "second";
+  send_gift(battle, 2);
+  EXPECT_TRUE(eventually([&] { return noticed("stage0") && noticed("tally0"); }));
 }
 
 TEST_F(Operator, AnEditThatFindsNoFreeDescriptorIsTakenUpLater) {

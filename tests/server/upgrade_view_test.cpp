@@ -50,5 +50,16 @@ TEST_F(UpgradeStatus, FinalizingBeginsOnlyWithAllNodesAndGoesOnWithoutSome) {
   EXPECT_EQ(view({raised, next, down}).obstacle(), "");
 }
 
+TEST_F(UpgradeStatus, FinalizingNeedsTheFileThatTheNodesRunOn) {
+  boost::json::object told = next;
+  told["fleet_file_digest"] = file.digest();
+  EXPECT_EQ(view({told, told, told}).obstacle(), "");
+  boost::json::object ahead = next;
+  ahead["fleet_file_digest"] = "of a later file";
+  EXPECT_THAT(view({told, ahead, told}).obstacle(), HasSubstr("another is in force on m2"));
+  ahead["version"] = "99.0.0";
+  EXPECT_THAT(view({ahead, ahead, ahead}).obstacle(), HasSubstr("only the nodes' own release, 99.0.0"));
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -11,6 +11,7 @@
 #include "common/feeds/sender_cost.h"
 #include "contracts/placement/homes.h"
 #include "fleet/capacity.h"
+#include "fleet/edit_checks.h"
 #include "fleet/fleet_edits.h"
 #include "fleet/handshake_cost.h"
 #include "fleet/machine_list.h"
@@ -37,6 +38,7 @@ struct FleetOptions {
   std::vector<std::string> remove;
   std::vector<std::pair<std::string, std::string>> replace;
   bool carry_folders = false;
+  bool unchecked = false;
   bool plain = false;
 };
 
@@ -343,6 +345,8 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
   if (options.load.is_given())
     check_cores(file, named, threads + std::ceil(options.load.senders / kSendersPerCore), options.region);
   check_links(before, file);
+  if (!options.unchecked && !check_with_nodes(before, file))
+    fmt::print("No node answers, so this edit is NOT checked against a running fleet.\n");
   save_if_readable(file, options.path);
 
   print_summary(file, options.path);
@@ -424,6 +428,10 @@ void add_fleet(CLI::App& app) {
   command
       .add_flag("--carry-folders", options->carry_folders,
                 "Lets --replace move most members of a cell, whose data you then move yourself")
+      ->group("Changes");
+  command
+      .add_flag("--unchecked", options->unchecked,
+                "Asks no node whether --remove or --replace would lose data, as for a cell that is dead")
       ->group("Changes");
   command.callback([&command, options] {
     if (options->codec.empty() ? command.count("--mix-cpu-ms") > 0 : options->codec == "synthetic")

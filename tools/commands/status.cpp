@@ -7,6 +7,7 @@
 #include "commands/options.h"
 #include "fleet/admin_client.h"
 #include "fleet/cell_view.h"
+#include "fleet/edit_checks.h"
 #include "fleet/fleet_edits.h"
 #include "fleet/upgrade_view.h"
 
@@ -36,12 +37,6 @@ bool faulty(const json::value& report) {
 bool short_of_cpu(const json::object& report) {
   const json::value* is_short = report.if_contains("cpu_short");
   return is_short != nullptr && is_short->as_bool();
-}
-
-// A release that knows other settings has another digest of the same file.
-bool has_another_file(const json::value& report, const std::string& digest) {
-  const json::value* theirs = report.as_object().if_contains("fleet_file_digest");
-  return theirs != nullptr && report.at("version") == DUELCAST_VERSION && theirs->as_string() != digest;
 }
 
 std::string notes_on(const json::object& report, const std::string& digest) {
@@ -99,16 +94,11 @@ void print_nodes(const FleetFile& file, const json::array& reports, bool with_ba
   }
 }
 
-std::vector<CellView> view_cells(const FleetFile& file, const json::array& reports) {
-  std::map<CellNumber, CellView::Reports> members;
-  for (size_t i = 0; i < reports.size(); ++i) {
-    const Member& member = file.nodes[i].member;
-    if (member.cell != 0) members[member.cell][member.name] = reports[i].as_object();
-  }
-  std::vector<CellView> views;
-  const FleetPtr fleet = file.fleet();
-  for (const auto& [number, cell] : fleet->cells()) views.emplace_back(cell, members[number]);
-  return views;
+void print_retirement(const FleetFile& file, const json::array& reports, const CellView& cell) {
+  if (const std::string why = why_not_remove(file, reports, cell); !why.empty())
+    return fmt::print("  UNSAFE to remove: {}\n", why);
+  fmt::print("  it is idle, and may be removed{}\n",
+             cell.cell().role == Role::stage ? " once nobody needs to read its results" : "");
 }
 
 void print_short_machines(const FleetFile& file, const json::array& reports) {
@@ -226,6 +216,7 @@ void status(const StatusOptions& options) {
     std::set<std::string> needed;
     for (const CellView& cell : view_cells(file, reports)) {
       fmt::print("{}", cell.text());
+      if (cell.cell().draining) print_retirement(file, reports, cell);
       needed.merge(cell.unsafe_to_stop());
     }
     fmt::print("{}", UpgradeView(file, reports).text(well, needed));

@@ -29,7 +29,7 @@ def case(fleet):
         fleet.final(battle)
         need(lambda: not any(n.metric("tally_vote_ids") + n.metric("tally_watching_stages") for n in old), "it is idle")
     if not CONTROL:
-        fleet.edit("--remove", "cell:2")
+        fleet.edit("--remove", "cell:2", "--unchecked")
         for node in old:
             node.stop()
 

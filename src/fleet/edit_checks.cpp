@@ -1,0 +1,62 @@
+#include "fleet/edit_checks.h"
+
+#include <fmt/format.h>
+
+#include "fleet/admin_client.h"
+#include "fleet/fleet_edits.h"
+
+namespace duelcast {
+namespace {
+
+// New members copy from those that stay, which have every commit only if they are a majority.
+std::string why_not_move(const CellView& cell, const std::set<std::string>& movers) {
+  CellView::Names staying = cell.keepers();
+  for (const std::string& name : movers) staying.erase(name);
+  if (cell.is_unfounded() || 2 * staying.size() > cell.cell().members.size()) return "";
+  return fmt::format("only {} of its {} members would stay that run and have caught up", staying.size(),
+                     cell.cell().members.size());
+}
+
+}  // namespace
+
+// A stage that lacks the file can still give the cell a battle.
+std::string why_not_remove(const FleetFile& file, const boost::json::array& reports, const CellView& cell) {
+  if (!cell.cell().draining) return "it still takes new battles";
+  const std::string digest = file.digest();
+  for (size_t i = 0; i < reports.size(); ++i) {
+    const Member& member = file.nodes[i].member;
+    if (member.role != Role::stage) continue;
+    if (reports[i].as_object().contains("error")) return fmt::format("{} does not answer", member.name);
+    if (has_another_file(reports[i], digest))
+      return fmt::format("{} runs on another fleet file", member.name);
+  }
+  return cell.why_needed();
+}
+
+bool check_with_nodes(const FleetFile& before, const FleetFile& after) {
+  const auto is_removed = [&](const Cell& cell) {
+    return std::ranges::count(after.cells, cell.number, &Cell::number) == 0;
+  };
+  auto movers = moved_members(before, after);
+  for (const CellNumber carried : cells_moved_away(before, after)) movers.erase(carried);
+  if (movers.empty() && std::ranges::none_of(before.cells, is_removed)) return true;
+
+  const boost::json::array reports = ask_statuses(before);
+  if (std::ranges::all_of(reports, [](const auto& report) { return report.as_object().contains("error"); }))
+    return false;
+  for (const CellView& view : view_cells(before, reports)) {
+    const CellNumber number = view.cell().number;
+    std::string why;
+    if (movers.contains(number)) why = why_not_move(view, movers.at(number));
+    if (is_removed(view.cell())) why = why_not_remove(before, reports, view);
+    if (why.empty()) continue;
+    throw Refusal(
+        Code::malformed,
+        fmt::format("that could LOSE data of cell {}: {}. See `duelcast status`, and try again later. "
+                    "--unchecked makes the edit anyway",
+                    number, why));
+  }
+  return true;
+}
+
+}  // namespace duelcast
