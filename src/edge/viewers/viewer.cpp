@@ -410,7 +410,8 @@ void Viewer::step() {
   // Just after a segment or a Hold, the viewer has the most time to resume. The move could outlast an open
   // tap.
   const bool awaits_tap = run_ && run_->has_tap() && now - deadline::kTapAtEdge < leave_at_;
-  if (now >= leave_at_ && (!run_ || outlet_.last_beat() == now || is_silenced(now)) && !awaits_tap)
+  const bool cannot_wait = now >= leave_at_ && leave_for_ == Code::draining && run_ && is_silenced(now);
+  if (now >= leave_at_ && (!run_ || outlet_.last_beat() == now || cannot_wait) && !awaits_tap)
     return close(leave_for_, "go on at another edge");
   if (leave_at_ > now) wake = std::min(wake, leave_at_);
   if (!run_ && now >= alive_until) return close(Code::timeout, "the connection was idle");
