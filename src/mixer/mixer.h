@@ -22,6 +22,7 @@ class Mixer {
   void audit_from(Index index, const delivery::Audit& audit, const std::shared_ptr<Chain>& chain,
                   const std::function<void(Code, Bytes)>& reply);
   void count_request();
+  void note_failure(const Rendition& rendition, Index index, const Error& error);
   delivery::MixLimits limits() const;
 
   Node& node_;
@@ -45,6 +46,7 @@ class Mixer {
   uint64_t& high_;
   uint64_t& audited_;
   uint64_t& declined_;
+  uint64_t& failed_;
   delivery::Streams streams_;
   delivery::Publisher publisher_;
 };

@@ -25,6 +25,8 @@ void StillMaker::take(NodeId from, const MakeStill& request) {
           made->jpeg = h264::still_of(request.media, request.chunk.view());
         } catch (const Refusal& refusal) {
           made->error = {Code::not_found, std::string("the host's video is damaged: ") + refusal.what()};
+        } catch (const std::exception& failure) {
+          made->error = {Code::unavailable, std::string("cannot make the still: ") + failure.what()};
         }
       },
       [this, from, made] {

@@ -23,7 +23,7 @@ class Version5 : public testing::Test {
   static Cut battle_of(const Media& media, size_t hosts, int grain = 0) {
     const std::array names = {"Alexandria Montgomery", "王小明", "محمد عبد الرحمن", "Zoë 🎤", "Зоя", "สมชาย"};
     Cut cut = cut_of(media, std::vector<Bytes>(hosts), 8);
-    for (Seat seat = 0; seat < hosts; ++seat) {
+    for (size_t seat = 0; seat < hosts; ++seat) {
       Clip pictures;
       for (size_t k = 0; k < std::min<size_t>(media.frames_in(0), 7); ++k) {
         pictures.push_back(test_picture(96, 160, seat, k));
@@ -85,7 +85,7 @@ TEST_F(Version5, KeepsEveryFocusAndStateOfATile) {
   cut.tiles[2].state = TileState::blanked;
   cut.tiles[3].state = TileState::placeholder;
   cut.tiles[4].muted = true;
-  for (Focus focus = 0; focus < kFocuses; ++focus) add(mix_afresh(cut, {focus, Size(focus % 2 * kRungs)}));
+  for (Focus focus = 0; focus < kFocuses; ++focus) add(mix_afresh(cut, {focus, static_cast<Size>(focus % 2 * kRungs)}));
   add(mix_afresh(battle_of(kVersion5, 2), {seat_focus(1), 1}));
   EXPECT_EQ(hash, 15712896765770719356U);
 }
@@ -95,7 +95,7 @@ TEST_F(Version5, KeepsItsChainsOfCalmAndBusyHosts) {
     Cut cut = battle_of(kVersion5, 6, grain);
     for (const Effort effort : kAllEfforts) {
       cut.effort = effort;
-      add_chain(cut, {kGridFocus, Size(grain == 8 ? 1 : 0)});
+      add_chain(cut, {kGridFocus, static_cast<Size>(grain == 8 ? 1 : 0)});
     }
   }
   EXPECT_EQ(hash, 11052901125879193904U);

@@ -9,7 +9,7 @@
 #include <map>
 #include <mutex>
 
-#include "base/error.h"
+#include "common/media/h264/ensure.h"
 #include "common/media/h264/font_files.h"
 
 namespace duelcast::h264 {
@@ -56,7 +56,7 @@ class Font {
 
   // At this size the outlines follow the edges of whole dots, so nothing is left to rounding.
   static Glyph render(FT_Face face, FT_UInt index) {
-    invariant(FT_Load_Glyph(face, index, FT_LOAD_RENDER | FT_LOAD_NO_HINTING) == 0, "a glyph renders");
+    ensure(FT_Load_Glyph(face, index, FT_LOAD_RENDER | FT_LOAD_NO_HINTING) == 0, "a glyph does not render");
     const FT_GlyphSlotRec& slot = *face->glyph;
     Glyph glyph{Dots(slot.bitmap.width), slot.bitmap_left, static_cast<int>(slot.advance.x / 64)};
     for (int row = 0; std::cmp_less(row, slot.bitmap.rows); ++row) {
@@ -90,9 +90,9 @@ std::vector<FriBidiChar> visual_order(std::string_view text) {
   if (logical.empty()) return {};
   std::vector<FriBidiChar> visual(logical.size());
   FriBidiParType direction = FRIBIDI_PAR_ON;
-  invariant(fribidi_log2vis(logical.data(), logical.size(), &direction, visual.data(), nullptr, nullptr,
+  ensure(fribidi_log2vis(logical.data(), logical.size(), &direction, visual.data(), nullptr, nullptr,
                             nullptr) > 0,
-            "text is reordered");
+            "text cannot be reordered");
   visual.resize(fribidi_remove_bidi_marks(visual.data(), visual.size(), nullptr, nullptr, nullptr));
   return visual;
 }

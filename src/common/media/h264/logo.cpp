@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/media/h264/ensure.h"
 #include "common/media/h264/ffmpeg.h"
 #include "common/media/h264/paint.h"
 
@@ -50,9 +51,10 @@ std::pair<Colour, int> mean_of(const Logo& logo, int column, int row, int column
 Logo Logo::read(std::string_view png) {
   const auto frame = decode(png);
   const auto rgba = av::own(av_frame_alloc());
-  const auto scaler = av::own(sws_getContext(
+  const av::Ptr<SwsContext> scaler(sws_getContext(
       frame->width, frame->height, static_cast<AVPixelFormat>(frame->format), frame->width, frame->height,
       AV_PIX_FMT_RGBA, SWS_POINT | SWS_BITEXACT | SWS_ACCURATE_RND, nullptr, nullptr, nullptr));
+  ensure(scaler != nullptr, "cannot convert the logo's colours");
   av::check(sws_scale_frame(scaler.get(), rgba.get(), frame.get()), "convert the logo");
   Logo logo{frame->width, frame->height};
   logo.rgba.resize(logo.width * logo.height);

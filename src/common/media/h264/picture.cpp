@@ -2,7 +2,7 @@
 
 #include <libyuv/planar_functions.h>
 
-#include "base/error.h"
+#include "common/media/h264/ensure.h"
 
 namespace duelcast::h264 {
 
@@ -16,9 +16,9 @@ Picture Picture::allocate(int width, int height) {
 }
 
 Picture Picture::part(Rect rect) const {
-  invariant(rect.x >= 0 && rect.y >= 0 && rect.width >= 0 && rect.height >= 0 &&
+  ensure(rect.x >= 0 && rect.y >= 0 && rect.width >= 0 && rect.height >= 0 &&
                 rect.x + rect.width <= width() && rect.y + rect.height <= height(),
-            "a part lies inside its picture");
+            "a part lies outside its picture");
   Picture part = *this;
   for (size_t i = 0; i < planes.size(); ++i) {
     const int step = i == 0 ? 1 : 2;

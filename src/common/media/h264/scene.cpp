@@ -164,7 +164,7 @@ class VideoScene final : public Scene {
       }
       if (std::string fragment = make_bridge(layout.size, room); fragment.size() <= room) return fragment;
     }
-    invariant_broken("the last step fits the lowest bitrate", std::source_location::current());
+    throw Refusal(Code::too_large, "the segment has no room for the score");
   }
 
   // Nothing if its keyframe alone is too large, which is soon found out.

@@ -10,7 +10,7 @@
 #include <map>
 #include <ranges>
 
-#include "base/error.h"
+#include "common/media/h264/ensure.h"
 #include "common/media/h264/font_files.h"
 
 namespace duelcast::h264 {
@@ -167,9 +167,9 @@ class Typesetter {
   std::vector<TextRun> runs_of(const Characters& text) const {
     std::vector<FriBidiLevel> levels(text.size());
     FriBidiParType direction = FRIBIDI_PAR_ON;
-    invariant(text.empty() || fribidi_log2vis(text.data(), text.size(), &direction, nullptr, nullptr, nullptr,
+    ensure(text.empty() || fribidi_log2vis(text.data(), text.size(), &direction, nullptr, nullptr, nullptr,
                                               levels.data()) > 0,
-              "text has directions");
+              "text has no directions");
     std::vector<TextRun> runs;
     for (size_t at = 0; at < text.size(); ++at) {
       const size_t font = at > 0 && attaches(text[at]) ? runs.back().font : font_for(text[at]);

@@ -8,7 +8,7 @@ extern "C" {
 #include <x264.h>
 }
 
-#include "base/error.h"
+#include "common/media/h264/ensure.h"
 
 namespace duelcast::h264 {
 namespace {
@@ -76,7 +76,7 @@ X264::X264(const Encoding& encoding)
   offsets_.resize(blocks_in(encoding.width) * blocks_in(encoding.height));
   x264_param_t settings = settings_for(encoding);
   encoder_.reset(x264_encoder_open(&settings));
-  invariant(encoder_ != nullptr, "x264 takes its settings");
+  ensure(encoder_ != nullptr, "x264 refuses its settings");
 }
 
 void X264::favour_new_text(const Picture& picture, bool keyframe, int quantiser) {
@@ -111,8 +111,8 @@ std::string X264::encode(const Picture& picture, bool keyframe, int quantiser) {
   x264_picture_t output;
   x264_nal_t* units = nullptr;
   int count = 0;
-  invariant(x264_encoder_encode(encoder_.get(), &units, &count, &input, &output) > 0,
-            "x264 encodes a frame at once");
+  ensure(x264_encoder_encode(encoder_.get(), &units, &count, &input, &output) > 0,
+            "x264 gives no frame");
   std::string frame;
   // x264's SEI only describes its version and options.
   for (const x264_nal_t& unit : std::span(units, count)) {
@@ -124,7 +124,7 @@ std::string X264::encode(const Picture& picture, bool keyframe, int quantiser) {
 std::string X264::parameter_sets() {
   x264_nal_t* units = nullptr;
   int count = 0;
-  invariant(x264_encoder_headers(encoder_.get(), &units, &count) > 0, "x264 gives its headers");
+  ensure(x264_encoder_headers(encoder_.get(), &units, &count) > 0, "x264 gives no headers");
   std::string sets;
   // Each begins with four bytes of its length or of a start code.
   for (const x264_nal_t& unit : std::span(units, count)) {
