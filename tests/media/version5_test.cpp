@@ -128,6 +128,13 @@ TEST_F(Version5, KeepsItsThinRungs) {
   EXPECT_EQ(hash, 3158555528930149193U);
 }
 
+TEST_F(Version5, KeepsTheLastStepsOfItsThinnestChains) {
+  Cut cut = battle_of(kVersion5, 6);
+  cut.media.rung_bits_per_s.fill(100'000);
+  add_chain(cut, {kGridFocus, 7});
+  EXPECT_EQ(hash, 14277040273776933007U);
+}
+
 TEST_F(Version5, KeepsItsBridges) {
   Cut cut = battle_of(kVersion5, 6);
   cut.header.counts[2] = uint64_t{1} << 60U;
