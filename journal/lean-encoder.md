@@ -70,4 +70,4 @@ Decoding the hosts is a third of the cores that are left.
 FFmpeg and openh264 gave exactly the encoder's own pictures on random scenes, 60 at each size, and on black and white noise at every quantiser. Chromium 156 and Firefox 153 each played 20 s that passed between chains, plain segments, both encoders and all eight sizes, with no stall and no dropped frame.
 A model looked at decoded pictures of each size, and saw no flaw that x264's lacked at the two sizes that it compared. At 288x512, plain segments of 250 ms are blocky with both.
 
-Not tried: phones, hardware decoders, Safari, ARM, footage from real selfie cameras, and moving pictures judged by eye. The transforms keep 16 bits, as x264's do, and we have no proof that no picture can overflow them.
+Not tried: phones, hardware decoders, Safari, ARM, footage from real selfie cameras, and moving pictures judged by eye. The transforms keep 16 bits, as x264's do, and [rare blocks overflowed them](bugs/lean-transform-overflows.md).

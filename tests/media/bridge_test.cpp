@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "common/media/h264/geometry.h"
+#include "common/media/h264/lean/core.h"
 #include "common/media/scoreboard.h"
 #include "common/media/synthetic/frames.h"
 #include "contracts/protocol/frame.h"
@@ -142,6 +143,43 @@ TEST(Bridge, AStyleLeavesItWithinItsShare) {
     cut.teams.clear();
     EXPECT_LE(largest_share(cut), share);
   }
+}
+
+TEST(Bridge, NoStyleTakesTheLargestSizesOverTheirShare) {
+  Cut cut = crowded_cut(shortest_segments(CodecKind::h264, 300'000));
+  cut.header.counts.assign(kSeats, 1ULL << 34U);
+  for (uint64_t seed = 0; seed < 42; ++seed) {
+    cut.style = {.top_percent = static_cast<uint8_t>(seed % 21), .background = mix64(seed, 9) & 0xffffffU};
+    cut.bars.clear();
+    for (Seat seat = 0; seat < kSeats; ++seat) {
+      cut.style.colours.push_back(mix64(seed, seat) & 0xffffffU);
+      cut.bars.push_back(mix64(seed, seat) >> 56U);
+    }
+    for (const Size size : {3, 7}) EXPECT_LE(mix_afresh(cut, {kBridgeFocus, size}).size() + 4, 750) << seed;
+  }
+}
+
+// A viewer who returns needs over 40 a second. The quickest of many tries leaves out what else the machine
+// does.
+TEST(Bridge, TakesUnderHalfTheCpuOfVersion5) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "sanitizers slow the lean encoder, and not x264";
+#endif
+  if (&lean::core() == &lean::kPortableCore) GTEST_SKIP() << "the lean encoder is slow without AVX2";
+  Cut cut = crowded_cut({.codec = CodecKind::h264});
+  std::array<std::clock_t, 2> quickest{INT_MAX, INT_MAX};
+  for (int turn = 0; turn < 60; ++turn) {
+    cut.media.codec_version = 5 + turn % 2;
+    const std::clock_t began = std::clock();
+    mix_afresh(cut, {kBridgeFocus, 2});
+    quickest[turn % 2] = std::min(quickest[turn % 2], std::clock() - began);
+  }
+  EXPECT_LT(2 * quickest[1], quickest[0]);
+}
+
+TEST(Bridge, IsChargedByItsSize) {
+  const Codec& codec = *find_codec(kVideo);
+  EXPECT_GT(codec.mix_cost(kVideo, {kBridgeFocus, 3}), 4 * codec.mix_cost(kVideo, {kBridgeFocus, 0}));
 }
 
 TEST(Bridge, FfmpegPlaysItBetweenRealSegments) {

@@ -3,6 +3,7 @@
 #include "common/media/h264/backdrop.h"
 #include "common/media/h264/bridge.h"
 #include "common/media/h264/font.h"
+#include "common/media/h264/logo.h"
 #include "common/media/h264/panel.h"
 #include "common/media/h264/scaler.h"
 #include "common/media/h264/typeface.h"
@@ -154,6 +155,14 @@ TEST(Panel, OnlyTheLeadersCardIsLitAndNoBarShrinksWhenHostsCome) {
   }
 }
 
+TEST(Logo, IsDecodedOnceAndCharged) {
+  Cut cut = cut_of(kVideo, std::vector<Bytes>(2));
+  const Duration without = find_codec(kVideo)->decode_cost(cut);
+  cut.style.logo = small_logo();
+  EXPECT_GT(find_codec(kVideo)->decode_cost(cut), without);
+  EXPECT_EQ(Logo::cached(cut.style.logo.view()), Logo::cached(small_logo().view()));
+}
+
 TEST(Scoreboard, TheMarginIsInWordsAndARemovedHostCannotWin) {
   Cut cut = roster(3);
   const auto margin = [&](std::vector<uint64_t> counts) {
@@ -168,6 +177,7 @@ TEST(Scoreboard, TheMarginIsInWordsAndARemovedHostCannotWin) {
   EXPECT_EQ(margin({7, 9, 9}), "Level at 9");
   cut.header.phase = Phase::result;
   cut.removed = 0b100;
+  cut.header.seating[2] = kNoHost;
   EXPECT_EQ(margin({7, 9, 90}), "Host 1 wins by 2");
   cut.header.flags = CutHeader::kInexact;
   EXPECT_EQ(margin({7, 9, 0}), "Host 1 ahead by 2");
@@ -189,6 +199,29 @@ TEST(Scoreboard, AResultGoesByTheListOfWinnersAndNotByThePoints) {
   EXPECT_EQ(words(0), "No winner /No winner");
   cut.media.codec_version = 4;
   EXPECT_EQ(words(0b001), "Winner: Host 1 / wins by 1");
+}
+
+TEST(Scoreboard, AMarginIsOverEverySideThatHasACard) {
+  Cut cut = roster(3);
+  const auto headline = [&](Phase phase, HostSet out) {
+    cut.header.phase = phase;
+    cut.removed = out;
+    cut.winners = in_front(cut.header.counts, ~out, cut.teams);
+    const Lead lead = lead_in(cut);
+    return name_of(cut, lead.leader.value()) + margin_text(cut.header, lead);
+  };
+  // Those who forfeit keep their seats.
+  cut.header.counts = {900, 700, 650};
+  EXPECT_EQ(headline(Phase::result, 0b001), "Host 1 wins");
+  EXPECT_EQ(headline(Phase::result, 0b010), "Host 0 wins by 200");
+  cut.header.seating[0] = kNoHost;
+  EXPECT_EQ(headline(Phase::voting, 0b001), "Host 1 leads by 50");
+  cut.header.seating[2] = kNoHost;
+  EXPECT_EQ(headline(Phase::result, 0b101), "Host 1 wins");
+  cut.teams = {{"Red", 0b101}, {"Blue", 0b010}};
+  EXPECT_EQ(headline(Phase::result, 0b101), "Blue wins");
+  EXPECT_EQ(headline(Phase::voting, 0b101), "Blue");
+  EXPECT_EQ(headline(Phase::result, 0b010), "Red wins by 850");
 }
 
 TEST(Scoreboard, AWinnerWhoHasLeftKeepsHerNameAndHerCard) {

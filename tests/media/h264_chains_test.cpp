@@ -182,6 +182,19 @@ TEST_P(Efforts, ShowNewScoresInAChainThoughTheOldOnesLookAlike) {
   EXPECT_LT(stale, changed / 20);
 }
 
+// H.264, 7.4.3.
+TEST_P(Efforts, NumberKeyframesInARowDifferently) {
+  constexpr Media kOneFrame{.codec = CodecKind::h264, .fps = 4};
+  std::vector<Bytes> segments;
+  for (const int grain : {32, 32, 2, 2, 32})
+    segments.push_back(mix_afresh(busy_cut(segments.size(), GetParam(), grain, kOneFrame), kBig));
+  segments.push_back(mix_afresh(busy_cut(5, GetParam(), 32, kOneFrame), {kBridgeFocus, kBig.size}));
+  EXPECT_EQ(run_on_file(file_of(segments),
+                        "ffmpeg -i $FILE -c copy -bsf:v trace_headers -f null - 2>&1 | "
+                        "awk '/idr_pic_id/ { print $NF }' | uniq | xargs"),
+            "0 1 0 1 0 1\n");
+}
+
 INSTANTIATE_TEST_SUITE_P(H264, Efforts, testing::Values(Effort::lean, Effort::standard, Effort::high));
 
 TEST(H264, AViewerPassesBetweenFormsAndEffortsUnderOneInitSegment) {

@@ -109,7 +109,8 @@ TEST(H264, EachTileShowsItsHostAboveItsSeatsColour) {
   for (const Layout layout : {Layout{kGridFocus, 0}, Layout{seat_focus(3), 1}, Layout{pair_focus(4, 1), 5},
                               Layout{kLeaderFocus, 2}}) {
     const Picture picture = play(cut, layout);
-    for (const auto& [seat, at, strip, shared, inset] : place_tiles(layout, cut.header)) {
+    for (const auto& [seat, whole, strip, shared, inset] : drawn_tiles(cut, layout)) {
+      const Rect at = fitted_in(whole, {0, 0, 360, 640});
       EXPECT_TRUE(
           looks_like(picture, at.x + at.width / 4, at.y + at.height / 2, kSeatColours[seat == 0 ? 5 : seat]));
       EXPECT_TRUE(

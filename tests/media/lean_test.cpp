@@ -44,6 +44,12 @@ class Recording {
     return taken;
   }
 
+  // The last segment had so many frames.
+  void take_back(size_t count) {
+    encoder_.take_back();
+    frames.resize(frames.size() - count);
+  }
+
   void expect_both_decoders_to_agree() const {
     for (const auto decode : {decode_with_ffmpeg, decode_with_openh264}) {
       const Clip decoded = decode(parameter_sets(encoding_), frames);
@@ -200,6 +206,47 @@ TEST(Lean, DecodersAgreeOnStripesAtEveryQp) {
     const NoSimd plain;
     recording.expect_both_decoders_to_agree();
   }
+}
+
+// A search found these blocks of black and white, in which the quantiser's errors add up at one pixel.
+TEST(Lean, DecodersAgreeOnBlocksWhoseLevelsWouldOverflow) {
+  for (const auto& [qp, pixels] :
+       {std::pair<int, uint64_t>{50, 0x6b165aab77b7e3a5}, {51, 0x0cfd24ca9a2bffbb}}) {
+    SCOPED_TRACE(qp);
+    const Picture picture = filled(0, {0, 128, 128});
+    for (int at = 0; at < 64; ++at)
+      picture.planes[0].row(264 + at / 8)[136 + at % 8] = (pixels >> at & 1U) * 255;
+    Recording recording(0, qp, false);
+    recording.add(picture, {{picture.bounds(), {picture}}}, 2, 1 << 24);
+    recording.expect_both_decoders_to_agree();
+    const NoSimd plain;
+    recording.expect_both_decoders_to_agree();
+  }
+}
+
+TEST(Lean, DecodersAgreeOnAStillAndItsRepeat) {
+  const Picture picture = filled(1, kBlack);
+  picture.part({20, 600, 340, 40}).copy_from(noise(340, 40, 1));
+  const Encoding encoding = encoding_of(kVideo, 1);
+  const std::vector<std::string> frames = lean::encode_still(encoding, picture, 48);
+  const Clip decoded = decode_with_ffmpeg(parameter_sets(encoding), frames);
+  EXPECT_TRUE(pixels_of(decoded.at(0)) == pixels_of(decoded.at(1)));
+  EXPECT_TRUE(pixels_of(decode_with_openh264(parameter_sets(encoding), frames).at(1)) ==
+              pixels_of(decoded[0]));
+}
+
+TEST(Lean, ASegmentThatIsTakenBackLeavesNoTrace) {
+  constexpr Rect kPlace{0, 96, 288, 416};
+  const Picture backdrop = filled(0, kBlack);
+  Recording recording(0, 25, true);
+  recording.add(backdrop, {{kPlace, pan(8, 3, -5, 4, 1)}}, 4, 20'000);
+  backdrop.part({16, 16, 32, 32}).fill(kWhite);
+  for (const uint64_t seed : {2, 3, 4}) {
+    if (seed > 2) recording.take_back(5);
+    recording.add(backdrop, {{kPlace, pan(8, 3, -5, 5, seed)}}, 5, 20'000);
+  }
+  recording.expect_both_decoders_to_agree();
+  EXPECT_GT(recording.expected.back().planes[0].row(32)[32], 180);
 }
 
 TEST(Lean, NeedsNoPanel) {

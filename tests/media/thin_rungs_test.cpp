@@ -67,6 +67,27 @@ TEST(ThinRungs, EveryPictureHasTheBarsAndTheHosts) {
   }
 }
 
+TEST(ThinRungs, AChainWithoutRoomIsRefusedAndThePlainSegmentFits) {
+  for (const uint16_t version : {5, 6}) {
+    Cut cut = thin_cut(250, 60, version);
+    cut.header.counts.resize(kMaxHosts, UINT64_MAX);
+    cut.style = {.top_percent = 20,
+                 .colours = {0x00ff00, 0xff00ff, 0xffff00, 0x00ffff, 0xffffff, 0x00ff00},
+                 .background = 0xff00ff};
+    // A burst of noise takes more bytes than any steady sound.
+    sound::Samples burst(sound::span_size(cut.media));
+    for (size_t at = sound::kLeadIn; at < burst.size(); ++at) burst[at] = static_cast<int16_t>(mix64(1, at));
+    cut.tiles[0].chunk = make_chunk(cut.media, {noise(16, 16, 0)}, burst);
+    cut.bars = {200, 170, 140, 110, 80, 50};
+    const Layout layout{kGridFocus, 7};
+    const auto scene = find_codec(cut.media)->open(std::make_shared<Cut>(cut));
+    Chain chain;
+    EXPECT_THAT([&] { make_segment(*scene, cut, layout.chain(), &chain); },
+                is_refused(Code::too_large, "no room"));
+    EXPECT_LE(make_segment(*scene, cut, layout).size(), segment_room(cut.media, layout));
+  }
+}
+
 // The hashes are those of 0.4.0.
 TEST(ThinRungs, BattlesOfVersion3KeepTheirBytes) {
   uint64_t hash = 0;

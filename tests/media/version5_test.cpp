@@ -85,7 +85,8 @@ TEST_F(Version5, KeepsEveryFocusAndStateOfATile) {
   cut.tiles[2].state = TileState::blanked;
   cut.tiles[3].state = TileState::placeholder;
   cut.tiles[4].muted = true;
-  for (Focus focus = 0; focus < kFocuses; ++focus) add(mix_afresh(cut, {focus, static_cast<Size>(focus % 2 * kRungs)}));
+  for (Focus focus = 0; focus < kFocuses; ++focus)
+    add(mix_afresh(cut, {focus, static_cast<Size>(focus % 2 * kRungs)}));
   add(mix_afresh(battle_of(kVersion5, 2), {seat_focus(1), 1}));
   EXPECT_EQ(hash, 15712896765770719356U);
 }

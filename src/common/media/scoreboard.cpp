@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "contracts/model/ranking.h"
+
 namespace duelcast {
 namespace {
 
@@ -38,6 +40,24 @@ Lead lead_of_teams(const Cut& cut) {
   }
   return header.phase >= Phase::result ? lead_of_winners(header, ~captains, cut.winners & captains)
                                        : lead_in(header, ~captains);
+}
+
+// A side that cannot win may still have its card, as after a forfeit.
+Lead lead_among_cards(const Cut& cut) {
+  if (cut.header.has(CutHeader::kLost)) return {};
+  const bool over = cut.header.phase >= Phase::result;
+  HostSet shown = 0;
+  for (size_t host = 0; host < std::min(cut.header.counts.size(), kMaxHosts); ++host) {
+    const bool has_card = !cut.teams.empty() || std::ranges::count(cut.header.seating, host) > 0;
+    if (has_card || !has_host(cut.removed, host)) shown |= only_host(host);
+  }
+  const Ranking ranking = rank_sides(cut.header.counts, cut.teams, over ? cut.winners : ~cut.removed, shown);
+  // A side that is left alone has nobody to be ahead of.
+  const bool alone = ranking.leader && (shown & ~side_of(*ranking.leader, cut.teams)) == 0;
+  return {.leader = over || ranking.first > 0 ? ranking.leader : std::nullopt,
+          .first = ranking.first,
+          .second = alone ? ranking.first : ranking.second,
+          .nobody = over && cut.winners == 0};
 }
 
 }  // namespace
@@ -97,6 +117,7 @@ Lead lead_of_winners(const CutHeader& header, HostSet removed, HostSet winners) 
 }
 
 Lead lead_in(const Cut& cut) {
+  if (cut.media.codec_version >= 6) return lead_among_cards(cut);
   if (!cut.teams.empty()) return lead_of_teams(cut);
   return cut.header.phase >= Phase::result && shows_winners(cut.media)
              ? lead_of_winners(cut.header, cut.removed, cut.winners)
@@ -132,7 +153,8 @@ std::string margin_text(const CutHeader& header, const Lead& lead, const Words& 
   if (!lead.leader && lead.first == 0 && !over) return said(words, "No votes yet");
   if (!lead.leader) return said(words, over ? "A tie at {}" : "Level at {}", points_text(lead.first));
   const std::string verb = !over ? "leads" : header.has(CutHeader::kInexact) ? "ahead" : "wins";
-  if (lead.first <= lead.second) return " " + said(words, verb);
+  // A platform has no word for a bare "leads".
+  if (lead.first <= lead.second) return over ? " " + said(words, verb) : "";
   const uint64_t times = lead.second > 0 ? lead.first / lead.second : 0;
   return " " + said(words, verb + " by {}",
                     times >= 3 ? points_text(times) + "×" : points_text(lead.first - lead.second));

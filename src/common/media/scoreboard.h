@@ -29,7 +29,8 @@ inline bool shows_winners(const Media& media) { return media.codec_version >= 5;
 struct Lead {
   // None on a tie. One host stands for her team.
   std::optional<HostNumber> leader;
-  // The most points of a side in front, and of any other who could win.
+  // The most points of a side in front, and of any other that is shown. There is a margin only if `first` is
+  // higher.
   uint64_t first = 0;
   uint64_t second = 0;
   // There is a result that nobody has won.

@@ -4,6 +4,7 @@
 
 #include "common/media/h264/cards.h"
 #include "common/media/h264/panel.h"
+#include "common/media/h264/scaler.h"
 #include "common/media/h264/text.h"
 
 namespace duelcast::h264 {
@@ -48,8 +49,11 @@ void draw_length(const Picture& box, const Cut& cut, const Card& card) {
 void draw_caption(const Picture& line, const Cut& cut, const Card& card, BridgeText shown, Colour ink) {
   const int text = line.height();
   const Dots number = shown.points ? typeset(number_of(cut.header, card.hosts.value_or(0))) : Dots();
-  const Pen pen{.height = text, .align = Align::right, .colour = ink};
-  draw_text(line, number, pen);
+  Pen pen{.height = shown.small ? kDotsHigh : text, .align = Align::right, .colour = ink};
+  // A number without its last digits would mislead.
+  const auto too_long = [&] { return cut.media.codec_version >= 6 && pen.width_of(number) > line.width(); };
+  while (too_long() && pen.height > kDotsHigh) pen.height -= 8;
+  if (!too_long()) draw_text(line, number, pen);
   const int name_width =
       std::clamp(line.width() - pen.width_of(number) - text / 2, 0, shown.letters * text / 2);
   draw_text(line.part({0, 0, name_width, text}), typeset(card.name), {.height = text, .colour = ink});
@@ -83,6 +87,22 @@ Picture draw_bridge(const Cut& cut, Size size, BridgeText shown) {
   return whole;
 }
 
+Picture draw_least_bridge(Cut cut, Size size) {
+  cut.style = {.panel = cut.style.panel, .colours = std::vector<uint32_t>(kSeats, 0x808080)};
+  const Picture smallest = draw_bridge(cut, 0, {.status = false});
+  const Picture bars = smallest.part({0, 0, smallest.width(), kSeats * text_height(0)});
+  make_mosaic(bars, bars.bounds(), 16);
+  const Rect bounds = picture_bounds(size);
+  Picture picture = Picture::allocate(bounds.width, bounds.height);
+  picture.fill(kBlack);
+  // From the last corner, their coding errors spread into nothing.
+  picture
+      .part({bounds.width / 16 * 16 - bars.width(), bounds.height / 16 * 16 - bars.height(), bars.width(),
+             bars.height()})
+      .copy_from(bars);
+  return picture;
+}
+
 Rect plain_bar(Size size, Seat seat) {
   const int row = panel_bounds(size).height / 4 / 16 * 16;
   const Rect card = panel_parts(size, Seating{}).cards[seat];
@@ -92,7 +112,8 @@ Rect plain_bar(Size size, Seat seat) {
 void draw_plain_panel(const Picture& whole, const Cut& cut, Size size, BridgeText shown) {
   const Picture picture = lay_ground(whole, cut, size);
   const int row = plain_bar(size, 0).height;
-  if (shown.status) draw_status(picture.part({0, 0, picture.width(), row}), cut, 16);
+  if (shown.status)
+    draw_status(picture.part({0, 0, picture.width(), shown.small ? kDotsHigh : row}), cut, 16);
   const std::array<Card, kSeats> cards = cards_of(cut, lead_in(cut));
   for (Seat place = 0; place < kSeats; ++place) {
     if (!cards[place].hosts) continue;

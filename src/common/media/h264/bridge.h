@@ -11,8 +11,12 @@ struct BridgeText {
   int letters = 0;
   bool points = false;
   bool status = true;
+  // The plain panel's text is as low as at the smallest size.
+  bool small = false;
 };
 Picture draw_bridge(const Cut& cut, Size size, BridgeText shown);
+// Short grey bars of whole macroblocks on black, whose bytes no style adds to.
+Picture draw_least_bridge(Cut cut, Size size);
 
 // Fills the picture, and draws the panel in a bridge's style: the status line, and in each card's column a
 // bar with its points.

@@ -2,12 +2,15 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "common/media/h264/picture.h"
 #include "contracts/model/cut.h"
 
 namespace duelcast::h264 {
+
+inline constexpr int kCoarsestQuantiser = 51;
 
 // A chunk is Annex B with its parameter sets. A fragment's units have length prefixes, and no parameter sets.
 enum class Packing : uint8_t { chunk, fragment };
@@ -25,6 +28,10 @@ struct Encoding {
   // Whether more runs of frames will follow the keyframe's.
   bool chained = false;
   uint16_t codec_version = Media().codec_version;
+  // The sharp rows get no coarser quantiser, even if the frames then do not fit.
+  int coarsest_text = kCoarsestQuantiser;
+  // The keyframe's idr_pic_id, 0 or 1, if it matters.
+  std::optional<unsigned> keyframe_id{};
 };
 
 // Gives frame `k`. The picture may be overwritten by the next call.

@@ -91,8 +91,8 @@ std::vector<FriBidiChar> visual_order(std::string_view text) {
   std::vector<FriBidiChar> visual(logical.size());
   FriBidiParType direction = FRIBIDI_PAR_ON;
   ensure(fribidi_log2vis(logical.data(), logical.size(), &direction, visual.data(), nullptr, nullptr,
-                            nullptr) > 0,
-            "text cannot be reordered");
+                         nullptr) > 0,
+         "text cannot be reordered");
   visual.resize(fribidi_remove_bidi_marks(visual.data(), visual.size(), nullptr, nullptr, nullptr));
   return visual;
 }

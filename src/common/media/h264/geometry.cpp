@@ -58,6 +58,12 @@ Rect panel_bounds(Size size, const Style& style) {
   return panel;
 }
 
+int lines_above_hosts(const Cut& cut, Size size) {
+  const Rect panel = panel_bounds(size, cut.style);
+  const int lines = panel.y + panel.height;
+  return cut.media.codec_version >= 6 ? (lines + 15) / 16 * 16 : lines;
+}
+
 int text_height(Size size) { return kTextHeights[size % kRungs]; }
 
 std::vector<PlacedTile> place_tiles(Layout layout, const CutHeader& header, const Style& style) {
@@ -85,6 +91,16 @@ std::vector<PlacedTile> place_tiles(Layout layout, const CutHeader& header, cons
                      .inset = inset && i == 1});
   }
   if (inset) tiles[0].strip.width -= tiles[1].strip.width;
+  return tiles;
+}
+
+std::vector<PlacedTile> drawn_tiles(const Cut& cut, Layout layout) {
+  std::vector<PlacedTile> tiles = place_tiles(layout, cut.header, cut.style);
+  for (PlacedTile& tile : tiles) {
+    const int lost = std::max(0, lines_above_hosts(cut, layout.size) - tile.picture.y);
+    tile.picture.y += lost;
+    tile.picture.height -= lost;
+  }
   return tiles;
 }
 

@@ -15,6 +15,9 @@ inline constexpr std::array<Colour, kSeats> kSeatInks = {kWhite, kWhite, kBlack,
 Rect picture_bounds(Size size);
 // The status line and the vote bar, above the tiles.
 Rect panel_bounds(Size size, const Style& style = {});
+// The lines from the picture's top that hold no host. From codec version 6 on they are whole macroblocks,
+// since figures that shared one with a host would be as coarse as she is.
+int lines_above_hosts(const Cut& cut, Size size);
 int text_height(Size size);
 
 struct PlacedTile {
@@ -29,6 +32,8 @@ struct PlacedTile {
 };
 
 std::vector<PlacedTile> place_tiles(Layout layout, const CutHeader& header, const Style& style = {});
+// As they are drawn: the topmost pictures lose what reaches into `lines_above_hosts`.
+std::vector<PlacedTile> drawn_tiles(const Cut& cut, Layout layout);
 
 // Where a host's picture goes in a tile. It is cropped to fill that, but never by more than half.
 Rect fitted_in(Rect tile, Rect source);

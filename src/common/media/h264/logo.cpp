@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
+#include <mutex>
 
 #include "common/media/h264/ensure.h"
 #include "common/media/h264/ffmpeg.h"
@@ -61,6 +63,17 @@ Logo Logo::read(std::string_view png) {
   for (int y = 0; y < logo.height; ++y)
     std::memcpy(&logo.rgba[y * logo.width], rgba->data[0] + y * rgba->linesize[0], 4 * logo.width);
   return logo;
+}
+
+std::shared_ptr<const Logo> Logo::cached(std::string_view png) {
+  // Up to 34 MB.
+  constexpr size_t kMostCached = 128;
+  static std::mutex mutex;
+  static std::map<std::string, std::shared_ptr<const Logo>, std::less<>> logos;
+  const std::scoped_lock lock(mutex);
+  if (const auto found = logos.find(png); found != logos.end()) return found->second;
+  if (logos.size() == kMostCached) logos.clear();
+  return logos.emplace(png, std::make_shared<Logo>(read(png))).first->second;
 }
 
 int Logo::draw(const Picture& box) const {

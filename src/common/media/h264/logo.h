@@ -11,6 +11,8 @@ struct Logo {
 
   // Throws Refusal(malformed) unless it is a PNG file within that size.
   static Logo read(std::string_view png);
+  // The same from a cache that all threads share, since each panel of a battle has the one logo.
+  static std::shared_ptr<const Logo> cached(std::string_view png);
 
   // At the left of the box, as large as fits. Gives its width.
   int draw(const Picture& box) const;

@@ -170,7 +170,9 @@ PanelParts panel_parts(Size size, const Seating& seating, const Style& style) {
 }
 
 void draw_panel(const Picture& picture, const Cut& cut, Size size) {
-  picture.part(panel_bounds(size, cut.style)).fill(ground_of(cut).colour);
+  Rect ground = panel_bounds(size, cut.style);
+  ground.height = lines_above_hosts(cut, size) - ground.y;
+  picture.part(ground).fill(ground_of(cut).colour);
   const bool centred = is_centred(size, cut.style);
   const bool strip = cut.style.panel == Style::Panel::strip;
   const Lead lead = lead_in(cut);
@@ -181,7 +183,8 @@ void draw_panel(const Picture& picture, const Cut& cut, Size size) {
   int logo = 0;
   if (!cut.style.logo.empty()) {
     const auto [x, y, width, height] = parts.clock;
-    logo = Logo::read(cut.style.logo.view()).draw(picture.part({x, y, 2 * height, height})) + scaled(4, size);
+    logo =
+        Logo::cached(cut.style.logo.view())->draw(picture.part({x, y, 2 * height, height})) + scaled(4, size);
     parts.clock = {x + logo, y, width - logo, height};
   }
   const int taken = logo + draw_clock(picture.part(parts.clock), cut, centred) + scaled(4, size);

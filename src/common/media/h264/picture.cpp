@@ -17,8 +17,8 @@ Picture Picture::allocate(int width, int height) {
 
 Picture Picture::part(Rect rect) const {
   ensure(rect.x >= 0 && rect.y >= 0 && rect.width >= 0 && rect.height >= 0 &&
-                rect.x + rect.width <= width() && rect.y + rect.height <= height(),
-            "a part lies outside its picture");
+             rect.x + rect.width <= width() && rect.y + rect.height <= height(),
+         "a part lies outside its picture");
   Picture part = *this;
   for (size_t i = 0; i < planes.size(); ++i) {
     const int step = i == 0 ? 1 : 2;

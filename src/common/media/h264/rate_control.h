@@ -8,9 +8,9 @@
 #include <cstddef>
 #include <cstdint>
 
-namespace duelcast::h264 {
+#include "common/media/h264/encoder.h"
 
-inline constexpr int kCoarsestQuantiser = 51;
+namespace duelcast::h264 {
 
 class RateControl {
  public:

@@ -3,7 +3,8 @@
 #include "base/error.h"
 #include "base/wire.h"
 #include "common/media/h264/backdrop.h"
-#include "common/media/h264/bridge.h"
+#include "common/media/h264/bridge_fragment.h"
+#include "common/media/h264/cards.h"
 #include "common/media/h264/cmaf.h"
 #include "common/media/h264/lean/encoder.h"
 #include "common/media/h264/palette.h"
@@ -35,32 +36,41 @@ constexpr Step kLastStepsOfVersion3[] = {{Detail::still, 40}, {Detail::no_pictur
 // as plain segments of 500 ms.
 constexpr std::array<size_t, 3> kChainedPercent = {77, 77, 56};
 
-// Below those comes a still picture. It gives up its text and the hosts' detail in turn, but never the bars.
+// Below those comes a still picture. It gives up the names, the hosts' detail and the figures in turn, but
+// never the bars.
 struct StillStep {
   // For a plain panel, and strips without names.
   std::optional<BridgeText> plain;
   // The side of the squares that the hosts' pictures become, or 0.
   int mosaic = 0;
+
+  bool has_figures() const { return !plain || plain->points; }
 };
 
 constexpr BridgeText kFigures{.points = true};
-constexpr StillStep kStillLadder[] = {
-    {}, {kFigures}, {kFigures, 32}, {kFigures, 64}, {BridgeText(), 128}, {BridgeText{.status = false}, 1280}};
+constexpr StillStep kBarsAlone{BridgeText{.status = false}, 1280};
+constexpr StillStep kStillLadderOfVersion5[] = {
+    {}, {kFigures}, {kFigures, 32}, {kFigures, 64}, {BridgeText(), 128}, kBarsAlone};
+constexpr StillStep kStillLadder[] = {{},
+                                      {kFigures},
+                                      {kFigures, 32},
+                                      {kFigures, 64},
+                                      {BridgeText{.points = true, .small = true}, 128},
+                                      {BridgeText{.points = true, .status = false, .small = true}, 128},
+                                      {BridgeText(), 128},
+                                      kBarsAlone};
 constexpr int kStillQuantiser = 30;
 
-// The coarsest at which text can still be read.
-constexpr int kBridgeQuantiser = 46;
+constexpr int kLegiblePlainQuantiser = 43;
 
-struct BridgeStep {
-  BridgeText shown;
-  // Its usual bytes beside those of the other steps, by which hopeless ones are skipped.
-  size_t weight;
-};
-
-// The bars alone are small enough for the way back to live at any size, duration and bitrate.
-constexpr BridgeStep kBridgeLadder[] = {{{16, true}, 100},     {{8, true}, 74},  {{8, false}, 55},
-                                        {{4, false}, 42},      {{2, false}, 33}, {{0, false}, 23},
-                                        {{.status = false}, 0}};
+// The coarsest at which the panel can be read. A single row of cards has large figures.
+int legible_quantiser(const Cut& cut, Size size) {
+  constexpr std::array<int, kRungs> kForOneRow = {43, 43, 45, 45};
+  constexpr std::array<int, kRungs> kForMore = {37, 39, 43, 45};
+  const std::array<Card, kSeats> cards = cards_of(cut, lead_in(cut));
+  const bool more = std::any_of(cards.begin() + 2, cards.end(), [](const Card& card) { return card.hosts; });
+  return (more ? kForMore : kForOneRow)[size % kRungs];
+}
 
 Picture with_detail(const Picture& canvas, const std::vector<PlacedTile>& tiles, Detail detail) {
   if (detail != Detail::blurred && detail != Detail::mosaic) return canvas;
@@ -87,9 +97,14 @@ struct VideoChain final : ChainState {
 
   // Those whom its last segment was allowed to show.
   HostSet hosts = 0;
+  // From codec version 6 on, one still picture does not end this.
+  bool has_moved = false;
   // One of these, once it has its keyframe.
   std::unique_ptr<Encoder> encoder;
   std::unique_ptr<lean::Encoder> lean_encoder;
+  // The lean encoder from before a segment that was too large. A new keyframe's panel may leave the hosts
+  // nothing.
+  std::unique_ptr<lean::Encoder> taken_back;
 };
 
 class VideoScene final : public Scene {
@@ -145,38 +160,51 @@ class VideoScene final : public Scene {
 
   std::string make_video(VideoChain& chain, Layout named, size_t room) {
     const Layout layout = named.plain();
-    const bool has_moved = chain.has_begun();
+    chain.taken_back.reset();
+    chain.has_moved = chain.has_begun() || (chain.has_moved && cut_->media.codec_version >= 6);
     using Ladder = std::span<const Step>;
     for (const Step step : cut_->media.codec_version <= 4 ? Ladder(kLadderOfVersion4) : Ladder(kLadder)) {
       if (auto fragment = make_fragment(chain, named, step, room)) return std::move(*fragment);
     }
-    for (const Step step : has_moved ? Ladder(kLastStepsOfAChain) : Ladder()) {
+    for (const Step step : chain.has_moved ? Ladder(kLastStepsOfAChain) : Ladder()) {
+      chain.lean_encoder = std::move(chain.taken_back);
       if (auto fragment = make_fragment(chain, named, step, room)) return std::move(*fragment);
     }
     if (cut_->media.codec_version <= 3) {
       for (const Step step : kLastStepsOfVersion3) {
         if (auto fragment = make_fragment(chain, layout, step, room)) return std::move(*fragment);
       }
-    } else {
-      for (const StillStep& step : kStillLadder) {
-        if (auto fragment = make_still(layout, step, room); fragment && fragment->size() <= room)
-          return *fragment;
-      }
-      if (std::string fragment = make_bridge(layout.size, room); fragment.size() <= room) return fragment;
+    } else if (std::string fragment = make_any_still(named, room); fragment.size() <= room) {
+      return fragment;
     }
-    throw Refusal(Code::too_large, "the segment has no room for the score");
+    throw Refusal(Code::too_large, "the segment has no room for the bars");
+  }
+
+  std::string make_any_still(Layout named, size_t room) {
+    using Ladder = std::span<const StillStep>;
+    const bool keeps_figures = cut_->media.codec_version >= 6;
+    for (const StillStep& step : keeps_figures ? Ladder(kStillLadder) : Ladder(kStillLadderOfVersion5)) {
+      // The plain segment has more room than a keyframe's neighbours.
+      if (keeps_figures && named.chained() && !step.has_figures())
+        throw Refusal(Code::too_large, "the chain has no room for the figures");
+      if (auto fragment = make_still(named.plain(), step, room); fragment && fragment->size() <= room)
+        return *fragment;
+    }
+    return make_bridge(named.plain().size, room);
   }
 
   // Nothing if its keyframe alone is too large, which is soon found out.
   std::optional<std::string> make_still(Layout layout, const StillStep& step, size_t bytes) {
-    const std::vector<PlacedTile> tiles = place_tiles(layout, cut_->header, cut_->style);
+    const std::vector<PlacedTile> tiles = drawn_tiles(*cut_, layout);
     Picture canvas = step.plain ? draw_plain_backdrop(*cut_, layout.size, tiles, *step.plain)
                                 : draw_backdrop(*cut_, layout.size, tiles);
     draw_pictures(canvas, tiles, under_inset(canvas, tiles), 0);
     for (const PlacedTile& tile : tiles) {
       if (step.mosaic > 0) make_mosaic(canvas, tile.picture, step.mosaic);
     }
-    Encoding encoding = styled_encoding(layout.size);
+    Encoding encoding = encoding_for(layout.size);
+    if (step.plain && encoding.codec_version >= 6)
+      encoding.coarsest_text = step.has_figures() ? kLegiblePlainQuantiser : kCoarsestQuantiser;
     const auto still = [&](size_t /*k*/) { return canvas; };
     encoding.finest = kCoarsestQuantiser;
     if (open_encoder(encoding)->encode(1, bytes, still)[0].size() + fragment_overhead(frames_) > bytes)
@@ -185,10 +213,13 @@ class VideoScene final : public Scene {
     return encode_fragment(*open_encoder(encoding), encoding, bytes, still);
   }
 
-  Encoding styled_encoding(Size size) const {
+  Encoding encoding_for(Size size) const {
     Encoding encoding = encoding_of(cut_->media, size);
-    const Rect panel = panel_bounds(size, cut_->style);
-    encoding.sharp_rows = panel.y + panel.height;
+    encoding.sharp_rows = lines_above_hosts(*cut_, size);
+    if (encoding.codec_version <= 5) return encoding;
+    encoding.coarsest_text = legible_quantiser(*cut_, size);
+    // After a segment of one frame, two keyframes follow each other, and H.264 wants their numbers to differ.
+    if (cut_->media.first_frame(1) < 2) encoding.keyframe_id = cut_->header.index % 2;
     return encoding;
   }
 
@@ -200,40 +231,25 @@ class VideoScene final : public Scene {
                          encoder.encode(frames_, for_frames(bytes), source));
   }
 
-  // A still picture with as much text as fits. It is repeated once, since H.264 forbids two keyframes in a
-  // row with the same number, and a fresh encoder always gives the same.
   std::string make_bridge(Size size, size_t room) const {
-    Encoding encoding = encoding_of(cut_->media, size);
-    encoding.sharp_rows = 0;
-    encoding.finest = kBridgeQuantiser;
-    std::string fragment;
-    size_t tried_weight = 0;
-    for (const BridgeStep step : kBridgeLadder) {
-      if (fragment.size() * step.weight > room * tried_weight) continue;
-      tried_weight = step.weight;
-      const auto still = [picture = draw_bridge(*cut_, size, step.shown)](size_t /*k*/) { return picture; };
-      fragment = cmaf_fragment(cut_->media, cut_->header.index, encoding,
-                               open_encoder(encoding)->encode(2, INT_MAX, still));
-      if (fragment.size() <= room) break;
-    }
-    return fragment;
+    return bridge_fragment(*cut_, size, encoding_for(size), room);
   }
 
   // Nothing if it comes out too large. The chain then starts afresh.
   std::optional<std::string> make_fragment(VideoChain& chain, Layout named, Step step, size_t room) {
     const Layout layout = named.plain();
     const Detail detail = step.detail;
-    const std::vector<PlacedTile> tiles = place_tiles(layout, cut_->header, cut_->style);
+    const std::vector<PlacedTile> tiles = drawn_tiles(*cut_, layout);
     Picture canvas = bare_backdrop(layout.size).copy();
     draw_tiles(canvas, *cut_, tiles);
     if (detail == Detail::black) canvas.fill(kBlack);
     const Picture under = under_inset(canvas, tiles);
-    Encoding encoding = styled_encoding(layout.size);
+    Encoding encoding = encoding_for(layout.size);
     encoding.finest = step.finest_quantiser;
     encoding.effort = chain.effort;
     encoding.chained = named.chained();
-    const size_t bytes =
-        chain.has_begun() ? chained_aim(named, chain.effort, room) : room * step.percent / 100;
+    const bool goes_on = chain.has_begun();
+    const size_t bytes = goes_on ? chained_aim(named, chain.effort, room) : room * step.percent / 100;
     const FrameSource source = [&](size_t k) {
       if (detail < Detail::still || (detail == Detail::still && k == 0))
         draw_pictures(canvas, tiles, under, k);
@@ -241,16 +257,20 @@ class VideoScene final : public Scene {
     };
     std::string fragment;
     if (chain.effort == Effort::lean && encoding.codec_version >= 5) {
-      if (!chain.has_begun()) chain.lean_encoder = std::make_unique<lean::Encoder>(encoding);
+      if (!goes_on) chain.lean_encoder = std::make_unique<lean::Encoder>(encoding);
       const lean::Segment segment{frames_, for_frames(bytes), for_frames(room),
                                   source,  windows_of(tiles), &panels_[layout.size].coded};
       fragment =
           cmaf_fragment(cut_->media, cut_->header.index, encoding, chain.lean_encoder->encode(segment));
     } else {
-      if (!chain.has_begun()) chain.encoder = open_encoder(encoding);
+      if (!goes_on) chain.encoder = open_encoder(encoding);
       fragment = encode_fragment(*chain.encoder, encoding, bytes, source);
     }
     if (fragment.size() <= room) return fragment;
+    if (goes_on && chain.lean_encoder && encoding.codec_version >= 6) {
+      chain.lean_encoder->take_back();
+      chain.taken_back = std::move(chain.lean_encoder);
+    }
     chain.start_afresh();
     return std::nullopt;
   }

@@ -12,19 +12,23 @@ void draw_text(const Picture& box, const Dots& dots, Pen pen) {
   const Picture line = box.part({left, even((box.height() - height) / 2), width, height});
 
   // Each pixel takes 2x2 samples, which is exact for dots that are a whole number of half pixels wide.
-  const auto inked = [&](int half_x, int half_y) {
-    const size_t column = half_x * 8 / pen.height;
-    return column < dots.size() ? (dots[column] >> (half_y * 8 / pen.height)) & 1 : 0;
+  std::vector<int> dot_at(2 * std::max(width, height));
+  for (int half = 0; half < std::ssize(dot_at); ++half) dot_at[half] = half * 8 / pen.height;
+  const auto column_at = [&](int half) -> unsigned {
+    return dot_at[half] < std::ssize(dots) ? dots[dot_at[half]] : 0;
   };
   for (size_t i = 0; i < line.planes.size(); ++i) {
-    const Plane& plane = line.planes[i];
+    const Plane plane = line.planes[i];
     const int step = i == 0 ? 1 : 2;
-    for (int y = 0; y < plane.height; ++y) {
-      for (int x = 0; x < plane.width; ++x) {
-        const int x0 = 2 * x * step;
-        const int y0 = 2 * y * step;
-        const int quarters =
-            inked(x0, y0) + inked(x0 + step, y0) + inked(x0, y0 + step) + inked(x0 + step, y0 + step);
+    for (int x = 0; x < plane.width; ++x) {
+      const unsigned first = column_at(2 * x * step);
+      const unsigned second = column_at(2 * x * step + step);
+      if ((first | second) == 0) continue;
+      const auto inked = [&](int half) {
+        return static_cast<int>((first >> dot_at[half] & 1U) + (second >> dot_at[half] & 1U));
+      };
+      for (int y = 0; y < plane.height; ++y) {
+        const int quarters = inked(2 * y * step) + inked(2 * y * step + step);
         plane.row(y)[x] = blend(plane.row(y)[x], pen.colour[i], quarters);
       }
     }

@@ -168,8 +168,8 @@ class Typesetter {
     std::vector<FriBidiLevel> levels(text.size());
     FriBidiParType direction = FRIBIDI_PAR_ON;
     ensure(text.empty() || fribidi_log2vis(text.data(), text.size(), &direction, nullptr, nullptr, nullptr,
-                                              levels.data()) > 0,
-              "text has no directions");
+                                           levels.data()) > 0,
+           "text has no directions");
     std::vector<TextRun> runs;
     for (size_t at = 0; at < text.size(); ++at) {
       const size_t font = at > 0 && attaches(text[at]) ? runs.back().font : font_for(text[at]);

@@ -69,11 +69,11 @@ int blocks_in(int pixels) { return (pixels + 15) / 16; }
 }  // namespace
 
 X264::X264(const Encoding& encoding)
-    : encoder_(nullptr, x264_encoder_close),
-      offsets_(blocks_in(encoding.width) * blocks_in(encoding.sharp_rows), kSharpOffset) {
+    : encoding_(encoding),
+      encoder_(nullptr, x264_encoder_close),
+      offsets_(blocks_in(encoding.width) * blocks_in(encoding.height)) {
   if (encoding.chained && encoding.sharp_rows > 0)
     text_ = Picture::allocate(encoding.width, encoding.sharp_rows);
-  offsets_.resize(blocks_in(encoding.width) * blocks_in(encoding.height));
   x264_param_t settings = settings_for(encoding);
   encoder_.reset(x264_encoder_open(&settings));
   ensure(encoder_ != nullptr, "x264 refuses its settings");
@@ -81,7 +81,6 @@ X264::X264(const Encoding& encoding)
 
 void X264::favour_new_text(const Picture& picture, bool keyframe, int quantiser) {
   const int columns = blocks_in(text_.width());
-  std::fill_n(offsets_.begin(), columns * blocks_in(text_.height()), kSharpOffset);
   const float offset = std::min(kSharpOffset, static_cast<float>(kNewTextQuantiser - quantiser));
   for (int y = 0; y < text_.height() && !keyframe; ++y) {
     const uint8_t* was = text_.planes[0].row(y);
@@ -95,6 +94,16 @@ void X264::favour_new_text(const Picture& picture, bool keyframe, int quantiser)
 }
 
 std::string X264::encode(const Picture& picture, bool keyframe, int quantiser) {
+  // x264 numbers its keyframes 0 and 1 in turn, and has no setting for that.
+  if (keyframe && encoding_.keyframe_id == (keyframes_ + 1) % 2)
+    encode_once(picture, true, kCoarsestQuantiser);
+  return encode_once(picture, keyframe, quantiser);
+}
+
+std::string X264::encode_once(const Picture& picture, bool keyframe, int quantiser) {
+  if (keyframe) ++keyframes_;
+  std::fill_n(offsets_.begin(), blocks_in(encoding_.width) * blocks_in(encoding_.sharp_rows),
+              std::min(kSharpOffset, static_cast<float>(encoding_.coarsest_text - quantiser)));
   if (text_.height() > 0) favour_new_text(picture, keyframe, quantiser);
   x264_picture_t input;
   x264_picture_init(&input);
@@ -111,8 +120,7 @@ std::string X264::encode(const Picture& picture, bool keyframe, int quantiser) {
   x264_picture_t output;
   x264_nal_t* units = nullptr;
   int count = 0;
-  ensure(x264_encoder_encode(encoder_.get(), &units, &count, &input, &output) > 0,
-            "x264 gives no frame");
+  ensure(x264_encoder_encode(encoder_.get(), &units, &count, &input, &output) > 0, "x264 gives no frame");
   std::string frame;
   // x264's SEI only describes its version and options.
   for (const x264_nal_t& unit : std::span(units, count)) {

@@ -58,7 +58,7 @@ void Budget::plan_text(const Census& text, const Census& pictures) {
     return text_bytes(text, qp - kSharper) + picture_bytes(pictures, macroblocks_, qp) <= usual_share;
   });
   // With only odd QPs, more layouts share a panel.
-  text_qp_ = usual == kCoarsestQp ? usual : valid_qp((usual - kSharper) | 1);
+  text_qp_ = std::min(coarsest_text_, usual == kCoarsestQp ? usual : valid_qp((usual - kSharper) | 1));
 }
 
 void Budget::plan_keyframe(size_t taken_by_text, const Census& pictures) {
@@ -80,7 +80,7 @@ int Budget::qp() const { return valid_qp(base_ + (keyframe_ ? 0 : offset_of(k_))
 int Budget::text_qp() const {
   if (keyframe_) return text_qp_;
   // New figures are soon replaced again.
-  return k_ == 0 ? std::clamp(text_qp_ + 3, qp() - 12, qp()) : qp();
+  return k_ == 0 ? std::min(coarsest_text_, std::clamp(text_qp_ + 3, qp() - 12, qp())) : qp();
 }
 
 bool Budget::take(SliceSize size) {

@@ -11,8 +11,8 @@ namespace duelcast::h264::lean {
 
 class Budget {
  public:
-  Budget(int finest, int macroblocks, bool chained)
-      : finest_(finest), macroblocks_(macroblocks), chained_(chained) {}
+  Budget(int finest, int coarsest_text, int macroblocks, bool chained)
+      : finest_(finest), coarsest_text_(coarsest_text), macroblocks_(macroblocks), chained_(chained) {}
 
   // It should take `aim` bytes, and may take `most`. `novelty` is as by `novelty_of`.
   void begin_segment(size_t aim, size_t most, std::vector<int> novelty);
@@ -29,6 +29,8 @@ class Budget {
   // After the first segment: whether it was too large, and might fit with a coarser keyframe. It must then be
   // made again. No frame is ever left out or frozen to save bytes.
   bool start_over();
+  // The next segment begins at the coarsest QP.
+  void expect_the_worst() { base_ = kCoarsestQp; }
 
  private:
   int offset_of(size_t k) const;
@@ -44,6 +46,7 @@ class Budget {
   void plan_rest();
 
   int finest_;
+  int coarsest_text_;
   int finest_keyframe_ = 0;
   int macroblocks_;
   bool chained_;

@@ -16,7 +16,48 @@ int rows_that_stay(const std::vector<Guide>& guides, int columns) {
   return std::max<int>(0, first_that_moves / columns - 1);
 }
 
+Job usual_job(const Encoding& encoding) {
+  return {.keyframe_id = encoding.keyframe_id.value_or(0), .checks_range = encoding.codec_version >= 6};
+}
+
+// The core allocates nothing.
+class Workspace {
+ public:
+  Workspace(int columns, int rows)
+      : macroblocks_((columns + 1) * (rows + 1) + 1),
+        words_(std::make_unique_for_overwrite<uint32_t[]>(kMostWordsOfMacroblock * columns * rows)) {}
+
+  Job equip(Job job, const Picture& source, const std::vector<Guide>& guides) {
+    job.source = &source;
+    job.guides = guides.data();
+    job.macroblocks = macroblocks_.data();
+    job.words = words_.get();
+    return job;
+  }
+
+ private:
+  std::vector<Macroblock> macroblocks_;
+  std::unique_ptr<uint32_t[]> words_;
+};
+
 }  // namespace
+
+std::vector<std::string> encode_still(const Encoding& encoding, const Picture& picture, int qp) {
+  const int columns = macroblocks_in(encoding.width);
+  const int rows = macroblocks_in(encoding.height);
+  const std::vector<Guide> guides = guides_for(picture.bounds(), {});
+  const OwnedFrame decoded(columns, rows);
+  Workspace workspace(columns, rows);
+  Job job = workspace.equip(usual_job(encoding), picture, guides);
+  job.decoded = decoded;
+  job.qp = qp;
+  job.deblocked = false;
+  job.mostly_blank = true;
+  std::string keyframe = slice_unit(job, 0, core().code_slice(job).bytes);
+  job.reference = &decoded;
+  job.kept_rows = rows;
+  return {std::move(keyframe), slice_unit(job, 1, core().code_slice(job).bytes)};
+}
 
 const SharedPanel::Slice& SharedPanel::at(int qp, const std::function<Slice()>& make) {
   const std::scoped_lock lock(mutex_);
@@ -28,12 +69,13 @@ Encoder::Encoder(const Encoding& encoding)
     : columns_(macroblocks_in(encoding.width)),
       rows_(macroblocks_in(encoding.height)),
       text_rows_(encoding.sharp_rows / 16),
-      budget_(encoding.finest, columns_ * (rows_ - text_rows_), encoding.chained),
-
+      usual_(usual_job(encoding)),
+      budget_(encoding.finest, encoding.coarsest_text, columns_ * (rows_ - text_rows_), encoding.chained),
       fingerprints_(encoding.chained ? columns_ * rows_ : 0) {}
 
 std::vector<std::string> Encoder::encode(const Segment& segment) {
   const bool first = since_keyframe_ == 0;
+  before_ = Before{budget_, since_keyframe_, fingerprints_};
   std::vector<std::string> encoded = encode_once(segment);
   while (first && budget_.start_over()) {
     since_keyframe_ = 0;
@@ -42,15 +84,22 @@ std::vector<std::string> Encoder::encode(const Segment& segment) {
   return encoded;
 }
 
+void Encoder::take_back() {
+  Before& before = before_.value();
+  budget_ = before.budget;
+  budget_.expect_the_worst();
+  since_keyframe_ = before.since_keyframe;
+  fingerprints_ = before.fingerprints;
+  latest_ = std::move(before.latest);
+}
+
 std::vector<std::string> Encoder::encode_once(const Segment& segment) {
   Picture picture = segment.source(0);
   budget_.begin_segment(segment.aim, segment.most, novelty_of(segment.windows, segment.frames));
   std::vector<Guide> guides = guides_for(picture.bounds(), segment.windows);
   mark_redrawn(picture, guides, fingerprints_);
-  std::vector<Macroblock> macroblocks((columns_ + 1) * (rows_ + 1) + 1);
-  const auto words = std::make_unique_for_overwrite<uint32_t[]>(guides.size() * kMostWordsOfMacroblock);
-  Job job{
-      .source = &picture, .guides = guides.data(), .macroblocks = macroblocks.data(), .words = words.get()};
+  Workspace workspace(columns_, rows_);
+  Job job = workspace.equip(usual_, picture, guides);
 
   OwnedFrame next;
   std::vector<std::string> encoded;
@@ -68,6 +117,7 @@ std::vector<std::string> Encoder::encode_once(const Segment& segment) {
       encoded.push_back(encode_slice(job, {}));
     }
     std::swap(latest_, next);
+    if (job.k == 0) before_->latest = std::exchange(next, {});
   }
   return encoded;
 }

@@ -50,11 +50,20 @@ class Encoder {
   // One string for each frame. The first segment begins with a keyframe. The frames fit unless the bytes are
   // too few even at the coarsest QP, so the caller must check.
   std::vector<std::string> encode(const Segment& segment);
+  // Undoes the last segment, so that a plainer one can follow the same frame without a new keyframe.
+  void take_back();
 
   // What a decoder makes of the latest frame.
   const OwnedFrame& latest() const { return latest_; }
 
  private:
+  struct Before {
+    Budget budget;
+    size_t since_keyframe = 0;
+    std::vector<uint64_t> fingerprints;
+    OwnedFrame latest{};
+  };
+
   std::vector<std::string> encode_once(const Segment& segment);
   std::string encode_keyframe(Job job, SharedPanel& shared);
   SharedPanel::Slice encode_panel(Job job) const;
@@ -64,12 +73,18 @@ class Encoder {
   int columns_;
   int rows_;
   int text_rows_;
+  // What all its jobs have in common.
+  Job usual_;
   Budget budget_;
 
   OwnedFrame latest_;
   size_t since_keyframe_ = 0;
   // Of each macroblock that did not move in the last segment, if the segments are chained.
   std::vector<uint64_t> fingerprints_;
+  std::optional<Before> before_;
 };
+
+// A drawn picture as a keyframe at that QP, and a frame that repeats it.
+std::vector<std::string> encode_still(const Encoding& encoding, const Picture& picture, int qp);
 
 }  // namespace duelcast::h264::lean

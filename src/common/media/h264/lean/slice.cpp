@@ -38,8 +38,8 @@ std::string slice_header(const Job& job, size_t number) {
   bits.put_unsigned(0);                     // pic_parameter_set_id
   bits.put(4, number % 16);                 // frame_num
   if (keyframe) {
-    bits.put_unsigned(0);  // idr_pic_id
-    bits.put(2, 0);        // no_output_of_prior_pics_flag, long_term_reference_flag
+    bits.put_unsigned(job.keyframe_id);  // idr_pic_id
+    bits.put(2, 0);                      // no_output_of_prior_pics_flag, long_term_reference_flag
   } else {
     bits.put(1, 1);        // num_ref_idx_active_override_flag
     bits.put_unsigned(0);  // num_ref_idx_l0_active_minus1

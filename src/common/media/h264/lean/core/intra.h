@@ -106,6 +106,14 @@ class Duel {
 };
 
 template <int n>
+LEAN_INLINE void note_mode(Site& site, int block, int mode, int expected) {
+  const int place = kBlockPlaces[block * n * n / 16];
+  site.mode_codes[block] = mode == expected ? -1 : mode - (mode > expected);
+  for (int i = 0; i < n / 4; ++i)
+    site.own->row_modes[place / 4 + i] = site.own->column_modes[place % 4 + i] = mode;
+}
+
+template <int n>
 LEAN_INLINE void code_intra_block(Site& site, const Frame& frame, int block) {
   constexpr int kSpan = n / 4;
   Macroblock& own = *site.own;
@@ -144,14 +152,16 @@ LEAN_INLINE void code_intra_block(Site& site, const Frame& frame, int block) {
     coded = duel.has_levels();
     if (coded) {
       site.luma_levels[block] = duel.levels_kept_in(site.luma_words + n * block);
+      coded = site.may_send<n>(site.luma_levels[block]);
+    }
+    if (coded) {
       duel.decode(to, stride);
       own.luma_pattern |= 1 << block * kSpan * kSpan / 4;
       own.luma_coded |= (n == 4 ? 1 : 0x33) << place;
     }
   }
   for (int y = 0; y < n && !coded; ++y) std::memcpy(to + y * stride, predicted[mode].row(y), n);
-  site.mode_codes[block] = mode == expected ? -1 : mode - (mode > expected);
-  for (int i = 0; i < kSpan; ++i) own.row_modes[row + i] = own.column_modes[column + i] = mode;
+  note_mode<n>(site, block, mode, expected);
 }
 
 // Each 4x4 block gets the mean of the pixels above it, to its left, or both (8.3.4.1 to 8.3.4.3).
@@ -192,12 +202,17 @@ inline void code_intra_chroma(Site& site, const Frame& frame) {
   predicted[best.choice()].write(to, stride);
 }
 
-// What is drawn has sharp edges, which take far fewer bits in small blocks.
-inline void code_intra(Site& site, const Frame& frame, bool drawn) {
+LEAN_INLINE void begin_intra(Site& site) {
   constexpr std::array<int8_t, 4> kFlat{flat, flat, flat, flat};
   Macroblock& own = *site.own;
   own.row_modes = site.left().is_intra() ? site.left().row_modes : kFlat;
   own.column_modes = site.above->is_intra() ? site.above->column_modes : kFlat;
+}
+
+// What is drawn has sharp edges, which take far fewer bits in small blocks.
+inline void code_intra(Site& site, const Frame& frame, bool drawn) {
+  begin_intra(site);
+  Macroblock& own = *site.own;
   if (drawn && roughness(site.source) > site.steps(kSharp)) {
     own.kind = Macroblock::intra_4x4;
     for (int block = 0; block < 16; ++block) code_intra_block<4>(site, frame, block);

@@ -28,12 +28,14 @@ void code_luma_side(Site& site, Luma& picture) {
   const Ints mended = half_totals(quantise(r, steps, kInterThrift.rounding));
   if (gain_of(1, std::max(mended[0], mended[4]), kInterThrift.price) <= 0) return;
   const auto maps = maps_of(r);
-  const int upper = gain_of(maps[0], mended[0], kInterThrift.price) > 0;
-  const int lower = gain_of(maps[1], mended[4], kInterThrift.price) > 0;
-  if (upper + lower == 0) return;
   const int16_t* words = keep(r, site.luma_words + 8 * side);
   site.luma_levels[side] = {maps[0], words};
   site.luma_levels[side + 2] = {maps[1], words + 8};
+  const int upper =
+      gain_of(maps[0], mended[0], kInterThrift.price) > 0 && site.may_send<8>(site.luma_levels[side]);
+  const int lower =
+      gain_of(maps[1], mended[4], kInterThrift.price) > 0 && site.may_send<8>(site.luma_levels[side + 2]);
+  if (upper + lower == 0) return;
   site.own->luma_pattern |= (upper + 4 * lower) << side;
   site.own->luma_coded |= (0x33 * upper + 0x3300 * lower) << 2 * side;
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/media/h264/lean/core/block.h"
-#include "common/media/h264/lean/core/quantiser.h"
+#include "common/media/h264/lean/core/range.h"
 
 namespace duelcast::h264::lean::LEAN_CORE {
 
@@ -17,6 +17,7 @@ struct Site {
   int qp;
   // The quantiser's step, in 16ths of a pixel's value. Errors are judged against it.
   int step;
+  bool checks_range;
   Macroblock* own;
   const Macroblock* above;
   Luma source;
@@ -42,6 +43,11 @@ struct Site {
   int steps(int count) const { return step * count >> 4; }
   // The sum of absolute errors that is as bad as so many bits.
   int price_of(int bits) const { return step * bits * 5 >> 8; }
+  // For luma. Chroma's QP ends at 39, whose errors are too small to overflow.
+  template <int n>
+  LEAN_INLINE bool may_send(Levels levels) const {
+    return !checks_range || qp <= kCoarsestSafeQp || !overflows<n>(levels, steps_at<n>(qp));
+  }
 };
 
 template <int n>

@@ -1,6 +1,7 @@
 // Takes a frame's macroblocks through coding, writing and deblocking, row by row while they are in the cache.
 #pragma once
 
+#include "common/media/h264/lean/core/blank.h"
 #include "common/media/h264/lean/core/deblocking.h"
 #include "common/media/h264/lean/core/inter.h"
 #include "common/media/h264/lean/core/macroblock_syntax.h"
@@ -32,7 +33,9 @@ void fill_margins(uint8_t* plane, const Frame& frame, int first, int end) {
 class SliceCoder {
  public:
   explicit SliceCoder(const Job& job)
-      : job_(job), columns_(job.decoded.width / 16), rows_(job.decoded.height / 16), writer_(job) {}
+      : job_(job), columns_(job.decoded.width / 16), rows_(job.decoded.height / 16), writer_(job) {
+    site_.checks_range = job.checks_range;
+  }
 
   SliceSize code() {
     SliceSize size;
@@ -73,6 +76,7 @@ class SliceCoder {
     if (!keyframe && stays) return InterCoder(job_, site_).repeat();
     read_luma(*job_.source, site_.x, site_.y, site_.source);
     read_chroma(*job_.source, site_.x, site_.y, site_.source_chroma);
+    if (job_.mostly_blank && code_blank(site_, job_.decoded)) return;
     if (keyframe || !guide.moves) {
       code_intra(site_, job_.decoded, guide.drawn);
     } else {

@@ -29,9 +29,10 @@ LEAN_INLINE void transpose(Words (&r)[4]) {
   zip_rows<64, 2>(r);
 }
 
-LEAN_INLINE void inverse_pass(Words (&r)[4]) {
-  const Words even[] = {r[0] + r[2], r[0] - r[2]};
-  const Words odd[] = {r[1] + (r[3] >> 1), (r[1] >> 1) - r[3]};
+template <class V>
+LEAN_INLINE void inverse_pass(V (&r)[4]) {
+  const V even[] = {r[0] + r[2], r[0] - r[2]};
+  const V odd[] = {r[1] + (r[3] >> 1), (r[1] >> 1) - r[3]};
   for (int i = 0; i < 2; ++i) {
     r[i] = even[i] + odd[i];
     r[3 - i] = even[i] - odd[i];
@@ -47,16 +48,20 @@ LEAN_INLINE void forward_pass(Words (&r)[4]) {
   r[3] = gaps[0] - gaps[1] - gaps[1];
 }
 
-LEAN_INLINE Words half_more(Words v) { return v + (v >> 1); }
+template <class V>
+LEAN_INLINE V half_more(V v) {
+  return v + (v >> 1);
+}
 
-LEAN_INLINE void inverse_pass(Words (&r)[8]) {
-  Words even[] = {r[0], r[2], r[4], r[6]};
+template <class V>
+LEAN_INLINE void inverse_pass(V (&r)[8]) {
+  V even[] = {r[0], r[2], r[4], r[6]};
   inverse_pass(even);
-  const Words a = r[5] - r[3] - half_more(r[7]);
-  const Words b = r[1] + r[7] - half_more(r[3]);
-  const Words c = r[7] - r[1] + half_more(r[5]);
-  const Words d = r[3] + r[5] + half_more(r[1]);
-  const Words odd[] = {d - (a >> 2), (b >> 2) - c, b + (c >> 2), a + (d >> 2)};
+  const V a = r[5] - r[3] - half_more(r[7]);
+  const V b = r[1] + r[7] - half_more(r[3]);
+  const V c = r[7] - r[1] + half_more(r[5]);
+  const V d = r[3] + r[5] + half_more(r[1]);
+  const V odd[] = {d - (a >> 2), (b >> 2) - c, b + (c >> 2), a + (d >> 2)};
   for (int i = 0; i < 4; ++i) {
     r[i] = even[i] + odd[i];
     r[7 - i] = even[i] - odd[i];
