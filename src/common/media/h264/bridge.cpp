@@ -90,7 +90,7 @@ Picture draw_bridge(const Cut& cut, Size size, BridgeText shown) {
 Picture draw_least_bridge(Cut cut, Size size) {
   cut.style = {.panel = cut.style.panel, .colours = std::vector<uint32_t>(kSeats, 0x808080)};
   const Picture smallest = draw_bridge(cut, 0, {.status = false});
-  const Picture bars = smallest.part({0, 0, smallest.width(), kSeats * text_height(0)});
+  const Picture bars = smallest.part({0, 0, smallest.width(), kSeats * kDotsHigh});
   make_mosaic(bars, bars.bounds(), 16);
   const Rect bounds = picture_bounds(size);
   Picture picture = Picture::allocate(bounds.width, bounds.height);
