@@ -1,122 +1,125 @@
 /* A roster's count of unheard voters is never too low, whenever the close comes. See src/stage/state/roster.h.
  *
- * Two phones use two edges. They join, tap once, leave or just stop, and move twice in all, perhaps under a renewed
- * token. They may share a name. An edge refuses votes, reports late or never, and dies. The log may drop a name.
+ * One phone uses two edges. Visits tie no two phones together, so what holds for one holds for their sum. It watches
+ * as a spectator or a voter, signs in, taps once, and may hold that vote back. It moves, leaves and joins a second time.
+ * A proxy answers pings and closes its sockets. The phone's countdown may run out while the stage's clock has stopped.
+ * An edge refuses votes, reports late or never, and dies. The log may drop a visit.
  * The wait is left out, since the count must hold at every moment.
  *
  * Each of these planted bugs must fail:
  *   JOIN_NOT_HELD          a Join is answered before the log has its run
- *   CLOSE_FRAME_CLEARS     a plain close counts as leaving, though a mover sends one too
+ *   SIGN_IN_NOT_HELD       so is a spectator's new token
+ *   CLOSE_FRAME_CLEARS     a close frame counts as leaving, though a mover or a proxy sends one too
+ *   PONG_CLEARS            a pong counts as the phone's word, though a proxy can send it
  *   CLEARS_BEFORE_SETTLED  a clearing is reported while the edge still holds the vote
  *   IGNORES_REFUSALS       a voter is cleared while its vote stands refused
- *   IGNORES_SHARING        a mover clears its name's run, though the name has two
- * So must RENEWS_INTO_ANOTHER, which breaks an assumption: one phone resumes under the name with which the other joined.
+ *   LEAVES_WITH_A_VOTE     the phone says that it is done while it holds its vote back
+ *   KEEPS_ITS_VISIT        a second Join has the visit that has left
+ *   EARLY_SIGN_OFF         a sign-off counts before the stage's zero
  */
 #define NONE 2
-#define AT(p, e) (2 * (p) + (e))
+/* A run is a visit at an edge. */
+#define HERE (2 * visit + edge)
 
-/* No screen shows time any more. */
-bool zero;
-bool joined[2], left[2], tapped[2], sent[2], refused[2], counted[2], resumed[2];
-byte edge[2] = NONE, name[2], first_name[2], moves;
+/* No screen shows time any more. Before that, the phone's own countdown may be out for a while. */
+bool zero, seems_out;
+bool watching, voter, may_tap, tapped, sent, refused, counted;
+byte edge = NONE, visit, joins, moves;
 
-/* By phone and edge: a vote that the edge holds, and what it has yet to report. */
-bool held[4], new_run[4], own_clearing[4], movers_clearing[4];
-byte movers_name[4];
-bool was_cleared[2];
+/* By run: what its edge knows, and what the log has. */
+bool held[4], begun[4], done[4];
+bool logged[4], cleared[4], dropped[4];
 
-/* The log: the edges' own counts, and then by name. A name without a run is a stranger, which is a run of its own.
- * That can only add to the count, and is left out. */
-byte began, cleared, runs[4];
-bool cleared_at_home[4], cleared_after_move[4], dropped[4];
-
-#ifdef IGNORES_SHARING
-#define CREDIT(n) (runs[n] >= 1 && cleared_after_move[n] && !dropped[n])
-#else
-#define CREDIT(n) (runs[n] == 1 && cleared_after_move[n] && !cleared_at_home[n] && !dropped[n])
-#endif
-#define UNHEARD (began - cleared - CREDIT(0) - CREDIT(1) - CREDIT(2) - CREDIT(3))
-#define LACKS(p) (tapped[p] && !counted[p])
+#define OPEN(r) (logged[r] && !cleared[r] && (dropped[r] || dropped[(r) ^ 1] || !cleared[(r) ^ 1]))
+#define UNHEARD (OPEN(0) || OPEN(1) || OPEN(2) || OPEN(3))
+#define LACKS (tapped && !counted)
 
 #ifdef IGNORES_REFUSALS
-#define CLEAN(p) true
+#define CLEAN true
 #else
-#define CLEAN(p) (!refused[p])
+#define CLEAN (!refused)
 #endif
 #ifdef CLEARS_BEFORE_SETTLED
-#define SETTLED(at) true
+#define SETTLED(r) true
 #else
-#define SETTLED(at) (!held[at])
+#define SETTLED(r) (!held[r])
 #endif
-/* A pong or a Leave comes behind the votes on its socket. */
-#define DRAINED(p) (edge[p] != NONE && (!LACKS(p) || sent[p] || refused[p]))
-
-inline clear(p) {
-  if
-  :: CLEAN(p) && resumed[p] -> movers_clearing[AT(p, edge[p])] = true; movers_name[AT(p, edge[p])] = name[p]
-  :: CLEAN(p) && !resumed[p] && !was_cleared[p] -> own_clearing[AT(p, edge[p])] = true; was_cleared[p] = true
-  :: else
-  fi
-}
-inline dial(p) { if :: edge[p] = 0 :: edge[p] = 1 fi }
-inline drop(p) { edge[p] = NONE; sent[p] = false; refused[p] = false }
-
-proctype Phone(byte p) {
-  do
-  :: atomic { !joined[p] && !zero -> dial(p); joined[p] = true; first_name[p] = name[p];
-#ifdef JOIN_NOT_HELD
-       new_run[AT(p, edge[p])] = true
+/* An Echo or a Leave comes behind the votes on its socket. */
+#ifdef LEAVES_WITH_A_VOTE
+#define DRAINED (edge != NONE)
 #else
-       began++; runs[name[p]]++
+#define DRAINED (edge != NONE && (!LACKS || sent || refused))
+#endif
+#ifdef EARLY_SIGN_OFF
+#define OVER (zero || seems_out)
+#else
+#define OVER zero
+#endif
+
+inline clear() { done[HERE] = done[HERE] || (begun[HERE] && CLEAN) }
+inline dial() { if :: edge = 0 :: edge = 1 fi; begun[HERE] = begun[HERE] || voter }
+inline drop() { edge = NONE; sent = false; refused = false }
+
+active proctype Phone() {
+  do
+  :: atomic { !watching && !zero && joins < 2 -> joins++; watching = true; dial();
+#ifdef JOIN_NOT_HELD
+       may_tap = voter
 #endif
      }
-  :: atomic { joined[p] && !left[p] && !zero && !tapped[p] -> tapped[p] = true }
-  :: atomic { edge[p] != NONE && LACKS(p) && !sent[p] ->
-       if
-       :: sent[p] = true; refused[p] = false; held[AT(p, edge[p])] = true
-       :: refused[p] = true
-       fi }
-  /* It answers the last ping. */
-  :: atomic { DRAINED(p) && zero -> clear(p) }
-  :: atomic { DRAINED(p) -> clear(p); left[p] = true; drop(p) }
-#ifdef CLOSE_FRAME_CLEARS
-  :: atomic { DRAINED(p) -> clear(p); drop(p) }
+  :: atomic { !voter -> voter = true;
+       if :: edge != NONE -> begun[HERE] = true :: else fi;
+#ifdef SIGN_IN_NOT_HELD
+       may_tap = watching
 #endif
-  :: atomic { edge[p] != NONE -> drop(p) }
-  :: atomic { joined[p] && !left[p] && edge[p] == NONE && moves < 2 -> moves++; resumed[p] = true; dial(p);
+     }
+  /* Its Join or its new token is answered. */
+  :: atomic { edge != NONE && logged[HERE] && !may_tap -> may_tap = true }
+  :: atomic { may_tap && !zero && !seems_out && !tapped -> tapped = true }
+  :: atomic { edge != NONE && LACKS && !sent ->
        if
-       :: skip
-       :: name[p] = 2 + p
-#ifdef RENEWS_INTO_ANOTHER
-       :: name[p] = 1 - p
-#endif
+       :: sent = true; refused = false; held[HERE] = true
+       :: refused = true
        fi }
+  :: atomic { DRAINED && OVER -> clear() }
+  :: atomic { DRAINED -> clear(); drop(); watching = false; may_tap = false;
+#ifndef KEEPS_ITS_VISIT
+       visit = 1
+#endif
+     }
+  :: atomic { watching && edge == NONE && moves < 2 -> moves++; dial() }
   od
 }
 
-proctype Edge(byte p; byte e) {
-  byte at = AT(p, e);
+active proctype Proxy() {
   do
-  :: atomic { held[at] -> held[at] = false; counted[p] = true }
-  :: atomic { new_run[at] -> new_run[at] = false; began++; runs[first_name[p]]++ }
-  :: atomic { own_clearing[at] && !new_run[at] && SETTLED(at) ->
-       own_clearing[at] = false; cleared++; cleared_at_home[first_name[p]] = true }
-  :: atomic { movers_clearing[at] && SETTLED(at) ->
-       movers_clearing[at] = false; cleared_after_move[movers_name[at]] = true; movers_name[at] = 0 }
-  /* It dies. It may as well forget one phone at a time. */
-  :: atomic { held[at] = false; new_run[at] = false; own_clearing[at] = false; movers_clearing[at] = false;
-       movers_name[at] = 0; if :: edge[p] == e -> drop(p) :: else fi }
+  :: atomic { edge != NONE ->
+#ifdef CLOSE_FRAME_CLEARS
+       clear();
+#endif
+       drop() }
+#ifdef PONG_CLEARS
+  :: atomic { edge != NONE && zero -> clear() }
+#endif
+  od
+}
+
+proctype Run(byte r) {
+  do
+  :: atomic { held[r] -> held[r] = false; counted = true }
+  :: atomic { begun[r] && !logged[r] -> logged[r] = true }
+  :: atomic { done[r] && logged[r] && SETTLED(r) -> cleared[r] = true }
+  :: dropped[r] = true
+  /* Its edge dies. It may as well forget one run at a time. */
+  :: atomic { held[r] = false; begun[r] = false; done[r] = false; if :: edge == r % 2 -> drop() :: else fi }
   od
 }
 
 init {
-  atomic {
-    if :: name[1] = 1 :: name[1] = 0 fi;
-    run Phone(0); run Phone(1); run Edge(0, 0); run Edge(0, 1); run Edge(1, 0); run Edge(1, 1)
-  }
+  atomic { run Run(0); run Run(1); run Run(2); run Run(3) }
   do
   :: zero = true
-  :: dropped[0] = true
-  :: assert(UNHEARD >= LACKS(0) + LACKS(1))
+  :: seems_out = !seems_out
+  :: assert(UNHEARD || !LACKS)
   od
 }

@@ -104,7 +104,7 @@ export class Match {
     await this.#someTime();
     for (const _ of range(dice.int(1, 4))) await play.voteAs(b, { sub, visit });
     if (dice.chance(0.3)) return;
-    const body = { added_s: b.view.added_s ?? 0 };
+    const body = { leaves: true };
     await play.insist(b, "POST", `battles/${b.id}/sign-off?visit=${visit}`, body, play.tokenOf(b, sub));
   }
 }

@@ -189,16 +189,15 @@ class AFullDoor : public testing::Test {
     viewer.go_offline(true);
     contest.run_to(kVoting + 8s);
     viewer.go_offline(false);
-    EXPECT_NEAR(contest.judge() / 1ms, (kVoting + 8s + deadline::kResent) / 1ms, 300);
+    expect_wait();
   }
 
   Contest contest{1, 0s, kSixEdges};
   Cluster& cluster = contest.cluster;
 };
 
-TEST_F(AFullDoor, HoldsUpNoCloseWhoseVotersAreAllHeard) {
-  EXPECT_NEAR(contest.judge() / 1ms, kClose / 1ms, 300);
-}
+// It may keep out a first vote, whose sender is in no roster.
+TEST_F(AFullDoor, HoldsTheCloseThoughAllVotersAreHeard) { expect_wait(); }
 
 TEST_F(AFullDoor, HoldsTheCloseForOneVoterOfTheLostEdge) { expect_wait_for(*contest.viewers[0]); }
 

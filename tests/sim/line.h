@@ -21,7 +21,7 @@ class Pipe final : public Socket, public std::enable_shared_from_this<Pipe> {
   void lose_client() { client_gone_ = true; }
   void lose_address() { address_gone_ = true; }
   void lose_edge();
-  void reset_at_edge();
+  void reset_at_edge(Ending ending);
 
   void send(std::string_view frames, const SharedFrame* shared) override;
   size_t unsent() override;
@@ -98,8 +98,8 @@ class Line final : public client::Transport, private client::Scout {
     for (const auto& [slot, pipe] : pipes_) pipe->lose_address();
   }
   // Its edges see its connections break, and the client does not.
-  void reset_at_edges() {
-    for (const auto& [slot, pipe] : pipes_) pipe->reset_at_edge();
+  void reset_at_edges(Socket::Ending ending = Socket::Ending::broken) {
+    for (const auto& [slot, pipe] : pipes_) pipe->reset_at_edge(ending);
   }
 
   // Nothing passes either way, and nothing is closed.
@@ -108,6 +108,10 @@ class Line final : public client::Transport, private client::Scout {
   bool stalled = false;
   // A proxy acknowledges the edge's bytes at once.
   bool proxied = false;
+  // A gateway answers the edge's pings itself.
+  bool gateway = false;
+  // If not, its Join has no visit, as in 0.9.0.
+  bool shows_visit = true;
   // If not, the edge sees a viewer that sends no reports.
   bool reports = true;
   // If not, its Leave is not sent.

@@ -96,9 +96,15 @@ class RandomClose {
   uint64_t taps_ = 0;
 };
 
-// It takes six minutes.
-TEST(RandomCloses, DISABLED_CountEveryVoterWhoLacksAVote) {
-  for (uint64_t seed = 0; seed < 3600; ++seed) {
+// The parameter picks a slice of the 3,600 seeds.
+class RandomCloses : public testing::TestWithParam<uint64_t> {};
+constexpr uint64_t kSlices = 200;
+INSTANTIATE_TEST_SUITE_P(Some, RandomCloses, testing::Range<uint64_t>(0, 6));
+// These take six minutes.
+INSTANTIATE_TEST_SUITE_P(DISABLED_TheRest, RandomCloses, testing::Range<uint64_t>(6, kSlices));
+
+TEST_P(RandomCloses, CountEveryVoterWhoLacksAVote) {
+  for (uint64_t seed = GetParam(); seed < 3600; seed += kSlices) {
     RandomClose battle(seed);
     seed < 3000 ? battle.plan_outage() : battle.plan_drain();
     battle.play();

@@ -343,7 +343,8 @@ TEST_P(Regions, ACloseDoesNotAwaitOneWhoIsLostAbroadWithOnlyItsEdge) {
   EXPECT_EQ(final->voter_count.value().unheard, 1);
 }
 
-TEST_P(Regions, ACloseDoesNotAwaitTheFewWhoDidNotLeaveADeadOne) {
+// The region looks just like one that is cut off, and whose edge has read that voter's vote.
+TEST_P(Regions, ACloseAwaitsTheOneWhoDidNotLeaveADeadOne) {
   cluster.clients_go_abroad = true;
   const BattleId battle = create(kHome, 20s);
   const std::vector<SimViewer*> viewers = audience(battle, kAbroad, 2);
@@ -351,8 +352,75 @@ TEST_P(Regions, ACloseDoesNotAwaitTheFewWhoDidNotLeaveADeadOne) {
   viewers.back()->go_offline(true);
   cluster.power_off_region(kAbroad);
   const BattlePtr final = final_of(battle, *viewers[0]);
-  EXPECT_LE(final->closed_ms - final->created_ms, 26'400);
+  EXPECT_EQ(final->outcome, Outcome::forced);
   EXPECT_EQ(final->voter_count.value().unheard, 1);
+}
+
+TEST_P(Regions, ACloseDoesNotAwaitADeadOneThatAllHaveLeft) {
+  cluster.clients_go_abroad = true;
+  const BattleId battle = create(kHome, 20s);
+  const std::vector<SimViewer*> viewers = audience(battle, kAbroad, 2);
+  cluster.run_for(2s);
+  cluster.power_off_region(kAbroad);
+  const BattlePtr final = final_of(battle, *viewers[0]);
+  EXPECT_LE(final->closed_ms - final->created_ms, 26'400);
+  EXPECT_EQ(final->voter_count, (VoterCount{8, 0, 0}));
+}
+
+TEST_P(Regions, ACloseAwaitsAnIsolatedOneThatHadNoVoterOnASocket) {
+  for (const bool over_hls : {false, true}) {
+    const BattleId battle = create(kHome, 10s);
+    const std::vector<SimViewer*> near = audience(battle, kHome);
+    const NodeId far = cluster.in_region(kAbroad, Role::edge).front();
+    Edge& edge = cluster.edge(far)->edge;
+    if (over_hls) {
+      edge.battle(battle, nullptr, {}, [&](const auto& /*copy*/) { edge.note_poll(battle); });
+    } else {
+      cluster.add_viewer(kMachines, {.battle = battle, .only_watches = true}).join(battle, {});
+    }
+    cluster.await("the last seconds", [&] { return near[0]->client().countdown(cluster.now()) < 3s; });
+    cluster.isolate_region(kAbroad);
+    const Grant voter{.battle = battle, .token = 1};
+    edge.vote(
+        battle, {{1, 1}, 1}, [](VoteAnswer) {}, &voter);
+    cluster.run_for(20s);
+    cluster.isolate_region(kAbroad, false);
+    const BattlePtr final = final_of(battle, *near[0]);
+    EXPECT_EQ(final->points.at(1).total(), 1) << over_hls;
+    EXPECT_EQ(final->outcome, Outcome::exact);
+  }
+}
+
+TEST_P(Regions, ACloseAwaitsAnIsolatedOneThatOnceLostAnEdge) {
+  const BattleId battle = create(kHome, 30s);
+  const std::vector<SimViewer*> near = audience(battle, kHome, 3);
+  const NodeId lost = edge_of(battle, kAbroad, 0);
+  std::vector<SimViewer*> far(8);
+  for (SimViewer*& viewer : far) viewer = &join(battle, lost);
+  cluster.crash(lost);
+  cluster.run_for(4s);
+  cluster.restart(lost);
+  for (SimViewer* viewer : std::span(far).subspan(1)) viewer->close();
+  cluster.await(
+      "the last seconds", [&] { return near[0]->client().countdown(cluster.now()) < 3s; }, 30s);
+  cluster.isolate_region(kAbroad);
+  far[0]->vote(1);
+  cluster.run_for(20s);
+  cluster.isolate_region(kAbroad, false);
+  EXPECT_EQ(final_of(battle, *near[0])->points.at(1).total(), 1);
+}
+
+TEST_P(Regions, ABattleWhoseOwnEdgesDrainClosesOnTime) {
+  cluster.clients_go_abroad = true;
+  const BattleId battle = create(kHome, 15s);
+  const std::vector<SimViewer*> viewers = audience(battle, kAbroad);
+  cluster.sim().change_fleet(edited(cluster.sim().fleet(), [&](Draft& draft) {
+    for (Member& member : draft.members)
+      member.draining = member.role == Role::edge && cluster.region_of(member.id()) == kHome;
+  }));
+  const BattlePtr final = final_of(battle, *viewers[0]);
+  EXPECT_EQ(final->outcome, Outcome::exact);
+  EXPECT_LE(final->closed_ms - final->created_ms, 21'400);
 }
 
 TEST_P(Regions, ADeadOnesViewersMoveAndItsBattlesReturnWithTheirVotes) {

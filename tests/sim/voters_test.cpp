@@ -462,7 +462,7 @@ class HttpContest {
   }
   void sign_off(uint64_t first, uint64_t last, Duration age) {
     each(first, last, age, [this](Edge& edge, const Grant& grant) {
-      edge.sign_off(contest_.battle, grant, [](bool saved) { EXPECT_TRUE(saved); });
+      edge.note_use(contest_.battle, grant, HttpUse::leave, [](bool saved) { EXPECT_TRUE(saved); });
     });
   }
   void poll(Duration from, Duration until) {

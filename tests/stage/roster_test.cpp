@@ -27,9 +27,9 @@ class RosterCount : public testing::Test {
   }
   uint64_t unheard() const { return list.count(0ms).value().unheard; }
 
-  static constexpr Entry kJoined{.state = Entry::State::here, .runs = 1};
-  static constexpr Entry kMoved{.state = Entry::State::here, .pictured = {0}};
-  static constexpr Entry kMovedAndHeard{.state = Entry::State::answered,
+  static inline const Entry kJoined{.state = Entry::State::here, .runs = 1};
+  static inline const Entry kMoved{.state = Entry::State::here, .pictured = {0}};
+  static inline const Entry kMovedAndHeard{.state = Entry::State::answered,
                                         .flags = Entry::kSignedOffAfterMove | Entry::kThrough,
                                         .pictured = {0}};
 
@@ -119,6 +119,23 @@ TEST_F(RosterCount, HasOneWhoCameBackAndWasDroppedBeforeOvertime) {
 }
 
 TEST_F(RosterCount, IsNotStatedForABattleFromBeforeRosters) { EXPECT_EQ(Roster().count(0ms), std::nullopt); }
+
+TEST_F(RosterCount, ClearsOnlyTheVisitThatHasEnded) {
+  using enum roster::Visit::State;
+  list.by_visits = true;
+  const auto run = [](uint64_t visit, roster::Visit::State state) {
+    return Entry{.runs = 1, .cleared = state == open ? 0U : 1U, .visits = {{visit, state, true}}};
+  };
+  report(1, {.began = 1}, {{7, run(1, open)}});
+  report(2, {.began = 1, .left = 1}, {{7, run(2, left)}});
+  EXPECT_EQ(list.count(0ms), (VoterCount{2, 1, 1}));
+  report(3, {.began = 1}, {{UINT64_MAX, run(1, open)}});
+  EXPECT_EQ(list.count(0ms), (VoterCount{2, 1, 1}));
+  report(3, {.began = 1, .left = 1}, {{UINT64_MAX, run(1, left)}});
+  EXPECT_EQ(list.count(0ms), (VoterCount{2, 0, 0}));
+  halve();
+  EXPECT_EQ(unheard(), 1);
+}
 
 TEST(SampledRoster, CountsAThinnedReportAsTheWholeOne) {
   Roster whole;

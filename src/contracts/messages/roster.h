@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "base/wire.h"
 #include "contracts/model/ids.h"
 #include "contracts/placement/fleet.h"
 
@@ -46,6 +47,23 @@ struct When {
   void shift(Stamp by) { ms += *this ? by.count() : 0; }
 };
 
+// One client's run at one edge. Its runs at other edges, and under other names, have the same `id`.
+struct Visit {
+  // Overtime takes `signed_off` back.
+  enum class State : uint8_t { open, signed_off, left };
+
+  uint64_t id = 0;
+  State state = State::open;
+  // It is among the runs of its Entry and Summary. Otherwise it only serves to clear the client's others.
+  bool counted = false;
+  // Over HTTP: when it last voted, opened HLS or signed off.
+  When used{};
+
+  void reopen() {
+    if (state == State::signed_off) state = State::open;
+  }
+};
+
 // All that one edge knows of one name.
 struct Entry {
   // Of its sockets there. `answered` is `here`, after a pong to the last ping of the close.
@@ -53,10 +71,10 @@ struct Entry {
   enum Flag : uint16_t {
     // It has answered the last ping, and its votes until then are decided.
     kThrough = 1,
-    // A socket that resumed its run was cleared.
+    // Only from edges of 0.9.0: a socket that resumed its run was cleared.
     kLeftAfterMove = 2,
     kSignedOffAfterMove = 4,
-    // It has voted over HTTP or opened HLS, it has opened HLS, and it has signed off over HTTP.
+    // It has used HTTP, it has opened HLS, and it has signed off over HTTP.
     kHttp = 8,
     kPlayer = 16,
     kHttpSignedOff = 32,
@@ -64,7 +82,11 @@ struct Entry {
     kTraceable = 64,
     // It needs a new token to move, and would then have another name.
     kRenews = 128,
+    // Its first run there went on from another connection.
+    kResumed = 256,
   };
+  // So that one token cannot fill the roster.
+  static constexpr size_t kMostVisits = 32;
 
   State state = State::none;
   uint16_t flags = 0;
@@ -80,6 +102,8 @@ struct Entry {
   When pictured;
   // Over HTTP.
   When voted;
+  wire::Since<10> since10{};
+  std::vector<Visit> visits{};
 
   bool has(Flag flag) const { return (flags & flag) != 0; }
   bool connected() const { return state == State::here || state == State::answered; }
@@ -88,13 +112,14 @@ struct Entry {
     cleared -= std::exchange(signed_off, 0);
     flags &= ~(kThrough | kSignedOffAfterMove | kHttpSignedOff);
     if (state == State::answered) state = State::here;
+    for (Visit& visit : visits) visit.reopen();
   }
 };
 
 // Of one life. The counts are of all its runs, whether or not their names are kept.
 struct Summary {
   uint64_t began = 0;
-  // Those that were no further voter: a renewed token, or a Join that was never answered.
+  // Those that were no further voter: a resume that no visit ties to its last run.
   uint64_t repeats = 0;
   // The two kinds of clearing. Overtime voids the second.
   uint64_t left = 0;
@@ -107,6 +132,12 @@ struct Summary {
   bool busy = false;
   // Its clearings are of the battle's overtime.
   bool overtime = false;
+  wire::Since<10> since10{};
+  // These can become voters while the edge is cut off: the sockets that only watch, and whoever uses HTTP.
+  uint32_t spectators = 0;
+  bool serves_http = false;
+  // No screen shows time any more.
+  bool past_taps = false;
 };
 
 // A *life* is a time in which one process of an edge keeps a battle's voters. Each of its reports has all

@@ -31,6 +31,8 @@ struct Grant {
   uint64_t person = 0;
   // As the token has it, for the log of runs.
   std::string sub{};
+  // Over HTTP: stands for the request's `visit`, or is 0.
+  uint64_t visit = 0;
 
   bool banned_in(const Battle& candidate) const { return candidate.bans(person) && host.empty(); }
   bool opens(const Battle& candidate) const {

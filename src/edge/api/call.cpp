@@ -92,14 +92,14 @@ void check_query(const HttpRequest& request, const Route& route) {
   }
 }
 
-// Devices can share a `sub`, and even a token. So one that means to sign off takes a name of its own.
-void name_by_visit(Call& call, const Route& route) {
+// Devices can share a `sub`, and even a token. So one that means to sign off says which it is.
+void read_visit(Call& call, const Route& route) {
   if (call.from_platform() || std::ranges::count(route.query, "visit") == 0) return;
   const std::optional<std::string> visit = call.request.query("visit");
   if (!visit) return;
   if (visit->size() < 16 || visit->size() > 64)
     throw Refusal(Code::malformed, "visit must be a random text of 16 to 64 characters, such as a UUID");
-  call.claims->grant.subject = hash64(*visit, call.claims->grant.person);
+  call.claims->grant.visit = hash64(*visit, call.claims->grant.person);
 }
 
 // Players add headers of their own, such as CMCD. The star never covers Authorization, nor any in old
@@ -168,7 +168,7 @@ void dispatch(Call call) {
   const Route& route = find_route(call);
   if (route.callers != kPublic) check_caller(call, route.callers);
   check_query(request, route);
-  name_by_visit(call, route);
+  read_visit(call, route);
   for (const std::string& argument : call.arguments) {
     if (boost::locale::conv::utf_to_utf<char>(argument) != argument) {
       throw Refusal(Code::malformed, "the address must be percent-encoded UTF-8");

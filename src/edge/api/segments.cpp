@@ -31,9 +31,13 @@ void segment(const Call& call) {
     if (rendition.layout.chained())
       throw Refusal(Code::unknown_layout, "over HTTP, only ?mixer= gives a chain");
     const auto fetch = [&edge = call.edge, rendition, index, reply] { edge.fetch(rendition, index, reply); };
-    // Even the battle's own token may be a banned viewer's.
-    return call.from_platform() ? fetch()
-                                : call.with_battle([fetch](const BattlePtr& /*battle*/) { fetch(); });
+    if (call.from_platform()) return fetch();
+    // The segment shows a countdown, so its viewer may tap.
+    return call.with_battle([&edge = call.edge, viewer = call.claims->as_viewer(), fetch, reply](const BattlePtr& battle) {
+      edge.note_use(battle->id, viewer, HttpUse::watch, [fetch, reply](bool saved) {
+        saved ? fetch() : reply(Error{Code::unavailable, "the battle's stage does not answer"});
+      });
+    });
   }
   if (!call.from_platform()) throw Refusal(Code::forbidden, "only the platform may choose a mixer");
   if (!index) throw Refusal(Code::malformed, "choosing a mixer needs an index, not newest");
@@ -84,7 +88,7 @@ Bytes sound_init_segment(const Battle& battle) {
 std::span<const Route> segment_routes() {
   using boost::beast::http::verb;
   static constexpr auto kRoutes = std::to_array<Route>({
-      {verb::get, "/v1/battles/{battle}/segments/{layout}/{index}", kAnyone, segment},
+      {verb::get, "/v1/battles/{battle}/segments/{layout}/{index}", kAnyone, segment, {"visit"}},
       {verb::get, "/v1/battles/{battle}/sound.mp4", kAnyone, sound_init},
       {verb::get, "/v1/battles/{battle}/init/{size}.mp4", kAnyone, init},
   });

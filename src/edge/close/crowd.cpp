@@ -14,6 +14,8 @@ constexpr Duration kLeisure = 500ms;
 constexpr Duration kPingAgain = 500ms;
 // Rounds for single seats are so far apart at least.
 constexpr Duration kRoundGap = 100ms;
+// After a use of HTTP, the edge counts as serving it for this long. A crowd lasts long enough to report the end.
+constexpr Duration kServesHttp = roster::kVotedLately - 2 * roster::kReportEvery;
 
 }  // namespace
 
@@ -23,9 +25,70 @@ Crowd::Crowd(Node& node, Battles& battles, Voting& voting, const Battle& battle)
       voting_(voting),
       battle_(battle.id),
       allows_overtime_(battle.spec.overtime_ms > 0),
+      by_visits_(battle.created_in >= 10),
       summary_{.overtime = battle.overtime} {}
 
 Duration Crowd::haste() const { return closing() || draining_ ? 0us : kLeisure; }
+
+bool Crowd::too_late() const { return node_.now() >= hear_from_ && (summary_.overtime || !allows_overtime_); }
+
+bool Crowd::serves_http() const { return used_http_ >= node_.now() - kServesHttp; }
+
+Crowd::Run* Crowd::Voter::find_run(uint64_t id) {
+  auto* const run = std::ranges::find_if(runs, [id](const Run& each) { return each.visit.id == id; });
+  return run != runs.end() ? run : nullptr;
+}
+
+bool Crowd::Voter::can_list(uint64_t visit) { return runs.size() < Entry::kMostVisits || find_run(visit) != nullptr; }
+
+Crowd::Run& Crowd::run_for(Voter& voter, uint64_t id, bool listed) {
+  Run* const known = voter.find_run(id);
+  return known != nullptr ? *known : voter.runs.emplace_back(Run{{id}, listed && by_visits_});
+}
+
+void Crowd::set(Name name, Voter& voter, Run& run, State state, bool counted) {
+  Entry& entry = voter.entry;
+  const auto count = [&](int more) {
+    if (!run.visit.counted) return;
+    summary_.began += more;
+    entry.runs += more;
+    if (run.visit.state != State::open) entry.cleared += more;
+    if (run.visit.state == State::left) summary_.left += more;
+    if (run.visit.state != State::signed_off) return;
+    summary_.signed_off += more;
+    entry.signed_off += more;
+  };
+  const bool opens = counted && state == State::open && (!run.visit.counted || run.visit.state != state);
+  count(-1);
+  run.visit.state = state;
+  run.visit.counted = counted;
+  count(1);
+  entry.visits.clear();
+  for (const Run& each : voter.runs) {
+    if (each.listed) entry.visits.push_back(each.visit);
+  }
+  if (opens) voter.report = reporter.next();
+  reporter.note(opens ? 0us : haste());
+  reporter.note(name, entry, haste());
+}
+
+void Crowd::begin_run(Name name, Voter& voter, Seat& seat, Way way) {
+  const uint64_t visit = seat.viewer->visit();
+  const bool listed = by_visits_ && visit != 0 && reporter.keeps(name) && voter.can_list(visit);
+  const bool moved = way == Way::second || way == Way::resume;
+  // Its first connection has the run, or else the roster counts the mover by its name.
+  if (!listed && reporter.keeps(name) && (by_visits_ ? way == Way::second : moved)) return;
+  const bool counted = way == Way::renewal || !too_late();
+  if (!counted && !listed) return;
+  seat.run = listed ? visit : ++last_own_id_;
+  const bool known = voter.find_run(seat.run) != nullptr;
+  Run& run = run_for(voter, seat.run, listed);
+  run.resumed = known && run.visit.counted;
+  if (moved && voter.entry.runs == 0) voter.entry.flags |= Entry::kResumed;
+  if (moved && !listed) ++summary_.repeats;
+  const State state = run.visit.state == State::left ? State::open : run.visit.state;
+  set(name, voter, run, state, counted || run.visit.counted);
+}
 
 void Crowd::seat(Name name, Viewer& viewer, Way way, Time pictured) {
   const Time now = used_ = node_.now();
@@ -41,20 +104,12 @@ void Crowd::seat(Name name, Viewer& viewer, Way way, Time pictured) {
   if (entry.state == Entry::State::none) entry.came.set(reporter.stamp_of(now));
   const bool moved = way == Way::second || way == Way::resume;
   if (way != Way::join) seat->ripe = viewer.opened() + deadline::kResent;
-  if (way == Way::resume) entry.flags &= ~Entry::kLeftAfterMove;
   if (moved) entry.pictured.set(reporter.stamp_of(pictured));
-  if (moved && reporter.keeps(name)) {
-    if (way == Way::resume) seat->claim = Claim::moved;
-  } else if (now >= hear_from_ && (summary_.overtime || !allows_overtime_)) {
-    // Its screen never shows time.
-    seat->answered = seat->through = way == Way::join;
-    if (seat->through) entry.flags |= Entry::kThrough;
-  } else if (way != Way::idle && std::exchange(seat->claim, Claim::own) != Claim::own) {
-    ++summary_.began;
-    summary_.repeats += way == Way::renewal ? 1 : 0;
-    ++entry.runs;
-    voter.report = reporter.next();
-    reporter.note(0us);
+  if (way == Way::join && too_late() && seat->run == 0) {
+    seat->answered = seat->through = true;
+    entry.flags |= Entry::kThrough;
+  } else if (way != Way::idle && seat->run == 0) {
+    begin_run(name, voter, *seat, way);
   }
   if (viewer.names(battle_)) entry.flags |= Entry::kTraceable;
   restate(name, voter, now);
@@ -67,19 +122,20 @@ void Crowd::unseat(Name name, Viewer& viewer, Parting parting) {
   Voter& voter = voters_[name];
   auto* const seat = std::ranges::find(voter.seats, &viewer, &Seat::viewer);
   if (seat == voter.seats.end()) return;
-  const Claim claim = seat->claim;
+  Run* const run = voter.find_run(seat->run);
   voter.heard = std::max({voter.heard, seat->heard, viewer.last_heard()});
   if (parting != Parting::dropped) voter.goodbye = now;
   voter.seats.erase(seat);
   --seats_;
   restate(name, voter, now);
-  const bool unserved = parting == Parting::unserved && claim == Claim::own;
-  summary_.repeats += unserved ? 1 : 0;
-  if (unserved || (parting == Parting::left && claim != Claim::none)) clear({now, name, claim, true});
   reporter.note(haste());
+  if (run == nullptr) return;
+  if (parting == Parting::left) clear(voter, {now, name, run->visit.id, State::left});
+  if (parting == Parting::renewed || (parting == Parting::unserved && !run->resumed))
+    set(name, voter, *run, run->visit.state, false);
 }
 
-void Crowd::hear(Name name, Viewer& viewer, Time ping) {
+void Crowd::hear(Name name, Viewer& viewer, Time ping, bool sent_all) {
   Voter& voter = voters_[name];
   auto* const found = std::ranges::find(voter.seats, &viewer, &Seat::viewer);
   if (found == voter.seats.end() || ping < found->asked) return;
@@ -90,9 +146,8 @@ void Crowd::hear(Name name, Viewer& viewer, Time ping) {
   seat.overdue = ping < seat.pinged ? now + roster::kPongWait : kNever;
   if (seat.last_ping && ping >= seat.pinged && !seat.through) {
     seat.answered = true;
-    seat.through = seat.saw_zero && !viewer.has_refused_votes(battle_);
-    if (seat.through && seat.claim != Claim::none) seat.signed_off = seat.claim;
-    if (seat.through) clear({now, name, std::exchange(seat.claim, Claim::none)});
+    seat.through = sent_all && seat.saw_zero && !viewer.has_refused_votes(battle_);
+    if (seat.through) clear(voter, {now, name, seat.run, State::signed_off});
   }
   restate(name, voter, now);
 }
@@ -113,7 +168,8 @@ void Crowd::restate(Name name, Voter& voter, Time missed) {
   reporter.note(name, entry, haste());
 }
 
-void Crowd::clear(Clearing clearing) {
+void Crowd::clear(Voter& voter, Clearing clearing) {
+  ++voter.clearings;
   clearings_.push_back(clearing);
   if (!settle_.pending()) settle_.set_soon();
 }
@@ -121,55 +177,69 @@ void Crowd::clear(Clearing clearing) {
 void Crowd::settle() {
   const Time undecided = voting_.progress(battle_).oldest;
   for (; !clearings_.empty() && clearings_.front().at < undecided; clearings_.pop_front()) {
-    const auto [at, name, claim, left] = clearings_.front();
-    if (claim == Claim::own) ++(left ? summary_.left : summary_.signed_off);
-    reporter.note(haste());
-    if (!reporter.keeps(name)) continue;
+    const auto [at, name, id, state] = clearings_.front();
     Voter& voter = voters_.at(name);
-    Entry& entry = voter.entry;
-    // It has come back meanwhile.
-    if (left && claim == Claim::moved && std::ranges::count(voter.seats, Claim::moved, &Seat::claim) > 0)
-      continue;
-    entry.cleared += claim == Claim::own ? 1 : 0;
-    entry.signed_off += claim == Claim::own && !left ? 1 : 0;
-    if (claim == Claim::moved) entry.flags |= left ? Entry::kLeftAfterMove : Entry::kSignedOffAfterMove;
-    if (!left) entry.flags |= Entry::kThrough;
-    reporter.note(name, entry, haste());
+    --voter.clearings;
+    if (state == State::signed_off) voter.entry.flags |= Entry::kThrough;
+    if (Run* run = voter.find_run(id)) set(name, voter, *run, std::max(state, run->visit.state), run->visit.counted);
+    reporter.note(haste());
+    reporter.note(name, voter.entry, haste());
   }
   if (!clearings_.empty()) settle_.set_in(closing() ? deadline::kEdgeBatch : deadline::kVoteAnswer);
 }
 
-void Crowd::note(Name name, OverHttp use) {
+void Crowd::note(Name name, uint64_t visit, HttpUse use) {
   const Time now = used_ = node_.now();
+  if (use == HttpUse::watch && too_late()) return;
+  if (use < HttpUse::goodbye) used_http_ = now;
+  if (use == HttpUse::vote) voted_ = now;
+  const roster::Stamp stamp = reporter.stamp_of(now);
   Voter& voter = voters_[name];
   Entry& entry = voter.entry;
-  const uint16_t before = entry.flags;
+  // A name's further visits share the run of its requests without one, so none of them can end it.
+  const bool surplus = visit != 0 && !voter.can_list(visit >> 1U);
+  Run& run = run_for(voter, (visit == 0 || surplus ? name : visit) >> 1U, true);
+  // A roster without visits counts the names that it keeps by itself.
+  const bool counted = by_visits_ || run.visit.counted || (!entry.has(Entry::kHttp) && !reporter.keeps(name));
+  const auto before = std::tuple(entry.flags, run.visit.state, run.visit.counted);
+  State state = run.visit.state;
   entry.flags |= Entry::kHttp;
-  if (use == OverHttp::open_hls) entry.flags |= Entry::kPlayer;
-  // Any later use takes a sign-off back. The first opening of HLS is dated by `came`.
-  entry.flags &= ~Entry::kHttpSignedOff;
-  if (use == OverHttp::sign_off) entry.flags |= Entry::kHttpSignedOff;
-  if (use == OverHttp::vote) voted_ = now;
-  if (use != OverHttp::open_hls || entry.came) entry.voted.set(reporter.stamp_of(now));
-  if (!entry.came) entry.came.set(reporter.stamp_of(now));
-  const auto changed = static_cast<uint16_t>(entry.flags ^ before);
-  if ((changed & Entry::kHttp) != 0 && !reporter.keeps(name)) {
-    voter.own_http = true;
-    ++summary_.began;
+  if (use == HttpUse::open_hls) entry.flags |= Entry::kPlayer;
+  // A page goes on watching after its sign-off. Any other use takes that back.
+  if (use != HttpUse::watch) {
+    state = State::open;
+    if (use == HttpUse::sign_off && !surplus) state = State::signed_off;
+    if (use == HttpUse::leave && !surplus) state = State::left;
+    entry.flags &= ~Entry::kHttpSignedOff;
+    if (use >= (by_visits_ ? HttpUse::goodbye : HttpUse::sign_off)) entry.flags |= Entry::kHttpSignedOff;
+    // The first opening of HLS is dated by `came`.
+    if (use != HttpUse::open_hls || entry.came) entry.voted.set(stamp);
+    run.visit.used.set(stamp);
   }
-  if ((changed & Entry::kHttpSignedOff) != 0 && voter.own_http)
-    use == OverHttp::sign_off ? ++summary_.signed_off : --summary_.signed_off;
-  if (changed != 0) {
-    voter.report = reporter.next();
-    reporter.note(0us);
+  if (!entry.came) entry.came.set(stamp);
+  const bool changed = before != std::tuple(entry.flags, state, counted);
+  if (use == HttpUse::watch) {
+    const bool stale = entry.state == Entry::State::none && *entry.heard < stamp - roster::kQuiet;
+    if (!changed && !stale) return;
+    if (stale) entry.heard.set(stamp);
   }
-  reporter.note(name, entry, haste());
+  set(name, voter, run, state, counted);
+  if (!changed) return;
+  voter.report = reporter.next();
+  reporter.note(0us);
 }
 
 void Crowd::note_poll() {
-  polled_ = used_ = node_.now();
-  summary_.polled.set(reporter.stamp_of(polled_));
+  if (!serves_http()) reporter.note(0us);
+  used_http_ = used_ = node_.now();
+  summary_.polled.set(reporter.stamp_of(used_));
   if (closing()) reporter.note(deadline::kCallEvery);
+}
+
+Crowd::Spectator Crowd::add_spectator() {
+  used_ = node_.now();
+  if (spectators_.use_count() == 1) reporter.note(0us);
+  return spectators_;
 }
 
 void Crowd::await(Name name, RosterReporter::Saved saved) {
@@ -195,12 +265,14 @@ void Crowd::set_overtime(bool overtime) {
   called_ = kLongAgo;
   hear_from_ = kNever;
   summary_.signed_off = 0;
-  std::erase_if(clearings_, [](const Clearing& clearing) { return !clearing.left; });
+  for (const Clearing& clearing : std::exchange(clearings_, {})) {
+    Voter& voter = voters_.at(clearing.name);
+    --voter.clearings;
+    if (clearing.state == State::left) clear(voter, clearing);
+  }
   for (auto& [name, voter] : voters_) {
-    for (Seat& seat : voter.seats) {
-      if (seat.claim == Claim::none) seat.claim = seat.signed_off;
-      seat.last_ping = seat.answered = seat.through = false;
-    }
+    for (Seat& seat : voter.seats) seat.last_ping = seat.answered = seat.through = false;
+    for (Run& run : voter.runs) run.visit.reopen();
     voter.entry.reopen();
     reporter.note(name, voter.entry, kLeisure);
   }
@@ -241,6 +313,7 @@ Time Crowd::tend(Name name, Voter& voter, Seat& seat, Duration quiet) {
 
 void Crowd::go_round(Duration quiet, Hearing& hearing) {
   Time next = kNever;
+  if (spectators_.use_count() > 1) used_ = node_.now();
   last_round_.begin(voters_.size());
   for (auto at = voters_.begin(); at != voters_.end();) {
     auto& [name, voter] = *at;
@@ -250,7 +323,14 @@ void Crowd::go_round(Duration quiet, Hearing& hearing) {
       next = std::min(next, tend(name, voter, seat, quiet));
       seat.silent ? hearing.missed.push_back(seat.asked) : void(++hearing.answering);
     }
-    const bool needed = !voter.seats.empty() || reporter.keeps(name) || voter.entry.has(Entry::kHttp);
+    if (voter.runs.size() > voter.seats.size() && voter.clearings == 0) {
+      const auto over = [&seats = voter.seats](const Run& run) {
+        return run.visit.id > kOwnIds && std::ranges::count(seats, run.visit.id, &Seat::run) == 0;
+      };
+      voter.runs.erase(std::ranges::remove_if(voter.runs, over).begin(), voter.runs.end());
+    }
+    const bool needed =
+        !voter.seats.empty() || voter.clearings > 0 || reporter.keeps(name) || voter.entry.has(Entry::kHttp);
     at = needed ? std::next(at) : voters_.erase(at);
   }
   round_.set(next == hear_from_ ? next : std::max(next, node_.now() + kRoundGap));
@@ -266,7 +346,7 @@ void Crowd::set_deaf(bool deaf) {
   if (std::exchange(summary_.deaf, deaf) != deaf && closing()) reporter.note(0us);
 }
 
-bool Crowd::has_voters() const { return seats_ > 0 || voted_ >= node_.now() - roster::kVotedLately; }
+bool Crowd::has_voters() const { return seats_ > 0 || serves_http() || voted_ >= node_.now() - roster::kVotedLately; }
 
 bool Crowd::deserted() const {
   return seats_ == 0 && clearings_.empty() && used_ < node_.now() - roster::kVotedLately && reporter.idle();
@@ -279,6 +359,10 @@ roster::Summary Crowd::summarize() const {
   };
   roster::Summary summary = summary_;
   summary.busy = !clearings_.empty() || (seats_ > 0 && (!closing() || std::ranges::any_of(voters_, busy)));
+  summary.spectators = draining_ ? 0 : spectators_.use_count() - 1;
+  summary.serves_http = !draining_ && serves_http();
+  summary.past_taps = node_.now() >= hear_from_;
+  summary.busy |= !summary.past_taps && (summary.spectators > 0 || summary.serves_http);
   return summary;
 }
 

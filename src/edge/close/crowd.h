@@ -4,6 +4,7 @@
 
 #include "base/retrace.h"
 #include "contracts/messages/calls.h"
+#include "edge/close/http_use.h"
 #include "edge/close/reporter.h"
 #include "edge/votes/voting.h"
 
@@ -11,17 +12,16 @@ namespace duelcast {
 
 class Viewer;
 
-// One battle's voters at this edge. It pings those who are quiet, and all of them at the end. A pong crosses
-// any proxy, and comes behind every vote that its socket had sent.
+// One battle's voters at this edge. It pings those who are quiet, and all of them at the end. The answer comes
+// behind every vote that its socket had sent.
 class Crowd {
  public:
   // How a socket came to the battle. One that is `idle` has only its token, and a `second` shares its votes
-  // with another connection. The last three begin a run.
+  // with another connection. A `renewal` has another name than before.
   enum class Way : uint8_t { idle, second, resume, join, vote, renewal };
-  // Only a viewer that has `left` clears its run, since one that moves also `closed` its socket in good
-  // order. An `unserved` one has `closed` before anything was answered.
-  enum class Parting : uint8_t { dropped, closed, unserved, left };
-  enum class OverHttp : uint8_t { vote, open_hls, sign_off };
+  // Only a viewer that has `left` clears its run, since a mover or a proxy also `closed` its socket in good
+  // order. An `unserved` one has `closed` before anything was answered, and a `renewed` one takes a new seat.
+  enum class Parting : uint8_t { dropped, closed, unserved, renewed, left };
   struct Hearing {
     size_t answering = 0;
     // When each silent socket was missed.
@@ -33,10 +33,14 @@ class Crowd {
   // A socket that has its seat may take it again in a later way. `pictured` is for one that has moved.
   void seat(roster::Name name, Viewer& viewer, Way way, Time pictured);
   void unseat(roster::Name name, Viewer& viewer, Parting parting);
-  // The socket has answered the ping of that time.
-  void hear(roster::Name name, Viewer& viewer, Time ping);
-  void note(roster::Name name, OverHttp use);
+  // The socket has answered the ping of that time. With `sent_all`, its client holds no vote back.
+  void hear(roster::Name name, Viewer& viewer, Time ping, bool sent_all);
+  // `visit` is 0 if the request has none.
+  void note(roster::Name name, uint64_t visit, HttpUse use);
   void note_poll();
+  // A socket that watches and may not vote holds one.
+  using Spectator = std::shared_ptr<const void>;
+  Spectator add_spectator();
   // Until the log has the name's runs at this edge.
   void await(roster::Name name, RosterReporter::Saved saved);
 
@@ -58,13 +62,21 @@ class Crowd {
   RosterReporter reporter;
 
  private:
-  // Whose count a clearing goes to: this edge's own, or the name's.
-  enum class Claim : uint8_t { none, own, moved };
+  // The IDs of unlisted sockets' runs lie above this, and so above every visit.
+  static constexpr uint64_t kOwnIds = uint64_t{1} << 63U;
+
+  using State = roster::Visit::State;
+  struct Run {
+    roster::Visit visit;
+    // The roster is told its visit. Otherwise the ID is this edge's own, and the run lasts for one socket.
+    bool listed = false;
+    // It has had more than one socket.
+    bool resumed = false;
+  };
   struct Seat {
     Viewer* viewer = nullptr;
-    Claim claim = Claim::none;
-    // What it had before the last ping cleared it.
-    Claim signed_off = Claim::none;
+    // The ID of its run, or 0.
+    uint64_t run = 0;
     // See Entry::kRenews.
     Time renews_from;
     // Its client has sent its open votes by then.
@@ -83,27 +95,38 @@ class Crowd {
   };
   struct Voter {
     absl::InlinedVector<Seat, 1> seats;
+    absl::InlinedVector<Run, 1> runs;
     roster::Entry entry;
     Time heard = kLongAgo;
     Time goodbye = kLongAgo;
     // The report that has its last run.
     uint64_t report = 0;
-    // It uses HTTP under a name that the roster does not keep, so this edge counts that run.
-    bool own_http = false;
+    // Those that have yet to take effect.
+    uint32_t clearings = 0;
+
+    Run* find_run(uint64_t id);
+    bool can_list(uint64_t visit);
   };
   // It takes effect once the votes that came before it are decided.
   struct Clearing {
     Time at;
     roster::Name name = 0;
-    Claim claim = Claim::none;
-    bool left = false;
+    uint64_t run = 0;
+    State state = State::signed_off;
   };
 
   Duration haste() const;
+  // No screen that is opened now will show time.
+  bool too_late() const;
+  bool serves_http() const;
+  Run& run_for(Voter& voter, uint64_t id, bool listed);
+  void begin_run(roster::Name name, Voter& voter, Seat& seat, Way way);
+  // Keeps the counts and the entry in step with the run.
+  void set(roster::Name name, Voter& voter, Run& run, State state, bool counted);
   void restate(roster::Name name, Voter& voter, Time missed);
   // Returns when to look at the seat again, if before the next round.
   Time tend(roster::Name name, Voter& voter, Seat& seat, Duration quiet);
-  void clear(Clearing clearing);
+  void clear(Voter& voter, Clearing clearing);
   void settle();
   roster::Summary summarize() const;
 
@@ -111,13 +134,17 @@ class Crowd {
   Voting& voting_;
   BattleId battle_;
   bool allows_overtime_;
+  // See Roster::by_visits.
+  bool by_visits_;
   std::map<roster::Name, Voter> voters_;
   Retrace last_round_;
   size_t seats_ = 0;
+  uint64_t last_own_id_ = kOwnIds;
+  Spectator spectators_ = std::make_shared<char>();
   roster::Summary summary_;
   bool draining_ = false;
   Time voted_ = kLongAgo;
-  Time polled_ = kLongAgo;
+  Time used_http_ = kLongAgo;
   Time used_ = node_.now();
   // When the first call came, and what the calls say.
   Time called_ = kLongAgo;

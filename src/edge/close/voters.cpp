@@ -32,7 +32,13 @@ const Battle* Voters::open(const BattleId& id) {
 std::optional<Voters::Voter> Voters::admit(const BattleId& id, const Grant& grant) {
   const Battle* battle = battles_.find(id);
   if (battle == nullptr || !grant.votes_in(*battle) || open(id) == nullptr) return std::nullopt;
-  return Voter{id, mix64(grant.subject != 0 ? grant.subject : grant.token, battle->ballot.key)};
+  // A roster without visits can tell two devices apart only by their names.
+  const uint64_t subject = battle->created_in < 10 && grant.visit != 0 ? grant.visit : grant.subject;
+  return Voter{id, mix64(subject != 0 ? subject : grant.token, battle->ballot.key)};
+}
+
+Crowd::Spectator Voters::add_spectator(const BattleId& id) {
+  return open(id) != nullptr ? find(id)->add_spectator() : nullptr;
 }
 
 Crowd* Voters::find(const BattleId& id) {
@@ -45,19 +51,19 @@ void Voters::await(const Voter& voter, RosterReporter::Saved saved) {
   crowd != nullptr ? crowd->await(voter.name, std::move(saved)) : saved(true);
 }
 
-void Voters::note(const BattleId& id, const Grant& grant, Crowd::OverHttp use, RosterReporter::Saved saved) {
+void Voters::note(const BattleId& id, const Grant& grant, HttpUse use, RosterReporter::Saved saved) {
   const std::optional<Voter> voter = admit(id, grant);
   if (!voter) return saved(true);
-  find(id)->note(voter->name, use);
+  find(id)->note(voter->name, grant.visit, use);
   await(*voter, std::move(saved));
 }
 
 // The battle may come here only for this vote, so it is noted again with its answer.
 Voters::Answered Voters::note_vote(const BattleId& id, const Grant& grant, Answered answered) {
-  if (const std::optional<Voter> voter = admit(id, grant)) find(id)->note(voter->name, Crowd::OverHttp::vote);
+  if (const std::optional<Voter> voter = admit(id, grant)) find(id)->note(voter->name, grant.visit, HttpUse::vote);
   return [this, id, grant, answered = std::move(answered)](VoteAnswer answer) {
     if (!answer.saved()) return answered(answer);
-    note(id, grant, Crowd::OverHttp::vote,
+    note(id, grant, HttpUse::vote,
          [=](bool saved) { answered(saved ? answer : VoteAnswer{Verdict::retry}); });
   };
 }

@@ -17,6 +17,8 @@ class Voters : public Part {
 
   // Nothing unless the battle is here and voting, and the grant may vote in it.
   std::optional<Voter> admit(const BattleId& id, const Grant& grant);
+  // Null unless the battle is here and voting.
+  Crowd::Spectator add_spectator(const BattleId& id);
   // Null once its voting is over, or if the battle has no voters here.
   Crowd* find(const BattleId& id);
   // See Crowd::await. `saved` may run at once.
@@ -24,7 +26,7 @@ class Voters : public Part {
 
   // These are for a token that uses HTTP. The second wraps a vote's callback, so that it waits for the
   // roster.
-  void note(const BattleId& id, const Grant& grant, Crowd::OverHttp use, RosterReporter::Saved saved);
+  void note(const BattleId& id, const Grant& grant, HttpUse use, RosterReporter::Saved saved);
   using Answered = std::function<void(VoteAnswer)>;
   Answered note_vote(const BattleId& id, const Grant& grant, Answered answered);
   void note_poll(const BattleId& id);

@@ -43,9 +43,9 @@ Viewer::Viewer(Audience& audience, Socket& socket, Grant grant, const TokenCheck
 Viewer::~Viewer() {
   using enum Socket::Ending;
   const Socket::Ending ending = outlet_.socket().ending();
-  // A proxy that fails ends its streams in good order.
-  sent_on_ |= ending == broken || (ending == end_of_stream && audience_.node().self().proxied);
-  for (const Seat& seat : seats_) give_up_seat(seat, ending == going_away);
+  // A proxy that fails ends its streams in good order, and one that stops says that it is going away.
+  sent_on_ |= ending == broken || (ending != close_frame && audience_.node().self().proxied);
+  for (const Seat& seat : seats_) lose_seat(seat);
   audience_.remove(number_);
 }
 
@@ -63,12 +63,17 @@ void Viewer::on_message(std::string_view message) {
       return vote(reader.get<protocol::CastVote>(), false);
     case protocol::CastVotes::kType: {
       const auto [votes, doubled, visit] = reader.get<protocol::CastVotes>();
+      take_visit(visit);
       if (doubled && !votes.empty()) share_answers(votes.front().battle, votes.size());
       for (const protocol::CastVote& request : votes) vote(request, doubled);
       return;
     }
     case protocol::Report::kType:
       return take(reader.get<protocol::Report>());
+    case protocol::Echo::kType: {
+      const auto [stamp, holds_votes] = reader.get<protocol::Echo>();
+      return hear(outlet_.take_pong(last_heard_, stamp), !holds_votes);
+    }
     case protocol::Join::kType:
       join(reader.get<protocol::Join>());
       break;
@@ -79,8 +84,9 @@ void Viewer::on_message(std::string_view message) {
       take_token(reader.get<protocol::NewToken>().token);
       break;
     case protocol::Leave::kType:
-      for (const Seat& seat : seats_) give_up_seat(seat, true);
+      for (const Seat& seat : seats_) leave_seat(seat);
       seats_.clear();
+      visit_ = 0;
       leave();
       break;
     default:
@@ -109,10 +115,19 @@ void Viewer::ask_stage(Layout layout, auto then) {
       });
 }
 
+void Viewer::take_visit(protocol::Visit visit) {
+  if (visit == 0) return;
+  if (visit >> 56U != 0) throw Refusal(Code::malformed, "a visit must be below 2^56");
+  visit_ = visit;
+  probed_from_ = std::min(probed_from_, last_heard_);
+}
+
 void Viewer::join(const protocol::Join& request) {
+  take_visit(request.visit);
+  // A client with a visit says Leave itself, unless it holds a vote back.
   if (const Seat* seat = run_ ? find_seat(run_->battle_id()) : nullptr;
-      seat != nullptr && seat->battle != request.battle) {
-    give_up_seat(*seat, true);
+      seat != nullptr && seat->battle != request.battle && visit_ == 0) {
+    leave_seat(*seat);
     seats_.erase(seat);
   }
   leave();
@@ -126,7 +141,9 @@ void Viewer::join(const protocol::Join& request) {
   const bool dated = request.last_segment_age_ms != protocol::kNoLastSegment;
   pictured_.reset();
   if (request.next_index) pictured_ = last_heard_ - (dated ? request.last_segment_age_ms * 1ms : 0ms);
+  joining_ = true;
   ask_stage(request.layout, [](Viewer& viewer, const Result<Battles::Held>& battle) {
+    viewer.joining_ = false;
     viewer.run_->open(battle, viewer.grant_);
     viewer.seat_for_run();
   });
@@ -208,10 +225,17 @@ void Viewer::take_token(const std::string& token) {
   try {
     grant_ = keys_->check_viewer(token);
     retake_seats();
-    outlet_.queue(protocol::TokenAnswer{Code::ok});
+    ++new_tokens_;
   } catch (const Refusal& refusal) {
     outlet_.queue(protocol::TokenAnswer{refusal.code()});
   }
+}
+
+// A page offers votes once it is told, so the roster must have a spectator who has signed in.
+void Viewer::accept_tokens() {
+  const Seat* seat = run_ ? find_seat(run_->battle_id()) : nullptr;
+  if (run_ && (joining_ || (seat != nullptr && !seat->saved))) return;
+  for (; new_tokens_ > 0; --new_tokens_) outlet_.queue(protocol::TokenAnswer{Code::ok});
 }
 
 bool Viewer::token_lapsed() const {
@@ -229,11 +253,11 @@ void Viewer::share_answers(const BattleId& id, size_t votes) {
 void Viewer::answer_vote(const protocol::CastVote& request, VoteAnswer answer, Time due) {
   receipt_at_ = kNever;
   if (is_lasting(answer)) {
-    refused_.erase(request.id);
+    refused_.erase({request.battle, request.id});
   } else if (refused_.size() < kMostRefused) {
-    refused_[request.id] = request.battle;
+    refused_.emplace(request.battle, request.id);
   } else {
-    refused_too_many_ |= !refused_.contains(request.id);
+    refused_too_many_ |= !refused_.contains({request.battle, request.id});
   }
   answers_due_ = outlet_.idle() ? due : std::min(answers_due_, due);
   outlet_.queue_answer(request.tag, answer);
@@ -241,6 +265,7 @@ void Viewer::answer_vote(const protocol::CastVote& request, VoteAnswer answer, T
 }
 
 void Viewer::leave() {
+  spectator_.reset();
   if (!run_) return;
   watched_ |= run_->started();
   run_->end(Code::superseded, true);
@@ -264,6 +289,7 @@ Viewer::Seat* Viewer::take_seat(const BattleId& id, Crowd::Way way) {
     seat = &seats_.emplace_back();
   }
   *seat = {*voter, way, way == second || way == resume};
+  if (run_ && run_->battle_id() == id) spectator_.reset();
   audience_.voters.find(id)->seat(voter->name, *this, way, way == resume ? *pictured_ : last_heard_);
   return seat;
 }
@@ -277,12 +303,27 @@ void Viewer::seat_for_vote(const BattleId& id, bool doubled) {
 
 // A fresh run gets its first segment only once the roster has it.
 void Viewer::seat_for_run() {
-  if (pictured_) return void(take_seat(run_->battle_id(), Crowd::Way::resume));
+  if (grant_.only_watches && grant_.host.empty() && !run_->over()) spectator_ = audience_.voters.add_spectator(run_->battle_id());
+  if (pictured_) {
+    take_seat(run_->battle_id(), Crowd::Way::resume);
+    if (new_tokens_ > 0) await_sign_in();
+    return;
+  }
   const Seat* seat = run_->over() ? nullptr : take_seat(run_->battle_id(), Crowd::Way::join);
   run_->withhold(seat != nullptr && !seat->saved);
   if (seat == nullptr || seat->saved) return;
   await_roster(*seat, [run = runs_](Viewer& viewer, bool saved) {
     if (viewer.run_ && viewer.runs_ == run) saved ? viewer.run_->withhold(false) : viewer.seat_for_run();
+  });
+}
+
+// A resume does not wait for the roster by itself, though it may be the first to show a voter's token.
+void Viewer::await_sign_in() {
+  Seat* seat = run_ ? find_seat(run_->battle_id()) : nullptr;
+  if (seat == nullptr) return;
+  seat->saved = false;
+  await_roster(*seat, [](Viewer& viewer, bool saved) {
+    saved ? viewer.wake_.set_soon() : viewer.await_sign_in();
   });
 }
 
@@ -293,15 +334,17 @@ void Viewer::retake_seats() {
   seats_.clear();
   for (const Seat& seat : seats) {
     const std::optional<Voters::Voter> voter = audience_.voters.admit(seat.battle, grant_);
-    if (voter && voter->name == seat.name) {
+    // A token that may not vote ends no run, as its client may hold a vote from before.
+    if (!voter || voter->name == seat.name) {
       seats_.push_back(seat);
     } else {
-      give_up_seat(seat, true, voter.has_value());
-      if (voter) take_seat(seat.battle, seat.way < resume ? seat.way : renewal);
+      give_up_seat(seat, Crowd::Parting::renewed);
+      take_seat(seat.battle, seat.way < resume ? seat.way : renewal);
     }
   }
   // The last token may have been a spectator's, which takes none.
-  if (run_) take_seat(run_->battle_id(), Crowd::Way::vote);
+  if (run_ && !joining_) take_seat(run_->battle_id(), Crowd::Way::vote);
+  await_sign_in();
 }
 
 // One that only votes names no battle when it comes from another edge, which misses it.
@@ -317,31 +360,42 @@ void Viewer::seat_if_idle(Time now) {
                         });
 }
 
-void Viewer::give_up_seat(const Seat& seat, bool done, bool passed_on) {
+void Viewer::leave_seat(const Seat& seat) {
+  give_up_seat(seat, has_refused_votes(seat.battle) ? Crowd::Parting::closed : Crowd::Parting::left);
+}
+
+void Viewer::lose_seat(const Seat& seat) {
   using enum Crowd::Parting;
-  Crowd* crowd = audience_.voters.find(seat.battle);
-  if (crowd == nullptr) return;
   const bool watched = watched_ || (run_ && run_->started());
+  if (seat.way == Crowd::Way::join && !watched && !voted_) return give_up_seat(seat, unserved);
   // A client also closes a connection that it has only tried.
   const bool tried = seat.way == Crowd::Way::second || (seat.way == Crowd::Way::resume && !watched);
-  Crowd::Parting parting = !done && (sent_on_ || tried) ? dropped : closed;
-  if (seat.way == Crowd::Way::join && !watched && !voted_) parting = unserved;
-  if (done && ((passed_on && !crowd->closing()) || !has_refused_votes(seat.battle))) parting = left;
-  crowd->unseat(seat.name, *this, parting);
+  give_up_seat(seat, sent_on_ || tried ? dropped : closed);
+}
+
+void Viewer::give_up_seat(const Seat& seat, Crowd::Parting parting) {
+  if (Crowd* crowd = audience_.voters.find(seat.battle)) crowd->unseat(seat.name, *this, parting);
 }
 
 Viewer::Ping Viewer::ping(bool urgent) {
   const Time now = audience_.node().now();
   const bool rides_along = run_ && (!urgent || audience_.crowded());
   if (!closed_ && !rides_along) wake_.set_by(outlet_.beat().wake_at(now, Beat::kTick));
-  return {outlet_.queue_ping(now), now + roster::kPongWait + (rides_along ? run_->hold_after() : 0us)};
+  return {outlet_.queue_ping(now, probed_from_ != kNever), now + roster::kPongWait + (rides_along ? run_->hold_after() : 0us)};
 }
 
+// A proxy may have sent it, so it speaks only for a client that has no other way to answer.
 void Viewer::on_pong(uint16_t payload) {
-  audience_.voters.note_message(last_pong_ = audience_.node().now());
-  const Time ping = outlet_.take_pong(last_pong_, payload);
+  const Time now = audience_.node().now();
+  const Time ping = outlet_.take_pong(now, payload);
+  if (ping > probed_from_) return;
+  audience_.voters.note_message(last_pong_ = now);
+  hear(ping, probed_from_ == kNever);
+}
+
+void Viewer::hear(Time ping, bool sent_all) {
   for (const Seat& seat : seats_) {
-    if (Crowd* crowd = audience_.voters.find(seat.battle)) crowd->hear(seat.name, *this, ping);
+    if (Crowd* crowd = audience_.voters.find(seat.battle)) crowd->hear(seat.name, *this, ping, sent_all);
   }
 }
 
@@ -351,7 +405,7 @@ bool Viewer::has_been_sent(const BattleId& id, Index index) const {
 
 bool Viewer::has_refused_votes(const BattleId& id) const {
   return refused_too_many_ ||
-         std::ranges::any_of(refused_, [&](const auto& refused) { return refused.second == id; });
+         std::ranges::any_of(refused_, [&](const auto& refused) { return refused.first == id; });
 }
 
 Time Viewer::keeps_name_until() const {
@@ -390,7 +444,11 @@ void Viewer::step() {
   if (closed_) return;
   const Time now = audience_.node().now();
   if (outlet_.flooded()) return close(Code::rate_limited, "too many requests");
-  if (run_ && run_->bans(grant_)) return close(Code::forbidden, "this viewer is banned from the battle");
+  if (run_ && run_->bans(grant_)) {
+    if (const Seat* seat = find_seat(run_->battle_id())) give_up_seat(*seat, Crowd::Parting::left);
+    return close(Code::forbidden, "this viewer is banned from the battle");
+  }
+  if (new_tokens_ > 0) accept_tokens();
   seat_if_idle(now);
   Time wake = run_ ? run_->step(now) : idle_at_;
   if (run_ && run_->displaced()) return close(Code::overloaded, "go on at another edge");
@@ -450,6 +508,7 @@ void Viewer::close(Code code, const std::string& message) {
     goodbye.edges = audience_.other_edges(run_ ? run_->battle_id() : grant_.battle.value_or(BattleId{}));
   watched_ |= run_ && run_->started();
   run_.reset();
+  spectator_.reset();
   wake_.cancel();
   outlet_.say_goodbye(goodbye);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "edge/load/allowance.h"
 #include "edge/viewers/run.h"
 
@@ -31,6 +33,8 @@ class Viewer : public Session, private Prefetching {
   };
   // Unless it is `urgent` and the edge has few viewers, it waits for the next segment.
   Ping ping(bool urgent);
+  // 0 if its client has shown none.
+  protocol::Visit visit() const { return visit_; }
   Time opened() const { return opened_; }
   // Any message or pong.
   Time last_heard() const { return std::max(last_heard_, last_pong_); }
@@ -53,10 +57,13 @@ class Viewer : public Session, private Prefetching {
   void ask_stage(Layout layout, auto then);
   void join(const protocol::Join& request);
   void take(const protocol::Report& report);
+  void take_visit(protocol::Visit visit);
+  void hear(Time ping, bool sent_all);
   void tap(const protocol::Switch& request);
   void vote(const protocol::CastVote& request, bool doubled);
   void take_answer(const protocol::CastVote& request, VoteAnswer answer, Time due = kLongAgo);
   void take_token(const std::string& token);
+  void accept_tokens();
   bool token_lapsed() const;
   void leave();
   Seat* find_seat(const BattleId& id);
@@ -64,13 +71,17 @@ class Viewer : public Session, private Prefetching {
   Seat* take_seat(const BattleId& id, Crowd::Way way);
   void seat_for_vote(const BattleId& id, bool doubled);
   void seat_for_run();
+  void await_sign_in();
   // Calls then(viewer, saved) if the viewer is still here.
   void await_roster(const Seat& seat, auto then);
   // Under its new token.
   void retake_seats();
   void seat_if_idle(Time now);
-  // `done`: its client has said that it has left the battle. `passed_on`: a new run covers its open votes.
-  void give_up_seat(const Seat& seat, bool done, bool passed_on = false);
+  // Its client has said that it has left the battle.
+  void leave_seat(const Seat& seat);
+  // Its connection has ended without that.
+  void lose_seat(const Seat& seat);
+  void give_up_seat(const Seat& seat, Crowd::Parting parting);
   // So many votes also go through another edge.
   void share_answers(const BattleId& id, size_t votes);
   void answer_vote(const protocol::CastVote& request, VoteAnswer answer, Time due = kLongAgo);
@@ -112,8 +123,16 @@ class Viewer : public Session, private Prefetching {
   // If its run is a resumed one: when it last had a picture.
   std::optional<Time> pictured_;
   absl::InlinedVector<Seat, 1> seats_;
+  Crowd::Spectator spectator_;
+  protocol::Visit visit_ = 0;
+  // Since it first showed a visit, it gets probes in place of pings.
+  Time probed_from_ = kNever;
+  // Its run has yet to get its battle.
+  bool joining_ = false;
+  // Those that are valid, and whose answers wait for the roster.
+  uint32_t new_tokens_ = 0;
   // The votes that it has been told to send again, which it may do under other tags.
-  absl::btree_map<VoteId, BattleId> refused_;
+  absl::btree_set<std::pair<BattleId, VoteId>> refused_;
   bool refused_too_many_ = false;
   // The vote that each tag stands for, until it has a lasting answer.
   absl::flat_hash_map<uint16_t, VoteId> tags_;

@@ -128,8 +128,14 @@ struct Attendance::Audience {
     add_leavers();
     for (const Span& span : heard) oldest = std::max(oldest, std::min(span.to, moment.zero));
     oldest -= stamp_of(roster::kRecent);
+    for (const Missing& voter : missing) {
+      if (voter.stranded && voter.to < oldest) stranding.insert(voter.life);
+    }
     std::erase_if(missing, [this](const Missing& voter) { return voter.to < oldest; });
     match_strangers(roster.halvings > 0);
+    for (const Missing& voter : missing) {
+      if (voter.stranded) stranding.insert(voter.life);
+    }
   }
 
   void add(const Roster& roster, const auto& entries, const Moment& moment) {
@@ -148,6 +154,7 @@ struct Attendance::Audience {
              entry.has(Entry::kTraceable) && (roster.halvings == 0 || !entry.has(Entry::kRenews));
     };
     for (const auto& [key, entry] : entries) {
+      if (roster.halvings > 0) open_runs[key.second] += entry.runs - entry.cleared;
       if (entry.state == Entry::State::none) continue;
       const Roster::Life& life = roster.lives.at(key.second);
       const bool lost = moment.now > life.lapses();
@@ -160,7 +167,7 @@ struct Attendance::Audience {
         std::tie(last, last_life, last_heard) = std::tuple(&entry, &life, when);
       came = std::min(came, *entry.came);
       if (entry.pictured) pictured = std::min(pictured, *entry.pictured);
-      began |= entry.runs > 0;
+      began |= entry.runs > 0 && !entry.has(Entry::kResumed);
       through |= entry.has(Entry::kThrough);
     }
     if (last == nullptr) return;
@@ -227,6 +234,10 @@ struct Attendance::Audience {
   std::vector<Stamp> strangers;
   // Of each lost life: its voters whom another edge would report.
   absl::btree_map<uint64_t, size_t> had;
+  // The lost lives that had a voter who has been heard nowhere since, however long ago.
+  absl::flat_hash_set<const Roster::Life*> stranding;
+  // In a sample of the names: each life's runs that are not cleared.
+  absl::flat_hash_map<uint64_t, uint64_t> open_runs;
   // Those who were missed before this have gone.
   Stamp oldest = kNoStamp;
 };
@@ -279,26 +290,28 @@ std::optional<Stamp> Attendance::stranded(const Roster& roster, const Audience& 
   return any ? std::optional(first) : std::nullopt;
 }
 
-// The edges of a region that is silent as a whole may well be running, and hold their voters' votes. So even
-// a single voter there is awaited, unless most have moved, which shows that the rest could have.
+// The edges of a region that is silent as a whole may well be running, and hold votes. So it is awaited, unless
+// all whom those edges served are voters who have left or are heard elsewhere.
 std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& audience, const Fleet& fleet,
                                         const Moment& moment) {
   const Homes& homes = fleet.homes();
+  absl::btree_map<RegionNumber, const Roster::Life*> regions;
+  for (const auto& [number, life] : roster.lives) {
+    if (moment.now <= life.lapses() || !homes.is_abroad(life.edge, moment.cell)) continue;
+    const roster::Summary& summary = life.summary;
+    const auto named = audience.open_runs.find(number);
+    const bool has_nameless = roster.halvings > 0 && summary.began - summary.left - summary.signed_off >
+                                                         (named != audience.open_runs.end() ? named->second : 0);
+    const bool served =
+        audience.stranding.contains(&life) || has_nameless || summary.spectators > 0 || summary.serves_http;
+    if (!served || is_back(roster, life)) continue;
+    sought_.insert(life.edge);
+    const Roster::Life*& last = regions[homes.region_of(life.edge)];
+    if (last == nullptr || *life.told > *last->told) last = &life;
+  }
   std::optional<Stamp> first;
-  absl::btree_map<RegionNumber, std::vector<const Missing*>> regions;
-  for (const Missing& voter : audience.missing) {
-    if (voter.stranded && homes.is_abroad(voter.life->edge, moment.cell))
-      regions[homes.region_of(voter.life->edge)].push_back(&voter);
-  }
-  absl::flat_hash_map<RegionNumber, size_t> had;
-  for (const auto& [life, voters] : audience.had) {
-    if (const NodeId edge = roster.lives.at(life).edge; homes.is_abroad(edge, moment.cell))
-      had[homes.region_of(edge)] += voters;
-  }
-  for (const auto& [region, missing] : regions) {
-    if (4 * missing.size() < had[region]) continue;
-    const Missing& voter = *missing.front();
-    const NodeId lost = voter.life->edge;
+  for (const Roster::Life* last : std::views::values(regions)) {
+    const NodeId lost = last->edge;
     const auto speaks = [&](NodeId edge, Stamp heard) {
       return moment.now < heard + deadline::kWatcherLost && fleet.find(edge) != nullptr &&
              !homes.is_abroad(edge, lost);
@@ -308,7 +321,7 @@ std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& au
     if (std::ranges::none_of(answered_, [&](const auto& each) { return speaks(each.first, each.second); }) &&
         std::ranges::none_of(std::views::values(roster.lives),
                              [&](const Roster::Life& life) { return speaks(life.edge, *life.told); }))
-      first = std::min(first.value_or(kStillHeard), *voter.life->told);
+      first = std::min(first.value_or(kStillHeard), *last->told);
   }
   return first;
 }
@@ -339,7 +352,11 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
   if (!began && moment.due) began = stranded(roster, audience, moment.zero);
   const std::optional<Stamp> silent_region = parted(roster, audience, fleet, moment);
   parted_since_ = silent_region ? std::min(parted_since_, moment.now) : kStillHeard;
-  if (!began && parted_since_ <= moment.now - kAnswerFromAbroad) began = silent_region;
+  if (!began && parted_since_ <= moment.now - kAnswerFromAbroad) {
+    began = silent_region;
+    players_were_cut_off_ |= std::ranges::any_of(
+        std::views::values(roster.lives), [](const Roster::Life& life) { return life.summary.serves_http; });
+  }
 
   Stamp polled = kNoStamp;
   for (const Roster::Life& life : std::views::values(roster.lives))

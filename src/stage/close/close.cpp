@@ -81,9 +81,22 @@ roster::Stamp Close::age_at(Time time) const {
 }
 
 std::vector<NodeId> Close::fallbacks() const {
-  const Homes& homes = term_.node.fleet().homes();
-  const uint64_t nonce = staged_.battle.id.nonce;
-  return homes.apart(homes.home_of(staged_.battle.id), Role::edge, nonce, 1 + Homes::kNeighbours);
+  Node& node = term_.node;
+  const Homes& homes = node.fleet().homes();
+  const BattleId& id = staged_.battle.id;
+  const auto edges_in = [&](RegionNumber region) {
+    return homes.apart(homes.gate_of(id, region), Role::edge, id.nonce, 1 + Homes::kNeighbours);
+  };
+  const auto serves = [&](NodeId edge) { return !node.fleet().find(edge)->draining && node.healthy(edge); };
+  std::vector<NodeId> best = edges_in(homes.region_of(id.shard.cell));
+  if (homes.regions().size() == 1 || std::ranges::any_of(best, serves)) return best;
+  Duration nearest = Duration::max();
+  for (RegionNumber region = 0; region < homes.regions().size(); ++region) {
+    const Duration distance = node.hearing().distance_of_region(region);
+    if (std::vector<NodeId> edges = edges_in(region); distance < nearest && std::ranges::any_of(edges, serves))
+      std::tie(nearest, best) = std::pair(distance, std::move(edges));
+  }
+  return best;
 }
 
 // An edge that the battle's clients were not told of cannot vouch for them.
@@ -141,8 +154,8 @@ void Close::take(const CallPost::Address& from, const calls::Mark& mark) {
   const Time echo = time_of(mark.echo);
   const Time now = term_.node.now();
   const Time since = takes_over() ? now - mark.well_for_ms * 1ms : now;
-  Streak& streak = streaks_.try_emplace(from.node, Streak{since, echo, now, kLongAgo}).first->second;
-  streak = {now > streak.heard + deadline::kWatcherLost ? now : streak.from, echo, now, time_of(mark.full)};
+  Streak& streak = streaks_.try_emplace(from.node, Streak{since, echo, now}).first->second;
+  streak = {now > streak.heard + deadline::kWatcherLost ? now : streak.from, echo, now};
 }
 
 // Witnesses may yet tell how long they have been well under the last leader.
@@ -166,6 +179,7 @@ Time Close::step(const Schedule& schedule) {
     note_wait(schedule, signed_off);
     return std::min(next_call(), forced);
   }
+  if (awaits_lanes()) return next_call();
   if (now > schedule.on_time + kLateClose) {
     std::string waits;
     for (const auto& [what, from] : waits_)
@@ -174,7 +188,8 @@ Time Close::step(const Schedule& schedule) {
                  (now - schedule.on_time) / 1ms, (schedule.due - schedule.on_time) / 1ms, waits);
   }
   proposed_ = true;
-  const roster::Stamp zero = age_at(std::min(now, schedule.due) - deadline::kGrace);
+  // Voters whom an outage cut off never saw the zero that it postponed.
+  const roster::Stamp zero = age_at(std::min({now, schedule.due, schedule.on_time}) - deadline::kGrace);
   term_.propose(step::CloseVoting{
       .serial = staged_.serial(), .forced = !ripe, .zero_ms = zero.count(), .may_go_on = !overtime_});
   return kNever;
@@ -244,7 +259,7 @@ void Close::hear_voters(Time due) {
   attended_ = heard ? std::min(attended_, roll_.called()) : kNever;
 }
 
-// They would be counted as unheard.
+// Voters who are about to be cleared would otherwise be counted as unheard.
 bool Close::awaits_clearings() const {
   const Time now = term_.node.now();
   const auto busy = [&](const Roster::Life& life) {
@@ -254,14 +269,11 @@ bool Close::awaits_clearings() const {
          std::ranges::any_of(std::views::values(staged_.roster.lives), busy);
 }
 
-// An HLS audience behind a cache is in no roster.
-bool Close::nobody_is_unheard() const {
-  const Roster& roster = staged_.roster;
-  const auto polled = [](const Roster::Life& life) { return static_cast<bool>(life.summary.polled); };
-  if (term_.node.now() < hear_from_ || std::ranges::any_of(std::views::values(roster.lives), polled))
-    return false;
-  const std::optional<VoterCount> count = roster.count(age_at(hear_from_));
-  return count && count->unheard == 0;
+// A tie cannot be judged while a lane may have more votes than the log. A new leader proposes that doubt before
+// its first cut.
+bool Close::awaits_lanes() const {
+  if (overtime_ || staged_.battle.spec.overtime_ms == 0) return false;
+  return !staged_.unheard.empty() || staged_.battle.newest == began_at_cut_;
 }
 
 bool Close::move_deadline(Time due) {
@@ -273,22 +285,12 @@ bool Close::move_deadline(Time due) {
   lose(time_of(sum.lost), sum.blame);
   // A relay's stamps vary with each call's delay.
   const bool returned = missed + deadline::kWatcherLost < std::exchange(missed_, missed);
-  const auto move = [&](Outlook& outlook) {
-    extend(outlook.if_they_return, outlook.doors, due, lost_, blame_, sum);
-    if (returned) outlook.quiet = outlook.if_they_return;
-    return extend(outlook.quiet, outlook.doors, due, std::max(lost_, missed),
-                  missed > lost_ ? sum.blame : blame_, sum);
-  };
-  const bool witnessed = move(while_unheard_);
-  const bool witnessed_sooner = move(once_heard_);
-  const bool sooner = once_heard_.quiet.deadline < while_unheard_.quiet.deadline;
-  if (!sooner || now >= next_hearing_) all_heard_ = sooner && nobody_is_unheard();
-  quiet_ = (all_heard_ ? once_heard_ : while_unheard_).quiet;
-  return all_heard_ ? witnessed_sooner : witnessed;
+  extend(if_they_return_, due, lost_, blame_, sum);
+  if (returned) quiet_ = if_they_return_;
+  return extend(quiet_, due, std::max(lost_, missed), missed > lost_ ? sum.blame : blame_, sum);
 }
 
-bool Close::extend(Quiet& quiet, Doors doors, Time due, Time lost, calls::Blame blame,
-                   const calls::Mark& sum) const {
+bool Close::extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, const calls::Mark& sum) const {
   const Time now = term_.node.now();
   const auto begin = [&](Time from, calls::Blame why) {
     if (from + deadline::kQuietAfterLoss > quiet.deadline)
@@ -298,18 +300,15 @@ bool Close::extend(Quiet& quiet, Doors doors, Time due, Time lost, calls::Blame 
   quiet.deadline = std::max(quiet.deadline, due);
   begin(lost, blame);
   if (!quiet.troubled) return true;
-  if (doors == Doors::all && time_of(sum.full) <= quiet.deadline)
+  if (time_of(sum.full) <= quiet.deadline)
     begin(time_of(sum.full), {Cause::door, sum.door});
   if (quiet.witnessed >= quiet.deadline) return true;
 
-  const auto well_from = [doors](const Streak& streak) {
-    return doors == Doors::all ? streak.from : std::max(streak.from, streak.full);
-  };
   Time from = now;
-  for (const Streak& streak : std::views::values(streaks_)) from = std::min(from, well_from(streak));
+  for (const Streak& streak : std::views::values(streaks_)) from = std::min(from, streak.from);
   if (!takes_over()) begin(from, {Cause::witness});
   for (const Streak& streak : std::views::values(streaks_)) {
-    if (well_from(streak) + deadline::kQuietAfterLoss <= quiet.deadline && streak.to >= quiet.deadline)
+    if (streak.from + deadline::kQuietAfterLoss <= quiet.deadline && streak.to >= quiet.deadline)
       quiet.witnessed = quiet.deadline;
   }
   return quiet.witnessed >= quiet.deadline;

@@ -14,9 +14,6 @@ namespace duelcast::stage {
 // find a way. So the deadline ends a quiet time with no loss and no full door, in which a *witness* was well
 // throughout. Any of the edges that the home's viewers fall back on will do. The battle's voters must also
 // have been heard to the end, or have gone: see Attendance. journal/calls.md has the reasons.
-//
-// Once the roster has nobody unheard, no full door has locked out a voter. Such a door then only keeps its
-// edge from being the witness, which a first vote over HTTP may still need.
 class Close {
  public:
   struct Schedule {
@@ -44,6 +41,7 @@ class Close {
   void take(const CallPost::Address& from, const calls::Mark& mark);
   // Calls or closes, as is due. Gives the time of the next step.
   Time step(const Schedule& schedule);
+  // The edges that the battle's viewers turn to, in the nearest region where one of them serves.
   std::vector<NodeId> fallbacks() const;
   // Overtime has a close of its own.
   bool of_overtime() const { return overtime_; }
@@ -55,8 +53,6 @@ class Close {
     Time from;
     Time to;
     Time heard;
-    // When its door last turned a client away.
-    Time full;
   };
 
   struct Quiet {
@@ -67,13 +63,6 @@ class Close {
     // For the deadline's last move.
     calls::Blame blame;
   };
-  enum class Doors : uint8_t { all, of_witness };
-  // With the watchers that are still silent, and as it would be without them.
-  struct Outlook {
-    Doors doors;
-    Quiet quiet{};
-    Quiet if_they_return{};
-  };
 
   std::vector<NodeId> watchers();
   Time lost();
@@ -82,12 +71,12 @@ class Close {
   bool takes_over() const;
   // Says whether no witness is needed for it, or one has been found.
   bool move_deadline(Time due);
-  bool extend(Quiet& quiet, Doors doors, Time due, Time lost, calls::Blame blame,
+  bool extend(Quiet& quiet, Time due, Time lost, calls::Blame blame,
               const calls::Mark& sum) const;
   void note_wait(const Schedule& schedule, bool signed_off);
   void hear_voters(Time due);
   bool awaits_clearings() const;
-  bool nobody_is_unheard() const;
+  bool awaits_lanes() const;
   roster::Stamp age_at(Time time) const;
 
   Term& term_;
@@ -98,16 +87,15 @@ class Close {
   bool overtime_ = staged_.battle.overtime;
   RollCall roll_{term_.node, calls_};
   Time began_ = term_.node.now();
+  std::optional<Index> began_at_cut_ = staged_.battle.newest;
   std::vector<NodeId> inherited_;
   Time lost_ = kLongAgo;
   calls::Blame blame_;
   // As of the roll's last sum: see Mark::missed.
   Time missed_ = kLongAgo;
-  Outlook while_unheard_{Doors::all};
-  Outlook once_heard_{Doors::of_witness};
-  // That of the outlook which applies.
+  // With the watchers that are still silent, and as it would be without them.
   Quiet quiet_;
-  bool all_heard_ = false;
+  Quiet if_they_return_;
   Attendance attendance_;
   Time last_fed_ = kLongAgo;
   // See Call::hear_from. It is known from zero on.

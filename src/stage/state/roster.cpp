@@ -1,5 +1,7 @@
 #include "stage/state/roster.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 namespace duelcast::stage {
@@ -10,7 +12,7 @@ using roster::Entry;
 // Times are late by their report's way. That must not put a vote behind the sign-off that followed it.
 constexpr roster::Stamp kReportDelay = 500ms;
 
-// One name's runs, at all edges.
+// One name's runs at all edges, in a roster without visits.
 struct Runs {
   // `heard` is when its edge last heard it on a socket.
   void add(const Entry& entry, roster::Stamp heard = roster::kNoStamp) {
@@ -68,6 +70,121 @@ Runs runs_of(const Roster& roster, const auto& entries) {
   return runs;
 }
 
+// One visit's runs at all edges.
+struct Visitor {
+  void add(const roster::Visit& visit, roster::Stamp when) {
+    const bool open = visit.state == roster::Visit::State::open;
+    cleared |= !open;
+    roster::Stamp& last = open ? used_http : signed_off;
+    last = std::max(last, *visit.used);
+    heard = std::max(heard, when);
+  }
+  bool unheard() const { return voter && (!cleared || used_http > signed_off + kReportDelay); }
+
+  bool voter = false;
+  bool cleared = false;
+  roster::Stamp used_http = roster::kNoStamp;
+  roster::Stamp signed_off = roster::kNoStamp;
+  roster::Stamp heard = roster::kNoStamp;
+};
+
+// It begins with the edges' own counts, which the kept entries then correct.
+class Census {
+ public:
+  Census(const Roster& roster, roster::Stamp zero) : roster_(roster), zero_(zero) {
+    for (const Roster::Life& life : std::views::values(roster.lives)) {
+      if (life.late) continue;
+      count_.voters += life.summary.began - life.summary.repeats;
+      count_.unheard += life.summary.began - life.summary.left - life.summary.signed_off;
+    }
+  }
+
+  void join_by_name() {
+    count_.voters += roster_.nameless;
+    count_.unheard += roster_.nameless;
+    roster_.for_each_name([&](const auto& entries) {
+      const Runs runs = runs_of(roster_, entries);
+      const uint64_t back = runs.came_back() ? 1 : 0;
+      count_.voters += runs.by_name();
+      count_.unheard += runs.by_name() + back - runs.cleared_by_name();
+      date(runs.open() + back, last_heard(entries));
+    });
+  }
+
+  void join_by_visit() {
+    absl::flat_hash_map<uint64_t, Visitor> visitors;
+    roster_.for_each_name([&](const auto& entries) {
+      const roster::Stamp heard = last_heard(entries);
+      for (const auto& [key, entry] : entries) {
+        const bool late = roster_.lives.at(key.second).late;
+        uint64_t without_visit = entry.runs - entry.cleared;
+        for (const roster::Visit& visit : entry.visits) {
+          Visitor& visitor = visitors[visit.id];
+          visitor.add(visit, heard);
+          visitor.voter |= visit.counted && (!late || visit.used);
+          if (!visit.counted || late) continue;
+          const uint64_t open = visit.state == roster::Visit::State::open ? 1 : 0;
+          --count_.voters;
+          count_.unheard -= open;
+          without_visit -= open;
+        }
+        date(without_visit, heard);
+      }
+    });
+    for (const Visitor& visitor : std::views::values(visitors)) {
+      count_.voters += visitor.voter ? 1 : 0;
+      if (visitor.unheard()) add_unheard(1, visitor.heard);
+    }
+  }
+
+  // An edge that is cut off may have got voters of whom the log knows nothing.
+  void add_silent_edges() {
+    absl::flat_hash_map<NodeId, roster::Stamp> last_told;
+    for (const Roster::Life& life : std::views::values(roster_.lives)) {
+      roster::Stamp& told = last_told.try_emplace(life.edge, *life.told).first->second;
+      told = std::max(told, *life.told);
+    }
+    for (const Roster::Life& life : std::views::values(roster_.lives)) {
+      if (life.late || life.summary.past_taps || *life.told < last_told[life.edge]) continue;
+      add_unheard(life.summary.spectators, *life.told);
+      if (count_.unheard == 0 && life.summary.serves_http) add_unheard(1, *life.told);
+    }
+  }
+
+  VoterCount result() const {
+    // The names that are kept stand for those that are not.
+    const uint64_t early = std::min(count_.unheard, early_ << roster_.halvings);
+    return {std::max(count_.voters, count_.unheard), count_.unheard,
+            std::max(recent_, count_.unheard - early)};
+  }
+
+ private:
+  roster::Stamp last_heard(const auto& entries) const {
+    roster::Stamp heard = runs_of(roster_, entries).last_heard;
+    for (const Entry& entry : std::views::values(entries))
+      heard = std::max({heard, *entry.came, *entry.voted, roster_.by_visits ? *entry.heard : roster::kNoStamp});
+    return heard;
+  }
+  void date(uint64_t unheard, roster::Stamp heard) {
+    (heard >= zero_ - roster::kRecent ? recent_ : early_) += unheard;
+  }
+  void add_unheard(uint64_t more, roster::Stamp heard) {
+    count_.unheard += more;
+    date(more, heard);
+  }
+
+  const Roster& roster_;
+  roster::Stamp zero_;
+  VoterCount count_;
+  uint64_t recent_ = 0;
+  uint64_t early_ = 0;
+};
+
+void reopen(roster::Summary& summary) {
+  summary.signed_off = 0;
+  summary.past_taps = false;
+}
+
 }  // namespace
 
 void Roster::take(const roster::Report& report, roster::Stamp now, bool late) {
@@ -80,7 +197,7 @@ void Roster::take(const roster::Report& report, roster::Stamp now, bool late) {
   life.summary = report.summary;
   life.summary.polled.shift(shift);
   const bool outdated = report.summary.overtime != overtime;
-  if (outdated) life.summary.signed_off = 0;
+  if (outdated) reopen(life.summary);
   for (auto [name, entry] : report.entries) {
     if (outdated) entry.reopen();
     for (roster::When* when : {&entry.came, &entry.heard, &entry.missed, &entry.pictured, &entry.voted})
@@ -91,7 +208,7 @@ void Roster::take(const roster::Report& report, roster::Stamp now, bool late) {
       entry.flags &= ~Entry::kLeftAfterMove;
     }
     if (roster::is_kept(name, halvings)) {
-      entries[{name, report.life}] = entry;
+      entries[{name, report.life}] = std::move(entry);
     } else {
       Runs runs;
       runs.add(entry);
@@ -108,40 +225,31 @@ void Roster::take(const roster::Report& report, roster::Stamp now, bool late) {
 roster::Report Roster::thinned(roster::Report report) const {
   std::erase_if(report.entries, [this](const auto& named) {
     const auto& [name, entry] = named;
-    return !roster::is_kept(name, halvings) && !entry.pictured && !entry.has(Entry::kHttp);
+    return !roster::is_kept(name, halvings) && (by_visits || (!entry.pictured && !entry.has(Entry::kHttp)));
   });
   return report;
 }
 
 void Roster::begin_overtime() {
   overtime = true;
-  for (Life& life : std::views::values(lives)) life.summary.signed_off = 0;
+  for (Life& life : std::views::values(lives)) reopen(life.summary);
   for (Entry& entry : std::views::values(entries)) entry.reopen();
+}
+
+void Roster::note_zero(roster::Stamp zero) {
+  if (by_visits && !first_zero) first_zero.set(zero);
 }
 
 std::optional<VoterCount> Roster::count(roster::Stamp zero) const {
   if (!whole) return std::nullopt;
-  VoterCount count{nameless, nameless};
-  for (const Life& life : std::views::values(lives)) {
-    if (life.late) continue;
-    count.voters += life.summary.began - life.summary.repeats;
-    count.unheard += life.summary.began - life.summary.left - life.summary.signed_off;
+  Census census(*this, first_zero ? *first_zero : zero);
+  if (by_visits) {
+    census.join_by_visit();
+    census.add_silent_edges();
+  } else {
+    census.join_by_name();
   }
-  uint64_t recent = 0;
-  uint64_t early = 0;
-  for_each_name([&](const auto& its) {
-    const Runs runs = runs_of(*this, its);
-    const uint64_t back = runs.came_back() ? 1 : 0;
-    count.voters += runs.by_name();
-    count.unheard += runs.by_name() + back - runs.cleared_by_name();
-    roster::Stamp heard = runs.last_heard;
-    for (const Entry& entry : std::views::values(its)) heard = std::max({heard, *entry.came, *entry.voted});
-    (heard >= zero - roster::kRecent ? recent : early) += runs.open() + back;
-  });
-  count.voters = std::max(count.voters, count.unheard);
-  // The names that are kept stand for those that are not.
-  count.unheard_recent = std::max(recent, count.unheard - std::min(count.unheard, early << halvings));
-  return count;
+  return census.result();
 }
 
 }  // namespace duelcast::stage

@@ -11,11 +11,13 @@ namespace duelcast::stage {
 
 // Who may vote in a battle, and who has been heard to the end.
 //
-// A *run* begins with a fresh Join, a vote without one, or a token's first use over HTTP, and an edge answers
-// none of these before the log has it. A run is *cleared* once its viewer can have no timely vote left. The
-// rest are unheard, so whatever gets lost can only raise their number. spec/roster.pml models that.
+// A *run* is one client's time as a voter at one edge. It begins with a Join, a vote without one, a sign-in or
+// a first use over HTTP, and an edge answers a new voter only once the log has it. A run is *cleared* by the
+// client's own word that it has no timely vote left. The rest are unheard, so whatever gets lost can only
+// raise their number. spec/roster.pml models that.
 //
-// An edge counts the runs that it clears itself. Names serve to clear one at another edge, and for the wait.
+// Each edge counts its own runs. Those with one visit are one voter, who is cleared if any of them is. Names
+// pick the visits that are kept, and serve the wait.
 struct Roster {
   // Beyond this many, it keeps half as many names. Movers among the others stay unheard.
   static constexpr size_t kMostEntries = 65'536;
@@ -40,6 +42,8 @@ struct Roster {
   roster::Report thinned(roster::Report report) const;
   // Voids the clearings of all who have not left, also in reports that come later.
   void begin_overtime();
+  // Each timed close tells of its zero. Voters are recent by the first.
+  void note_zero(roster::Stamp zero);
   // Empty unless it is `whole`.
   std::optional<VoterCount> count(roster::Stamp zero) const;
 
@@ -57,9 +61,13 @@ struct Roster {
   // By name and life.
   absl::btree_map<std::pair<roster::Name, uint64_t>, roster::Entry> entries;
   uint8_t halvings = 0;
-  // Runs that only a name stood for, which is no longer kept.
+  // Without `by_visits`: runs that only a name stood for, which is no longer kept.
   uint64_t nameless = 0;
   bool overtime = false;
+  wire::Since<10> since10{};
+  // A battle from before format 10 ties runs together by their names.
+  bool by_visits = false;
+  roster::When first_zero{};
 };
 
 }  // namespace duelcast::stage

@@ -165,6 +165,7 @@ class ShardState::Applier {
   void operator()(const step::CloseVoting& step) {
     Staged* staged = find(step.serial);
     if (staged == nullptr || staged->battle.phase != Phase::voting) return;
+    staged->roster.note_zero(roster::Stamp(step.zero_ms));
     const bool goes_on = step.may_go_on && staged->begin_overtime();
     if (format_ >= 9)
       staged->chronicle.note(staged->battle, wall_ms_,
@@ -437,6 +438,7 @@ class ShardState::Applier {
     state.battle.ballot.kinds_apart = format_ >= 9;
     state.battle.created_in = std::max(format_, kFirstSharedFormat);
     state.roster.whole = format_ >= 9;
+    state.roster.by_visits = format_ >= 10;
     state.rank = books_.created++;
     state.battle.request_hash = command->request_hash;
     state.battle.next = command->next;

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <cstdint>
+
+namespace duelcast {
+
+// What a voter does over HTTP. One that says `goodbye` is no longer awaited, but may yet see time and tap. A
+// `sign_off` holds for the present zero, and `leave` for good.
+enum class HttpUse : uint8_t { watch, vote, open_hls, goodbye, sign_off, leave };
+
+}  // namespace duelcast

@@ -1,0 +1,63 @@
+// Who enters a battle's roster through the front door, and what clears it.
+#include <fmt/format.h>
+
+#include "contracts/protocol/messages.h"
+#include "contracts/messages/roster.h"
+#include "front/door.h"
+
+namespace duelcast::test {
+namespace {
+
+class DoorsVoters : public Door {
+ protected:
+  void watch(int visit = 0) {
+    const std::string target = fmt::format("{}/segments/grid.portrait0/newest?visit={:016}", battle, visit);
+    EXPECT_EQ(call("GET", target, viewer).result_int(), 200);
+  }
+  void sign_off(std::string_view body = "{}", int visit = 0) {
+    ok("POST", fmt::format("{}/sign-off?visit={:016}", battle, visit), viewer, body);
+  }
+  // The voters, and the unheard ones.
+  std::pair<int64_t, int64_t> count() {
+    sim.run_for(30s);
+    const boost::json::value final = ok("GET", battle);
+    EXPECT_EQ(final.at("outcome"), "exact");
+    return {final.at("voters").as_int64(), final.at("unheard_voters").as_int64()};
+  }
+
+  const std::string battle = create(R"("voting_s": 20, "result_s": 60)");
+  const std::string viewer = token({id_of(battle)});
+};
+
+TEST_F(DoorsVoters, IncludeOneWhoOnlyFetchesSegments) {
+  watch();
+  EXPECT_THAT(count(), testing::Pair(1, 1));
+}
+
+TEST_F(DoorsVoters, AreNotClearedByASignOffWhileTheCountdownShowsTime) {
+  watch();
+  sign_off();
+  EXPECT_THAT(count(), testing::Pair(1, 1));
+}
+
+TEST_F(DoorsVoters, AreClearedByLeavingOrByASignOffAfterZero) {
+  watch(0);
+  watch(1);
+  sign_off(R"({"leaves": true})", 1);
+  const int64_t zero_ms = ok("GET", battle).at("created_ms").as_int64() + 20'000;
+  while (std::cmp_less(sim.wall_ms(), zero_ms + 500)) {
+    sim.run_for(500ms);
+    watch();
+  }
+  sign_off();
+  watch();
+  EXPECT_THAT(count(), testing::Pair(2, 0));
+}
+
+TEST_F(DoorsVoters, OfOneTokenAreFewHoweverManyVisitsItDraws) {
+  for (int visit = 0; visit < 100; ++visit) sign_off(R"({"leaves": true})", visit);
+  EXPECT_THAT(count(), testing::Pair(roster::Entry::kMostVisits + 1, 1));
+}
+
+}  // namespace
+}  // namespace duelcast::test
