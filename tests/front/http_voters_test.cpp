@@ -1,8 +1,8 @@
 // Who enters a battle's roster through the front door, and what clears it.
 #include <fmt/format.h>
 
-#include "contracts/protocol/messages.h"
 #include "contracts/messages/roster.h"
+#include "contracts/protocol/messages.h"
 #include "front/door.h"
 
 namespace duelcast::test {

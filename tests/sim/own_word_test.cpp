@@ -8,7 +8,8 @@ class OwnWord : public testing::Test {
  protected:
   static constexpr Duration kZero = 20s;
 
-  std::vector<SimViewer*> join(size_t count, const std::function<void(Line&)>& prepare = [](Line&) {}) {
+  std::vector<SimViewer*> join(
+      size_t count, const std::function<void(Line&)>& prepare = [](Line&) {}) {
     std::vector<SimViewer*> viewers;
     while (viewers.size() < count) {
       SimViewer* viewer = viewers.emplace_back(&cluster.add_viewer());

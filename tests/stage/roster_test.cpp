@@ -30,8 +30,8 @@ class RosterCount : public testing::Test {
   static inline const Entry kJoined{.state = Entry::State::here, .runs = 1};
   static inline const Entry kMoved{.state = Entry::State::here, .pictured = {0}};
   static inline const Entry kMovedAndHeard{.state = Entry::State::answered,
-                                        .flags = Entry::kSignedOffAfterMove | Entry::kThrough,
-                                        .pictured = {0}};
+                                           .flags = Entry::kSignedOffAfterMove | Entry::kThrough,
+                                           .pictured = {0}};
 
   Roster list{.whole = true};
   uint64_t number = 0;

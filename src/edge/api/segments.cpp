@@ -33,11 +33,12 @@ void segment(const Call& call) {
     const auto fetch = [&edge = call.edge, rendition, index, reply] { edge.fetch(rendition, index, reply); };
     if (call.from_platform()) return fetch();
     // The segment shows a countdown, so its viewer may tap.
-    return call.with_battle([&edge = call.edge, viewer = call.claims->as_viewer(), fetch, reply](const BattlePtr& battle) {
-      edge.note_use(battle->id, viewer, HttpUse::watch, [fetch, reply](bool saved) {
-        saved ? fetch() : reply(Error{Code::unavailable, "the battle's stage does not answer"});
-      });
-    });
+    return call.with_battle(
+        [&edge = call.edge, viewer = call.claims->as_viewer(), fetch, reply](const BattlePtr& battle) {
+          edge.note_use(battle->id, viewer, HttpUse::watch, [fetch, reply](bool saved) {
+            saved ? fetch() : reply(Error{Code::unavailable, "the battle's stage does not answer"});
+          });
+        });
   }
   if (!call.from_platform()) throw Refusal(Code::forbidden, "only the platform may choose a mixer");
   if (!index) throw Refusal(Code::malformed, "choosing a mixer needs an index, not newest");

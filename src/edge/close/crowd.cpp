@@ -14,7 +14,8 @@ constexpr Duration kLeisure = 500ms;
 constexpr Duration kPingAgain = 500ms;
 // Rounds for single seats are so far apart at least.
 constexpr Duration kRoundGap = 100ms;
-// After a use of HTTP, the edge counts as serving it for this long. A crowd lasts long enough to report the end.
+// After a use of HTTP, the edge counts as serving it for this long. A crowd lasts long enough to report the
+// end.
 constexpr Duration kServesHttp = roster::kVotedLately - 2 * roster::kReportEvery;
 
 }  // namespace
@@ -39,7 +40,9 @@ Crowd::Run* Crowd::Voter::find_run(uint64_t id) {
   return run != runs.end() ? run : nullptr;
 }
 
-bool Crowd::Voter::can_list(uint64_t visit) { return runs.size() < Entry::kMostVisits || find_run(visit) != nullptr; }
+bool Crowd::Voter::can_list(uint64_t visit) {
+  return runs.size() < Entry::kMostVisits || find_run(visit) != nullptr;
+}
 
 Crowd::Run& Crowd::run_for(Voter& voter, uint64_t id, bool listed) {
   Run* const known = voter.find_run(id);
@@ -181,7 +184,8 @@ void Crowd::settle() {
     Voter& voter = voters_.at(name);
     --voter.clearings;
     if (state == State::signed_off) voter.entry.flags |= Entry::kThrough;
-    if (Run* run = voter.find_run(id)) set(name, voter, *run, std::max(state, run->visit.state), run->visit.counted);
+    if (Run* run = voter.find_run(id))
+      set(name, voter, *run, std::max(state, run->visit.state), run->visit.counted);
     reporter.note(haste());
     reporter.note(name, voter.entry, haste());
   }
@@ -346,7 +350,9 @@ void Crowd::set_deaf(bool deaf) {
   if (std::exchange(summary_.deaf, deaf) != deaf && closing()) reporter.note(0us);
 }
 
-bool Crowd::has_voters() const { return seats_ > 0 || serves_http() || voted_ >= node_.now() - roster::kVotedLately; }
+bool Crowd::has_voters() const {
+  return seats_ > 0 || serves_http() || voted_ >= node_.now() - roster::kVotedLately;
+}
 
 bool Crowd::deserted() const {
   return seats_ == 0 && clearings_.empty() && used_ < node_.now() - roster::kVotedLately && reporter.idle();

@@ -12,8 +12,8 @@ namespace duelcast {
 
 class Viewer;
 
-// One battle's voters at this edge. It pings those who are quiet, and all of them at the end. The answer comes
-// behind every vote that its socket had sent.
+// One battle's voters at this edge. It pings those who are quiet, and all of them at the end. The answer
+// comes behind every vote that its socket had sent.
 class Crowd {
  public:
   // How a socket came to the battle. One that is `idle` has only its token, and a `second` shares its votes

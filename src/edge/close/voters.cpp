@@ -60,7 +60,8 @@ void Voters::note(const BattleId& id, const Grant& grant, HttpUse use, RosterRep
 
 // The battle may come here only for this vote, so it is noted again with its answer.
 Voters::Answered Voters::note_vote(const BattleId& id, const Grant& grant, Answered answered) {
-  if (const std::optional<Voter> voter = admit(id, grant)) find(id)->note(voter->name, grant.visit, HttpUse::vote);
+  if (const std::optional<Voter> voter = admit(id, grant))
+    find(id)->note(voter->name, grant.visit, HttpUse::vote);
   return [this, id, grant, answered = std::move(answered)](VoteAnswer answer) {
     if (!answer.saved()) return answered(answer);
     note(id, grant, HttpUse::vote,

@@ -56,7 +56,8 @@ void Outlet::expect_answers_elsewhere(Time now, size_t votes) {
 }
 
 Time Outlet::queue_ping(Time now, bool as_probe) {
-  messages_ += as_probe ? protocol::framed(protocol::Probe{static_cast<uint16_t>(ping_units(now))}) : ping_at(now);
+  messages_ +=
+      as_probe ? protocol::framed(protocol::Probe{static_cast<uint16_t>(ping_units(now))}) : ping_at(now);
   return kLongAgo + ping_units(now) * kPingUnit;
 }
 

@@ -303,7 +303,8 @@ void Viewer::seat_for_vote(const BattleId& id, bool doubled) {
 
 // A fresh run gets its first segment only once the roster has it.
 void Viewer::seat_for_run() {
-  if (grant_.only_watches && grant_.host.empty() && !run_->over()) spectator_ = audience_.voters.add_spectator(run_->battle_id());
+  if (grant_.only_watches && grant_.host.empty() && !run_->over())
+    spectator_ = audience_.voters.add_spectator(run_->battle_id());
   if (pictured_) {
     take_seat(run_->battle_id(), Crowd::Way::resume);
     if (new_tokens_ > 0) await_sign_in();
@@ -322,9 +323,8 @@ void Viewer::await_sign_in() {
   Seat* seat = run_ ? find_seat(run_->battle_id()) : nullptr;
   if (seat == nullptr) return;
   seat->saved = false;
-  await_roster(*seat, [](Viewer& viewer, bool saved) {
-    saved ? viewer.wake_.set_soon() : viewer.await_sign_in();
-  });
+  await_roster(*seat,
+               [](Viewer& viewer, bool saved) { saved ? viewer.wake_.set_soon() : viewer.await_sign_in(); });
 }
 
 // A run passes from the old name to the new one.
@@ -381,7 +381,8 @@ Viewer::Ping Viewer::ping(bool urgent) {
   const Time now = audience_.node().now();
   const bool rides_along = run_ && (!urgent || audience_.crowded());
   if (!closed_ && !rides_along) wake_.set_by(outlet_.beat().wake_at(now, Beat::kTick));
-  return {outlet_.queue_ping(now, probed_from_ != kNever), now + roster::kPongWait + (rides_along ? run_->hold_after() : 0us)};
+  return {outlet_.queue_ping(now, probed_from_ != kNever),
+          now + roster::kPongWait + (rides_along ? run_->hold_after() : 0us)};
 }
 
 // A proxy may have sent it, so it speaks only for a client that has no other way to answer.

@@ -290,8 +290,8 @@ std::optional<Stamp> Attendance::stranded(const Roster& roster, const Audience& 
   return any ? std::optional(first) : std::nullopt;
 }
 
-// The edges of a region that is silent as a whole may well be running, and hold votes. So it is awaited, unless
-// all whom those edges served are voters who have left or are heard elsewhere.
+// The edges of a region that is silent as a whole may well be running, and hold votes. So it is awaited,
+// unless all whom those edges served are voters who have left or are heard elsewhere.
 std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& audience, const Fleet& fleet,
                                         const Moment& moment) {
   const Homes& homes = fleet.homes();
@@ -300,8 +300,9 @@ std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& au
     if (moment.now <= life.lapses() || !homes.is_abroad(life.edge, moment.cell)) continue;
     const roster::Summary& summary = life.summary;
     const auto named = audience.open_runs.find(number);
-    const bool has_nameless = roster.halvings > 0 && summary.began - summary.left - summary.signed_off >
-                                                         (named != audience.open_runs.end() ? named->second : 0);
+    const bool has_nameless =
+        roster.halvings > 0 && summary.began - summary.left - summary.signed_off >
+                                   (named != audience.open_runs.end() ? named->second : 0);
     const bool served =
         audience.stranding.contains(&life) || has_nameless || summary.spectators > 0 || summary.serves_http;
     if (!served || is_back(roster, life)) continue;

@@ -93,7 +93,8 @@ std::vector<NodeId> Close::fallbacks() const {
   Duration nearest = Duration::max();
   for (RegionNumber region = 0; region < homes.regions().size(); ++region) {
     const Duration distance = node.hearing().distance_of_region(region);
-    if (std::vector<NodeId> edges = edges_in(region); distance < nearest && std::ranges::any_of(edges, serves))
+    if (std::vector<NodeId> edges = edges_in(region);
+        distance < nearest && std::ranges::any_of(edges, serves))
       std::tie(nearest, best) = std::pair(distance, std::move(edges));
   }
   return best;
@@ -269,8 +270,8 @@ bool Close::awaits_clearings() const {
          std::ranges::any_of(std::views::values(staged_.roster.lives), busy);
 }
 
-// A tie cannot be judged while a lane may have more votes than the log. A new leader proposes that doubt before
-// its first cut.
+// A tie cannot be judged while a lane may have more votes than the log. A new leader proposes that doubt
+// before its first cut.
 bool Close::awaits_lanes() const {
   if (overtime_ || staged_.battle.spec.overtime_ms == 0) return false;
   return !staged_.unheard.empty() || staged_.battle.newest == began_at_cut_;
@@ -300,8 +301,7 @@ bool Close::extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, const 
   quiet.deadline = std::max(quiet.deadline, due);
   begin(lost, blame);
   if (!quiet.troubled) return true;
-  if (time_of(sum.full) <= quiet.deadline)
-    begin(time_of(sum.full), {Cause::door, sum.door});
+  if (time_of(sum.full) <= quiet.deadline) begin(time_of(sum.full), {Cause::door, sum.door});
   if (quiet.witnessed >= quiet.deadline) return true;
 
   Time from = now;

@@ -71,8 +71,7 @@ class Close {
   bool takes_over() const;
   // Says whether no witness is needed for it, or one has been found.
   bool move_deadline(Time due);
-  bool extend(Quiet& quiet, Time due, Time lost, calls::Blame blame,
-              const calls::Mark& sum) const;
+  bool extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, const calls::Mark& sum) const;
   void note_wait(const Schedule& schedule, bool signed_off);
   void hear_voters(Time due);
   bool awaits_clearings() const;

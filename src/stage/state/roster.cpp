@@ -162,7 +162,8 @@ class Census {
   roster::Stamp last_heard(const auto& entries) const {
     roster::Stamp heard = runs_of(roster_, entries).last_heard;
     for (const Entry& entry : std::views::values(entries))
-      heard = std::max({heard, *entry.came, *entry.voted, roster_.by_visits ? *entry.heard : roster::kNoStamp});
+      heard =
+          std::max({heard, *entry.came, *entry.voted, roster_.by_visits ? *entry.heard : roster::kNoStamp});
     return heard;
   }
   void date(uint64_t unheard, roster::Stamp heard) {

@@ -11,9 +11,9 @@ namespace duelcast::stage {
 
 // Who may vote in a battle, and who has been heard to the end.
 //
-// A *run* is one client's time as a voter at one edge. It begins with a Join, a vote without one, a sign-in or
-// a first use over HTTP, and an edge answers a new voter only once the log has it. A run is *cleared* by the
-// client's own word that it has no timely vote left. The rest are unheard, so whatever gets lost can only
+// A *run* is one client's time as a voter at one edge. It begins with a Join, a vote without one, a sign-in
+// or a first use over HTTP, and an edge answers a new voter only once the log has it. A run is *cleared* by
+// the client's own word that it has no timely vote left. The rest are unheard, so whatever gets lost can only
 // raise their number. spec/roster.pml models that.
 //
 // Each edge counts its own runs. Those with one visit are one voter, who is cleared if any of them is. Names
