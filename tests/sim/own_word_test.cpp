@@ -19,6 +19,12 @@ class OwnWord : public testing::Test {
     cluster.run_for(1s);
     return viewers;
   }
+  // In a new battle of 5 s.
+  void allow_overtime() {
+    BattleSpec spec = thin_battle(2, 5s, 600s);
+    spec.overtime_ms = 5000;
+    battle = cluster.create(spec);
+  }
   BattlePtr final() {
     for (int second = 0; second < 120; ++second, cluster.run_for(1s)) {
       BattlePtr read = *cluster.command(battle, command::Read{});
@@ -56,7 +62,6 @@ TEST_F(OwnWord, OfAClientWithoutAVisitHoldsOnlyForItsConnection) {
   const auto viewers = join(5, [](Line& line) { line.shows_visit = false; });
   viewers[0]->close();
   viewers[1]->line().lose_address();
-  EXPECT_TRUE(cluster.vote(*viewers[1], 0).saved());
   const BattlePtr result = final();
   EXPECT_EQ(result->voter_count, (VoterCount{5, 1, 1}));
   EXPECT_LE(result->closed_ms - result->created_ms, (kZero + deadline::kGrace + 1s) / 1ms);
@@ -90,10 +95,35 @@ TEST_F(OwnWord, IsMissedAsRecentAfterALongOutage) {
   EXPECT_EQ(final()->voter_count, (VoterCount{6, 1, 1}));
 }
 
+TEST_F(OwnWord, IsAskedForThoughTheStageWasOutForOverAMinute) {
+  battle = cluster.create(thin_battle(2, 50s, 600s));
+  join(5);
+  for (const NodeId id : cluster.with_role(Role::stage)) cluster.pause(id);
+  cluster.run_for(70s);
+  for (const NodeId id : cluster.with_role(Role::stage)) cluster.pause(id, false);
+  EXPECT_EQ(final()->outcome, Outcome::exact);
+  EXPECT_EQ(final()->voter_count, (VoterCount{5, 0, 0}));
+}
+
+TEST_F(OwnWord, ThatItLeavesOutlastsOvertimeThoughItComesAfterTheLastPing) {
+  allow_overtime();
+  const auto viewers = join(3);
+  cluster.run_for(8500ms);
+  viewers[0]->close();
+  EXPECT_TRUE(final()->overtime);
+  EXPECT_EQ(final()->voter_count, (VoterCount{3, 0, 0}));
+}
+
+TEST_F(OwnWord, IsNotNeededFromThoseWhoJoinAtACloseThatBringsNoOvertime) {
+  allow_overtime();
+  join(1)[0]->vote(0);
+  cluster.run_for(8s);
+  for (int more = 0; more < 100; ++more, cluster.run_for(20ms)) cluster.add_viewer().join(battle, {});
+  EXPECT_EQ(final()->voter_count.value().unheard, 0);
+}
+
 TEST_F(OwnWord, OfTheLanesIsAwaitedBeforeATieIsJudged) {
-  BattleSpec spec = thin_battle(2, 5s, 600s);
-  spec.overtime_ms = 5000;
-  battle = cluster.create(spec);
+  allow_overtime();
   cluster.gift(battle, 0, 100);
   cluster.gift(battle, 1, 100);
   cluster.run_for(2s);

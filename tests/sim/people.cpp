@@ -30,8 +30,14 @@ SimViewer::SimViewer(Machines& machines, check::Recorder& recorder, client::Edge
       seed_(machines.sim().rng()()),
       witness_(recorder),
       line_(machines, viewer_,
-            [grant = Grant{grant.battle, std::move(grant.room), std::move(grant.host), seed_}](
-                Edge& door, Socket& socket) { return door.open_viewer(socket, grant); }),
+            [grant = Grant{.battle = grant.battle,
+                           .room = std::move(grant.room),
+                           .host = std::move(grant.host),
+                           .token = seed_,
+                           .only_watches = grant.only_watches,
+                           .person = grant.person}](Edge& door, Socket& socket) {
+              return door.open_viewer(socket, grant);
+            }),
       viewer_(line_, edges_from(machines, edge), seed_, *this, &witness_) {
   viewer_.take_chains(true);
   witness_.follow(viewer_);

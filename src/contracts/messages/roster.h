@@ -49,8 +49,8 @@ struct When {
 
 // One client's run at one edge. Its runs at other edges, and under other names, have the same `id`.
 struct Visit {
-  // Overtime takes `signed_off` back.
-  enum class State : uint8_t { open, signed_off, left };
+  // One that `came_late` has seen no time at this edge, which says nothing of its other runs.
+  enum class State : uint8_t { open, came_late, signed_off, left };
 
   uint64_t id = 0;
   State state = State::open;
@@ -59,8 +59,10 @@ struct Visit {
   // Over HTTP: when it last voted, opened HLS or signed off.
   When used{};
 
+  // Overtime takes that back.
+  bool cleared_for_now() const { return state == State::came_late || state == State::signed_off; }
   void reopen() {
-    if (state == State::signed_off) state = State::open;
+    if (cleared_for_now()) state = State::open;
   }
 };
 

@@ -57,7 +57,7 @@ void Crowd::set(Name name, Voter& voter, Run& run, State state, bool counted) {
     entry.runs += more;
     if (run.visit.state != State::open) entry.cleared += more;
     if (run.visit.state == State::left) summary_.left += more;
-    if (run.visit.state != State::signed_off) return;
+    if (!run.visit.cleared_for_now()) return;
     summary_.signed_off += more;
     entry.signed_off += more;
   };
@@ -106,13 +106,17 @@ void Crowd::seat(Name name, Viewer& viewer, Way way, Time pictured) {
   seat->last_ping = seat->answered = seat->through = false;
   if (entry.state == Entry::State::none) entry.came.set(reporter.stamp_of(now));
   const bool moved = way == Way::second || way == Way::resume;
-  if (way != Way::join) seat->ripe = viewer.opened() + deadline::kResent;
+  // A client with a visit says itself whether it has sent its open votes.
+  if (way != Way::join && viewer.visit() == 0) seat->ripe = viewer.opened() + deadline::kResent;
   if (moved) entry.pictured.set(reporter.stamp_of(pictured));
-  if (way == Way::join && too_late() && seat->run == 0) {
+  // Its screen shows no time, unless overtime comes.
+  const bool latecomer =
+      way == Way::join && seat->run == 0 && now >= hear_from_ && voter.find_run(viewer.visit()) == nullptr;
+  if (way != Way::idle && seat->run == 0 && !(latecomer && too_late())) begin_run(name, voter, *seat, way);
+  if (latecomer) {
     seat->answered = seat->through = true;
     entry.flags |= Entry::kThrough;
-  } else if (way != Way::idle && seat->run == 0) {
-    begin_run(name, voter, *seat, way);
+    if (Run* run = voter.find_run(seat->run)) set(name, voter, *run, State::came_late, true);
   }
   if (viewer.names(battle_)) entry.flags |= Entry::kTraceable;
   restate(name, voter, now);

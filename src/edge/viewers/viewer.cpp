@@ -482,7 +482,7 @@ bool Viewer::is_silenced(Time now) const { return !audience_.supplied() || run_-
 
 // Says Hold when a run has been silent for too long. Returns when to look again.
 Time Viewer::keep_alive(Time now) {
-  if (!run_) return std::max(last_heard_, outlet_.last_beat()) + kIdleLimit;
+  if (!run_) return std::max(last_heard(), outlet_.last_beat()) + kIdleLimit;
   Time due = std::max(outlet_.last_beat(), run_->joined_at()) + run_->hold_after();
   // A Join that follows a run gives the client no new patience.
   if (outlet_.last_beat() < run_->joined_at() && run_->joined_at() < outlet_.doubted_at())

@@ -168,11 +168,13 @@ bool VotingClock::no_edge_works() {
 void VotingClock::step() {
   if (newest_cut(staged_).countdown > 0 || staged_.battle.on_air.countdown > 0) return;
   look();
+  const Time on_time = created_ + staged_.scheduled_close();
+  // The countdown has jumped over the cuts that were missed beyond the longest stop.
+  const Time latest = on_time + deadline::kLongestStop + staged_.period();
   // Only after the last cut of the grace, since cuts are the proof that the shard itself commits.
-  const Duration after_slot = staged_.voting_left() - staged_.period() - uncut_grace_;
-  step_.set(close_->step({.due = slot_ + after_slot,
-                          .fixed = after_slot <= 0s,
-                          .on_time = created_ + staged_.scheduled_close()}));
+  const Duration after_slot =
+      std::min(staged_.voting_left() - staged_.period() - uncut_grace_, latest - slot_);
+  step_.set(close_->step({.due = slot_ + after_slot, .fixed = after_slot <= 0s, .on_time = on_time}));
 }
 
 }  // namespace duelcast::stage

@@ -72,16 +72,19 @@ Runs runs_of(const Roster& roster, const auto& entries) {
 
 // One visit's runs at all edges.
 struct Visitor {
-  void add(const roster::Visit& visit, roster::Stamp when) {
+  void add(const roster::Visit& visit, bool counts, roster::Stamp when) {
     const bool open = visit.state == roster::Visit::State::open;
-    cleared |= !open;
+    voter |= counts;
+    has_open_run |= counts && open;
+    cleared |= visit.state >= roster::Visit::State::signed_off;
     roster::Stamp& last = open ? used_http : signed_off;
     last = std::max(last, *visit.used);
     heard = std::max(heard, when);
   }
-  bool unheard() const { return voter && (!cleared || used_http > signed_off + kReportDelay); }
+  bool unheard() const { return has_open_run && (!cleared || used_http > signed_off + kReportDelay); }
 
   bool voter = false;
+  bool has_open_run = false;
   bool cleared = false;
   roster::Stamp used_http = roster::kNoStamp;
   roster::Stamp signed_off = roster::kNoStamp;
@@ -119,9 +122,7 @@ class Census {
         const bool late = roster_.lives.at(key.second).late;
         uint64_t without_visit = entry.runs - entry.cleared;
         for (const roster::Visit& visit : entry.visits) {
-          Visitor& visitor = visitors[visit.id];
-          visitor.add(visit, heard);
-          visitor.voter |= visit.counted && (!late || visit.used);
+          visitors[visit.id].add(visit, visit.counted && (!late || visit.used), heard);
           if (!visit.counted || late) continue;
           const uint64_t open = visit.state == roster::Visit::State::open ? 1 : 0;
           --count_.voters;
