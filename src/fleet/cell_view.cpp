@@ -8,7 +8,8 @@ namespace duelcast {
 
 namespace json = boost::json;
 
-CellView::CellView(Cell cell, const Reports& reports) : cell_(std::move(cell)), voters_(cell_.logs) {
+CellView::CellView(Cell cell, const Reports& reports, Machines machines)
+    : cell_(std::move(cell)), machines_(std::move(machines)), voters_(cell_.logs) {
   for (const auto& [name, report] : reports) {
     if (!report.contains("logs")) {
       missing_.insert(name);
@@ -99,12 +100,17 @@ bool CellView::can_elect(const Names& voters) const {
   });
 }
 
+bool CellView::stop_together(const std::string& one, const std::string& other) const {
+  return one == other ||
+         (machines_.contains(one) && machines_.contains(other) && machines_.at(one) == machines_.at(other));
+}
+
 // A member that restarts has no vote until a majority of voters readmits it, or all members are present.
 CellView::Names CellView::unsafe_to_stop() const {
   Names needed;
   for (const std::string& name : running_) {
     for (Names others : voters_) {
-      others.erase(name);
+      std::erase_if(others, [&](const std::string& other) { return stop_together(name, other); });
       if (!can_elect(others)) needed.insert(name);
     }
   }
@@ -140,13 +146,17 @@ std::string CellView::text() const {
 
 std::vector<CellView> view_cells(const FleetFile& file, const json::array& reports) {
   std::map<CellNumber, CellView::Reports> members;
+  std::map<CellNumber, CellView::Machines> machines;
   for (size_t i = 0; i < reports.size(); ++i) {
     const Member& member = file.nodes[i].member;
-    if (member.cell != 0) members[member.cell][member.name] = reports[i].as_object();
+    if (member.cell == 0) continue;
+    members[member.cell][member.name] = reports[i].as_object();
+    if (!file.nodes[i].machine.empty()) machines[member.cell][member.name] = file.nodes[i].machine;
   }
   std::vector<CellView> views;
   const FleetPtr fleet = file.fleet();
-  for (const auto& [number, cell] : fleet->cells()) views.emplace_back(cell, members[number]);
+  for (const auto& [number, cell] : fleet->cells())
+    views.emplace_back(cell, members[number], machines[number]);
   return views;
 }
 

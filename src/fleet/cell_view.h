@@ -15,8 +15,10 @@ class CellView {
   // Each member's /status, by name. That of a member which gave none has no "logs".
   using Reports = std::map<std::string, boost::json::object>;
   using Names = std::set<std::string>;
+  // Of the members that name one.
+  using Machines = std::map<std::string, std::string>;
 
-  CellView(Cell cell, const Reports& reports);
+  CellView(Cell cell, const Reports& reports, Machines machines = {});
 
   // The cell's lines in `duelcast status`.
   std::string text() const;
@@ -33,8 +35,10 @@ class CellView {
   std::string verdict() const;
   std::string on_epochs() const;
   bool can_elect(const Names& voters) const;
+  bool stop_together(const std::string& one, const std::string& other) const;
 
   Cell cell_;
+  Machines machines_;
   // Those that answer, and those among them that have data, by its epoch.
   Names running_;
   std::map<uint64_t, Names> epochs_;

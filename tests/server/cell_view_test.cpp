@@ -11,7 +11,7 @@ namespace json = boost::json;
 using testing::HasSubstr;
 
 // Of a cell of three that "a" leads, where "b" cannot reach these.
-std::string text_with(const json::array& out_of_reach) {
+std::string text_with(const json::array& out_of_reach, const CellView::Machines& machines = {}) {
   CellView::Reports reports;
   const json::object log{{"leader", "a"}, {"term", 1}, {"voter", true}, {"lag", 0}};
   for (const std::string name : {"a", "b", "c"}) {
@@ -22,12 +22,18 @@ std::string text_with(const json::array& out_of_reach) {
   }
   Cell cell{1, Role::stage, 1};
   cell.members.resize(3);
-  return CellView(cell, reports).text();
+  return CellView(cell, reports, machines).text();
 }
 
 TEST(CellView, AMemberIsUnsafeToStopIfTheOthersCannotReachEachOther) {
   EXPECT_THAT(text_with({"edge0"}), Not(HasSubstr("UNSAFE")));
   EXPECT_THAT(text_with({"edge0", "c"}), HasSubstr("UNSAFE to stop or restart a:"));
+}
+
+TEST(CellView, MembersOfOneMachineStopTogether) {
+  EXPECT_THAT(text_with({}, {{"a", "m1"}, {"b", "m2"}, {"c", "m3"}}), Not(HasSubstr("UNSAFE")));
+  EXPECT_THAT(text_with({}, {{"a", "m1"}, {"b", "m2"}, {"c", "m2"}}),
+              HasSubstr("UNSAFE to stop or restart b, c:"));
 }
 
 }  // namespace

@@ -146,6 +146,10 @@ std::vector<std::string> Directions::spares_in(RegionNumber region,
   const size_t looks = std::min(all.size(), kChoices + kSpares);
   const size_t start = node_.world().random() % all.size();
   std::vector<std::string> urls;
+  // The others may all be down, or yet to start.
+  if (region == node_.fleet().homes().region_of(node_.id()) && std::isfinite(loads_.of(node_.id())) &&
+      std::ranges::count(named, node_.self().url) == 0)
+    urls.push_back(node_.self().url);
   for (size_t look = 0; look < looks && urls.size() < kSpares; ++look) {
     const std::string& url = node_.fleet().find(all[(start + look * all.size() / looks) % all.size()])->url;
     if (std::ranges::count(named, url) + std::ranges::count(urls, url) == 0) urls.push_back(url);

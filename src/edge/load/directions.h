@@ -31,9 +31,9 @@ class Directions {
   // One edge to use, and then edges on other machines for when that fails.
   std::vector<std::string> for_viewer(const BattleId& battle, Viewers viewers) const;
   std::vector<std::string> for_host(const BattleId& battle) const;
-  // For a client whose `named` edges are all down: others from all over the fleet. The regions take turns,
-  // the battle's first and this one last, since it may be down as a whole.
-  // Those of other regions are also added to `abroad`.
+  // For a client whose `named` edges are all down: this one, and others from all over the fleet. The regions
+  // take turns, the battle's first and this one last, since it may be down as a whole. Those of other regions
+  // are also added to `abroad`.
   std::vector<std::string> spares(const BattleId& battle, std::span<const std::string> named,
                                   std::vector<std::string>* abroad = nullptr) const;
   // Where a viewer can go on without this edge.

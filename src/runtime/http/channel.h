@@ -41,6 +41,8 @@ class Channel {
   bool flush();
   // Plain channels only.
   ssize_t write_file(int file, size_t size);
+  // The last packet of what is written from now on waits for `end_writing`, and leaves with the end.
+  void cork() const;
   // Ends the stream that the client reads. Later reads give undecrypted bytes, fit only to be dropped.
   void end_writing();
   // Bytes that were taken and that the client has not acknowledged, without TLS's own.

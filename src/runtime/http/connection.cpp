@@ -47,6 +47,12 @@ void Connection::finish() {
   update_watch();
 }
 
+void Connection::write_and_finish(std::string_view head, const Bytes& body) {
+  channel_.cork();
+  write(head, body);
+  finish();
+}
+
 void Connection::drop() {
   if (state_ == State::gone) return;
   if (state_ == State::lingering) --poller_.traffic().lingering;

@@ -41,6 +41,9 @@ class Connection : public Pollable {
   void pause_reading(bool paused);
   // Closes after what was written.
   void finish();
+  // The client gets the last bytes and the end at once. So it never closes first, which would hold its port
+  // for a minute, and a proxy has few.
+  void write_and_finish(std::string_view head, const Bytes& body);
   void drop();
   // Gives the channel away, and ends this object.
   Channel release();

@@ -232,14 +232,13 @@ void HttpConnection::send_response() {
   // Nothing watches an HLS player's path for losses.
   if (response.body.size() > kLargestBurstBytes && !std::exchange(paced_, true)) probe_speed();
   delivers_ |= response.status == 200;
-  write(head, exchange->head_only ? Bytes() : response.body);
-  if (!keep_alive) finish();
+  const Bytes body = exchange->head_only ? Bytes() : response.body;
+  keep_alive ? write(head, body) : write_and_finish(head, body);
 }
 
 void HttpConnection::refuse(const Error& error) {
   const HttpResponse response = HttpResponse::error(error);
-  write(head_of(response, false, options_.headers), response.body);
-  finish();
+  write_and_finish(head_of(response, false, options_.headers), response.body);
 }
 
 }  // namespace duelcast::http

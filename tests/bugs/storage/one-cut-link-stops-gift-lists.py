@@ -1,0 +1,26 @@
+#!/usr/bin/env python3
+"""Only the path between a shard's leader and a lane's leader is cut. Votes go round it, and so must the gift list."""
+import time
+from rig import CONTROL, drop, main, need, wait
+
+
+def case(fleet):
+    fleet.plan(size=5, shards=5, lanes=5)
+    fleet.up()
+    members = fleet.stages + fleet.tallies
+    need(lambda: all(node.metric("log_leading") == 1 for node in members), "each member leads one log")
+    battles = [fleet.battle() for _ in range(10)]
+    leads = lambda node: '"load":0' not in node.admin(f"/status?battle={battles[0]}")[1]
+    a = next(filter(leads, fleet.stages)).entry["address"]
+    b = next(node.entry["address"] for node in fleet.tallies if node.entry["address"] not in (a, fleet.edge()[0]))
+    if not CONTROL:
+        drop(f"ip saddr {a} ip daddr {b}", f"ip saddr {b} ip daddr {a}")
+    time.sleep(3)
+    for battle in battles:
+        fleet.gifts(battle, 100)
+        fleet.final(battle)
+    listed = lambda: sum(fleet.api("GET", f"battles/{battle}/gifts")[0] == 200 for battle in battles)
+    return wait(lambda: listed() == len(battles), 40, 0.5), f"{listed()} of {len(battles)} gift lists can be read"
+
+
+main(case)
