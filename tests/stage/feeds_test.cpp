@@ -285,6 +285,102 @@ TEST_F(Feeds, AFirstStartThatComesLateRanksByTheTimeOfItsChoice) {
   EXPECT_TRUE(connect(id, "host0", 1, {}, 0, 10).started);
 }
 
+TEST_F(Feeds, AFirstStartThatWasHeldUpRanksByTheTimeOfItsWelcome) {
+  const BattleId id = create();
+  TestHost& left = hosts.emplace_back();
+  left.sim = &sim;
+  left.session = edges[0]->feeds.open(left, {id, "", "host0"});
+  sim.run_for(10s);
+  const TestHost& chosen = connect(id, "host0", 1);
+  left.session->on_message(protocol::encode(protocol::StartFeed{id}));
+  sim.run_for(1s);
+  EXPECT_FALSE(chosen.closed);
+  EXPECT_EQ(left.goodbye.value().code, Code::displaced);
+}
+
+TEST_F(Feeds, ADeviceThatWaitedALittleOutranksAGoneOneThoughTheStagesClockWasAhead) {
+  const BattleId id = create();
+  sim.step_wall_clock(leader(id), 10min);
+  must(id, command::Read{});
+  sim.step_wall_clock(leader(id), -10min);
+  connect(id, "host0").session.reset();
+  sim.run_for(20s);
+  EXPECT_EQ(connect(id, "host0", 1, {}, 0, 30).goodbye.value().code, Code::displaced);
+  EXPECT_TRUE(connect(id, "host0", 1, {}, 0, 2).started);
+}
+
+TEST_F(Feeds, WhatAStalledPathHasKeptIsShownOnlyIfTheHostHasNotStopped) {
+  const BattleId id = create();
+  for (const bool stopped : {true, false}) {
+    TestHost& host = connect(id, "host0");
+    sim.run_for(6s);
+    host.send_chunk();
+    host.send_chunk();
+    sim.run_for(20ms);
+    if (stopped) host.session.reset();
+    sim.run_for(2s);
+    EXPECT_EQ(live_chunks(id, 0), std::vector(stopped ? 0 : 1, host.sent.back()));
+  }
+}
+
+// A battle shows its result, and its rematch waits in a lobby.
+class Rematch : public StageTest {
+ protected:
+  Rematch() {
+    BattleSpec spec = small_spec();
+    spec.result_ms = 60'000;
+    first = create(spec);
+    spec.manual_start = true;
+    next = create(spec);
+    must(first, command::NameNext{next});
+    must(first, command::Close{});
+  }
+
+  TestHost& go_live(const BattleId& id) {
+    TestHost& host = connect(id, "host0", 0, Grant{{}, "room0", "host0"});
+    stream(host);
+    sim.run_for(3s);
+    return host;
+  }
+
+  // Whether the rematch shows anything that she sends after that command in the first battle.
+  bool copies_after(const TestHost& host, command::Command command) {
+    must(first, std::move(command));
+    const size_t before = host.sent.size();
+    sim.run_for(3s);
+    const std::vector<Bytes> shown = live_chunks(next, 0);
+    return std::ranges::find_first_of(shown, std::span(host.sent).subspan(before)) != shown.end();
+  }
+
+  BattleId first;
+  BattleId next;
+};
+
+TEST_F(Rematch, GetsACopyOnlyWhileItIsNextAndTheHostIsNeitherBlankedNorMuted) {
+  const TestHost& host = go_live(first);
+  EXPECT_FALSE(copies_after(host, command::BlankHost{"host0"}));
+  EXPECT_TRUE(copies_after(host, command::BlankHost{"host0", false}));
+  EXPECT_FALSE(copies_after(host, command::MuteHost{"host0"}));
+  EXPECT_TRUE(copies_after(host, command::MuteHost{"host0", false}));
+  EXPECT_FALSE(copies_after(host, command::NameNext{}));
+}
+
+TEST_F(Rematch, GetsACopyThoughTheHostHasTriedHerCameraThere) {
+  connect(next, "host0").session.reset();
+  sim.run_for(1s);
+  EXPECT_TRUE(copies_after(go_live(first), command::Read{}));
+}
+
+TEST_F(Rematch, SharesOneDeviceWithTheBattleBeforeIt) {
+  const TestHost& oldest = go_live(first);
+  const TestHost& newer = go_live(next);
+  EXPECT_EQ(oldest.goodbye.value().code, Code::displaced);
+  EXPECT_FALSE(newer.closed);
+  const TestHost& newest = go_live(first);
+  EXPECT_EQ(newer.goodbye.value().code, Code::displaced);
+  EXPECT_FALSE(newest.closed);
+}
+
 TEST_F(Feeds, AHostThatIsSentAwayIsToldWhereToGo) {
   const TestHost& host = connect(create(), "host0");
   edges[0]->feeds.on_drain();

@@ -17,6 +17,10 @@ constexpr Duration kSequelRetry = 1s;
 // before a host has had the time to leave an edge that has lost the stage.
 constexpr size_t kMaxUnsaved = 4;
 constexpr Duration kUnsavedFor = 2s;
+// Right clocks agree more closely than this.
+constexpr Duration kClockSlack = 1s;
+// A device may take this long from its dial to its first picture.
+constexpr Duration kLongestWarmUp = 15s;
 
 std::string explain(Code code) {
   switch (code) {
@@ -50,6 +54,14 @@ bool FeedLines::dry() const {
   return node_.hearing().deaf() || answers_.dry(node_.now(), deadline::kStageAnswer);
 }
 
+std::set<LogId> FeedLines::shards() const {
+  std::set<LogId> shards;
+  for (const auto& [id, line] : lines_) {
+    if (!line->idle() && !line->over()) shards.insert(Routes::any_epoch(line->battle().shard));
+  }
+  return shards;
+}
+
 void FeedLines::resend(const LogId& shard) {
   for (const auto& [id, line] : lines_) {
     if (Routes::any_epoch(line->battle().shard) == shard) line->resend();
@@ -81,28 +93,28 @@ void FeedLines::receive(const FeedSpare& news) {
 }
 
 void FeedLines::receive(const FeedSequel& news) {
-  if (const auto found = lines_.find(news.feed); found != lines_.end()) found->second->on_sequel(news.next);
+  if (const auto found = lines_.find(news.feed); found != lines_.end())
+    found->second->copy_wanted_ = news.next;
 }
 
 // A copy of a feed for the battle that follows, which so has the host's picture before she has moved there.
 class FeedLine::Sequel final : Listener {
  public:
-  // Any feed of the host's own outranks it.
-  static constexpr uint64_t kSince = 1;
-
   Sequel(FeedLine& of, const BattleId& next)
-      : line(of.lines_, of.grant_, *this), began(of.lines_.node_.now()) {
-    line.start(next, kSince, 0);
+      : line(of.lines_, of.grant_, *this), battle(next), began(of.lines_.node_.now()) {
+    line.original_ = &of;
+    line.start(next, 0, 0);
   }
 
   // The chunk was checked against the first battle.
-  void send(const FeedLine& of, const Bytes& chunk) {
+  void send(const FeedLine& of, Bytes chunk) {
     if (!line.open() || line.media() != of.media()) return;
     // Synthetic frames name their host.
-    if (line.media().codec == CodecKind::h264 || line.host() == of.host()) line.send(0, chunk);
+    if (line.media().codec == CodecKind::h264 || line.host() == of.host()) line.send(0, std::move(chunk));
   }
 
   FeedLine line;
+  BattleId battle;
   Time began;
 
  private:
@@ -112,12 +124,12 @@ class FeedLine::Sequel final : Listener {
   void on_ended(const Error& /*why*/) override {}
 };
 
-// That battle may yet be created, or seat her.
-void FeedLine::on_sequel(const BattleId& next) {
-  if (!open() || asked_since_ == Sequel::kSince) return;
-  if (!sequel_ || sequel_->line.battle() != next ||
+void FeedLine::copy_to(const BattleId& next, Bytes chunk) {
+  // A battle that has refused the copy may yet be created, or seat her.
+  if (!sequel_ || sequel_->battle != next ||
       (sequel_->line.over() && lines_.node_.now() >= sequel_->began + kSequelRetry))
     sequel_ = std::make_unique<Sequel>(*this, next);
+  sequel_->send(*this, std::move(chunk));
 }
 
 FeedLine::FeedLine(FeedLines& lines, Grant grant, Listener& listener)
@@ -146,7 +158,6 @@ void FeedLine::start(const BattleId& battle, uint64_t since, uint64_t waited_ms)
 }
 
 void FeedLine::send(uint32_t number, Bytes chunk) {
-  if (sequel_) sequel_->send(*this, chunk);
   if (unsaved_.size() >= std::max<size_t>(kMaxUnsaved, kUnsavedFor / media().segment()))
     supersede(unsaved_.begin());
   unsaved_.push_back({number, ++last_sequence_, std::move(chunk)});
@@ -218,6 +229,7 @@ void FeedLine::on_battle(const Answer& answer) {
 
 void FeedLine::on_news(const FeedNews& news) {
   const Duration spare = std::exchange(spare_, 0us);
+  const std::optional<BattleId> next = std::exchange(copy_wanted_, std::nullopt);
   asked_ = kNever;
   if (news.sequence == 0 && news.code != Code::ok) return end({news.code, explain(news.code)});
   if (state_ == State::opening) {
@@ -231,6 +243,7 @@ void FeedLine::on_news(const FeedNews& news) {
   ++(saved ? lines_.chunks_saved_ : lines_.chunks_refused_);
   listener_.on_chunk_answered(found->number, {news.code, saved ? "" : "the battle's stage is overloaded"},
                               spare);
+  if (next && listener_.wants_sequel()) copy_to(*next, std::move(found->chunk));
   unsaved_.erase(found);
   send_chunks();
 }
@@ -241,13 +254,23 @@ void FeedLine::on_rung(size_t rung) {
 
 // Tickets follow the stage's clock in ms.
 uint64_t FeedLine::since_at(uint64_t ticket) const {
+  // A copy ranks just below the device's own feeds, and so above those of a device that she has left.
+  if (original_ != nullptr)
+    return original_->since() <= ticket ? std::max<uint64_t>(original_->since() - 1, 1) : 1;
   // One from another shard may lie ahead, and must not outrank a device that goes live later.
   if (asked_since_ != 0) return std::min(asked_since_, ticket);
   return ticket - std::min(waited_ms_, ticket - 1);
 }
 
-void FeedLine::admit(const Battle& battle, uint64_t ticket) {
-  const Host* host = find_host(battle, grant_.host);
+// Tickets that are ahead of the clock all but stand still until it has caught up. Even a short wait would
+// then rank a new device below one that has long gone.
+bool FeedLine::may_ignore_wait(const Battle& battle, const Host& host, uint64_t ticket) const {
+  const bool may_be_fed = host.blanked || (host.seat && (battle.on_air.feeding >> *host.seat & 1U) != 0);
+  return !may_be_fed && std::cmp_less(waited_ms_, kLongestWarmUp / 1ms) &&
+         ticket > lines_.node_.world().wall_ms() + kClockSlack / 1ms;
+}
+
+void FeedLine::check_seat(const Battle& battle, const Host* host) const {
   if (host != nullptr && host->removed)
     throw Refusal(Code::forbidden, "the host was removed from this battle");
   if (!grant_.opens(battle)) throw Refusal(Code::forbidden, "the token's room is not in this battle");
@@ -255,6 +278,17 @@ void FeedLine::admit(const Battle& battle, uint64_t ticket) {
     throw Refusal(Code::forbidden, absl::StrCat("the battle has no host '", grant_.host, "'"));
   if (!grant_.battle && host->spec.room != grant_.room) {
     throw Refusal(Code::forbidden, "the token's room is not this host's");
+  }
+}
+
+void FeedLine::admit(const Battle& battle, uint64_t ticket) {
+  const Host* host = find_host(battle, grant_.host);
+  barred_ = battle.phase == Phase::ended || (host != nullptr && host->removed);
+  check_seat(battle, host);
+  // She has gone live in the next battle on another device, so this one leaves the first battle too.
+  if (original_ != nullptr && original_->since() < host->since) {
+    original_->end({Code::displaced, explain(Code::displaced)});
+    throw Refusal(Code::displaced, explain(Code::displaced));
   }
   if (battle.phase == Phase::ended) {
     // A stored result comes without a ticket. `ended` sends a host on to the next battle.
@@ -265,6 +299,8 @@ void FeedLine::admit(const Battle& battle, uint64_t ticket) {
   if (find_codec(battle.spec.media) == nullptr) {
     throw Refusal(Code::unavailable, "this node does not have the battle's codec");
   }
+  if (may_ignore_wait(battle, *host, ticket)) waited_ms_ = 0;
+  opened_while_voting_ = battle.phase == Phase::voting && battle.started();
   source_.host = host - battle.hosts.data();
   source_.feed.ticket = ticket;
   source_.feed.since = since_at(ticket);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "common/battles/routes.h"
 #include "contracts/model/grant.h"
@@ -18,6 +19,10 @@ class FeedLines {
 
   // Whether no stage answers them.
   bool dry() const;
+  // Whether this node has a way to the shard's leader.
+  bool reaches(const LogId& shard) { return caller_.exists(shard) && caller_.served(shard); }
+  // The shards that its lines feed or try to, with epoch 0.
+  std::set<LogId> shards() const;
   // For a chunk that is refused before it gets here.
   void count_refusal() { ++chunks_refused_; }
 
@@ -57,6 +62,8 @@ class FeedLine {
     // The highest rung that the host's picture is now needed for.
     virtual void on_rung(size_t rung) = 0;
     virtual void on_ended(const Error& why) = 0;
+    // Whether the battle that follows is to get a copy of the feed.
+    virtual bool wants_sequel() const { return false; }
   };
 
   FeedLine(FeedLines& lines, Grant grant, Listener& listener);
@@ -77,9 +84,13 @@ class FeedLine {
   bool check_unanswered();
   uint64_t id() const { return source_.feed.id; }
   const BattleId& battle() const { return source_.battle; }
+  // It was refused by a battle that can never seat the host again.
+  bool barred() const { return barred_; }
+  // 0 until it has asked to open. The stage may keep the number even if the line then ends unopened.
+  uint64_t since() const { return source_.feed.since; }
   // These hold once it has opened.
   HostNumber host() const { return source_.host; }
-  uint64_t since() const { return source_.feed.since; }
+  bool opened_while_voting() const { return opened_while_voting_; }
   const Media& media() const { return media_; }
 
  private:
@@ -95,13 +106,15 @@ class FeedLine {
   class Sequel;
 
   void resend();
-  void on_sequel(const BattleId& next);
+  void copy_to(const BattleId& next, Bytes chunk);
   void on_battle(const Answer& answer);
   void on_news(const FeedNews& news);
   void on_rung(size_t rung);
   // Throws Refusal.
   void admit(const Battle& battle, uint64_t ticket);
+  void check_seat(const Battle& battle, const Host* host) const;
   uint64_t since_at(uint64_t ticket) const;
+  bool may_ignore_wait(const Battle& battle, const Host& host, uint64_t ticket) const;
   void supersede(const std::deque<Unsaved>::iterator& chunk);
   void send_chunks();
   void await_answer();
@@ -114,11 +127,14 @@ class FeedLine {
   step::OpenFeed source_;
   uint64_t asked_since_ = 0;
   uint64_t waited_ms_ = 0;
+  bool barred_ = false;
+  bool opened_while_voting_ = false;
   Media media_;
   // What the listener was last told.
   size_t rung_ = kRungs - 1;
-  // For the next answer.
+  // Both are about the chunk that is answered next.
   Duration spare_{};
+  std::optional<BattleId> copy_wanted_;
   std::deque<Unsaved> unsaved_;
   uint64_t last_sequence_ = 0;
   uint64_t sent_sequence_ = 0;
@@ -126,6 +142,8 @@ class FeedLine {
   Time asked_ = kNever;
   Timer deadline_;
   std::unique_ptr<Sequel> sequel_;
+  // The feed of which this one is a copy, if it is one.
+  FeedLine* original_ = nullptr;
 };
 
 }  // namespace duelcast::stage

@@ -13,6 +13,12 @@ constexpr Duration kIdleLimit = 120s;
 // Until the battle's segment duration is known, the shortest one.
 constexpr Duration kFirstHold = 250ms;
 constexpr Duration kHoldSlack = 100ms;
+// After so long without a chunk, her tile is a placeholder.
+constexpr Duration kLongGap = 2s;
+// The bytes that a stalled path has kept arrive within this time of each other.
+constexpr Duration kBurstTime = 200ms;
+// Nobody turns to another device sooner.
+constexpr Duration kStaleChoice = 5s;
 constexpr int kBurstChunks = 16;
 constexpr size_t kSmallMessageBytes = 256;
 // A host that leaves this much unread is disconnected.
@@ -26,7 +32,8 @@ HostSession::HostSession(FeedHub& hub, Socket& socket, Grant grant)
       line_(hub.lines, std::move(grant), *this),
       welcome_(hub.node, [this] { welcome(); }),
       quiet_(hub.node, [this] { on_quiet(); }),
-      idle_(hub.node, [this] { end(Code::timeout, "no StartFeed came in time"); }) {
+      idle_(hub.node, [this] { end(Code::timeout, "no StartFeed came in time"); }),
+      release_(hub.node, [this] { release(); }) {
   idle_.set_in(kIdleLimit);
   hub_.sessions.emplace(line_.id(), this);
   welcome();
@@ -38,6 +45,7 @@ HostSession::~HostSession() { hub_.sessions.erase(line_.id()); }
 void HostSession::welcome() {
   if (hub_.lines.dry()) return welcome_.set_in(kHoldSlack);
   socket_.send(protocol::framed(protocol::Ready{}));
+  welcomed_ = hub_.node.now();
 }
 
 void HostSession::say(const auto& message) {
@@ -69,10 +77,15 @@ size_t HostSession::max_message_bytes() const {
 void HostSession::start(const protocol::StartFeed& request) {
   idle_.cancel();
   quiet_.set_in(kFirstHold);
-  line_.start(request.battle, request.since, 1000 * std::min(request.waited_s, UINT64_MAX / 1000));
+  // A request that comes long after Ready may have been held up on its way for all that time.
+  const Time now = hub_.node.now();
+  const uint64_t held_up_ms = welcomed_ <= now - kStaleChoice ? (now - welcomed_) / 1ms : 0;
+  line_.start(request.battle, request.since,
+              held_up_ms + 1000 * std::min<uint64_t>(request.waited_s, UINT32_MAX));
 }
 
 void HostSession::on_opened() {
+  last_chunk_ = hub_.node.now();
   const Media& media = line_.media();
   const Duration silence =
       std::min(media.segment() + kHoldSlack + deadline::kTransit, deadline::kLongestSilence);
@@ -115,7 +128,23 @@ void HostSession::forward(protocol::Chunk chunk) {
     hub_.lines.count_refusal();
     return on_chunk_answered(chunk.number, refusal.error(), 0us);
   }
+  const bool follows_a_gap = hub_.node.now() > last_chunk_ + kLongGap;
+  last_chunk_ = hub_.node.now();
+  if (follows_a_gap || held_) return hold(std::move(chunk));
   line_.send(chunk.number, std::move(chunk.chunk));
+}
+
+// She may have stopped while her path was stalled. The connection's end then comes right behind the old
+// chunks, and takes them with it.
+void HostSession::hold(protocol::Chunk chunk) {
+  if (held_) on_chunk_answered(held_->number, {Code::superseded, "a newer chunk came with this one"}, 0us);
+  held_ = std::move(chunk);
+  release_.set_by(hub_.node.now() + kBurstTime);
+}
+
+void HostSession::release() {
+  if (feeding()) line_.send(held_->number, std::move(held_->chunk));
+  held_.reset();
 }
 
 void HostSession::on_quiet() {

@@ -42,11 +42,14 @@ class HostSession : public Session, FeedLine::Listener {
   void on_chunk_answered(uint32_t number, const Error& answer, Duration spare) override;
   void on_rung(size_t rung) override;
   void on_ended(const Error& why) override;
+  bool wants_sequel() const override { return true; }
 
   void start(const protocol::StartFeed& request);
   // Throws Refusal.
   void check(const Bytes& chunk);
   void forward(protocol::Chunk chunk);
+  void hold(protocol::Chunk chunk);
+  void release();
   void welcome();
   void say(const auto& message);
   void on_quiet();
@@ -56,10 +59,15 @@ class HostSession : public Session, FeedLine::Listener {
   FeedLine line_;
   // The chunks so far are paid for until then, at twice the rate that the battle needs.
   Time paid_until_;
+  Time welcomed_ = kNever;
+  // The arrival of the last chunk, or else the feed's start.
+  Time last_chunk_;
+  std::optional<protocol::Chunk> held_;
   Receipts receipts_;
   Timer welcome_;
   Timer quiet_;
   Timer idle_;
+  Timer release_;
 };
 
 }  // namespace duelcast::stage

@@ -109,7 +109,11 @@ void Watchers::on_change(const Staged& staged) {
 
 void Watchers::on_chunk(const Staged& staged, Seat seat) {
   const Feed& feed = staged.timeline.seats[seat].feed;
-  if (staged.battle.next && staged.battle.on_air.countdown == 0)
+  const auto is_moderated = [seat](const Host& host) {
+    return host.seat == seat && (host.blanked || host.muted);
+  };
+  if (staged.battle.next && staged.battle.on_air.countdown == 0 &&
+      std::ranges::none_of(staged.battle.hosts, is_moderated))
     uses_.feeds.send(feed.edge, FeedSequel{feed.id, *staged.battle.next});
   uses_.feeds.send(feed.edge, FeedRung{feed.id, cuts_.useful_rung(staged.battle.id, seat)});
 }

@@ -34,7 +34,8 @@ class Watchers : public Observer {
   Time lost(const BattleId& id) const;
 
   void on_change(const Staged& staged) override;
-  // Tells the host how large a picture the mixers use.
+  // Tells the host how large a picture the mixers use, and her edge whether to copy the chunk to the next
+  // battle.
   void on_chunk(const Staged& staged, Seat seat) override;
 
  private:

@@ -1,0 +1,10 @@
+# Old footage aired after Stop
+
+- **Found by** a model-made test of the hosts' page.
+- **Showed:** she stopped while her path was stalled. When it moved again, viewers got half a second of her.
+- **Cause:** the edge took chunks of any age, and the connection's end came only behind them.
+- **Fix:** after a gap of 2 s the edge holds the newest chunk for 200 ms, and the connection's end drops it.
+- **Test:** `Feeds.WhatAStalledPathHasKeptIsShownOnlyIfTheHostHasNotStopped`.
+- **Cost:** a host who returns on the same connection after such a gap is seen 200 ms later.
+
+Chunks carry no time. So a path that gives its kept bytes out slowly can still show some of what she sent while she was live.
