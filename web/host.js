@@ -3,29 +3,32 @@
 import { Ballots } from "./ballots.js";
 import { canHost } from "./client/camera.js";
 import { claimsOf } from "./client/claims.js";
-import { Edges } from "./client/edges.js";
 import { Host } from "./client/host.js";
-import { element, statusOf, write } from "./controls.js";
+import { element, lastResultOf, statusOf, write } from "./controls.js";
+import { Devices } from "./host-devices.js";
+import { watchLink } from "./host-link.js";
 import { Link } from "./link.js";
 import { canPlay } from "./screen.js";
 import { Show } from "./show.js";
 
 const EDGE = new URL("..", location.href).href;
-const WANTED = {
-  video: { facingMode: "user", width: { ideal: 1280 }, height: { ideal: 720 } },
-  audio: { echoCancellation: true },
-};
 // With no chunk taken for so long, it is more than a change of edge or of battle.
 const NOT_THROUGH_MS = 5000;
-const ENDINGS = new Map([
+// A view that has not been current for so long is more than a hiccup.
+const STALLED_MS = 3000;
+// A tap that comes sooner after a button has changed was meant for what it was before.
+const SETTLING_MS = 600;
+const DEAD_LINKS = new Map([
   ["ended", "The battle has ended."],
   ["taken_down", "The battle was taken down."],
-  ["displaced", "You went live on another device."],
   ["forbidden", "You have no seat in this battle."],
   ["unknown_battle", "There is no such battle."],
   ["malformed", "This link is incomplete. Open the whole link."],
-  ["no_camera", "Your camera or microphone has stopped."],
   ["unsupported", "This battle takes no real video."],
+]);
+const ENDINGS = new Map([
+  ["displaced", "You went live on another device."],
+  ["no_camera", "Your camera or microphone has stopped."],
 ]);
 
 /** @param {string} id */
@@ -36,68 +39,75 @@ const given = (key) => new URLSearchParams(location.hash.slice(1)).get(key) ?? "
 const seat = () => JSON.stringify([given("battle"), claimsOf(given("token")).sub]);
 
 const link = new Link();
-/** @type {{stream: MediaStream, host: Host, sub?: string, waits: boolean, liveAt: number} | undefined} */
+const devices = new Devices();
+/**
+ * @typedef {object} Live
+ * @property {Host} host
+ * @property {string} [sub]
+ * @property {boolean} waits For a token that the edges take.
+ * @property {number} liveAt When her picture last got through, or had a reason not to.
+ * @property {number} viewAt When her view of the battle was last current, or she was last not sending.
+ * @property {boolean} [wasBlanked] In the last view that was current.
+ */
+/** @type {Live | undefined} */
 let live;
+/** She has tapped Go live, and the browser has yet to give its camera. */
+let starting = false;
 /**
  * It outlasts the feed at a battle's end, for the result.
  * @type {Show | undefined}
  */
 let show;
+/** Of the last battle that the show has left for a next one. */
+let lastResult = "";
 let trouble = "";
 /**
- * The camera before she goes live, which only she sees.
- * @type {MediaStream | undefined}
+ * On her link, while she is off air.
+ * @type {import("./host-link.js").Verdict}
  */
-let preview;
-/** @type {Edges | undefined} */
-let linkCheck;
+let verdict = { code: "ok" };
+let followedSeat = "";
+let stopWatchingLink = () => {};
+/** When each button last changed its meaning or its place. */
+const changedAt = { live: -Infinity, look: -Infinity, microphone: -Infinity };
 /** @type {Promise<WakeLockSentinel | undefined> | undefined} */
 let wakeLock;
 
-async function openCamera() {
-  return navigator.mediaDevices.getUserMedia(WANTED).catch(({ name }) => {
-    trouble = name === "NotAllowedError" ? "Allow the camera and the microphone." : "No free camera and microphone.";
-    return undefined;
-  });
+function openShow() {
+  closeShow();
+  show = canPlay() ? new Show(video("picture"), EDGE, given("battle"), link, new Ballots(), "portrait0") : undefined;
 }
 
-async function startPreview() {
-  const stream = await openCamera();
-  if (live || preview) return release(stream);
-  preview = stream;
-  video("mirror").srcObject = stream ?? null;
-}
-
-function endPreview() {
-  release(preview);
-  [preview, video("mirror").srcObject] = [undefined, null];
-}
-
-/** So that she learns of a bad link before she is asked for her camera. */
-function checkLink() {
-  const edges = new Edges([EDGE], link.token);
-  linkCheck = edges;
-  edges.get(`battles/${given("battle")}`).catch(({ code }) => {
-    if (linkCheck === edges) trouble = code === "unauthorized" ? link.trouble : (ENDINGS.get(code) ?? "");
-  });
+/** @param {boolean} atOnce */
+function checkLink(atOnce) {
+  const take = (/** @type {typeof verdict} */ latest) => {
+    verdict = latest;
+    if (verdict.code === "ended" && !show) openShow();
+  };
+  stopWatchingLink = watchLink(EDGE, given("battle"), link.token, take, atOnce);
 }
 
 async function goLive() {
-  const chosen = seat();
-  stop();
-  element("live").disabled = true;
-  const stream = await openCamera();
-  element("live").disabled = addressTrouble() !== "";
+  trouble = "";
+  starting = true;
+  const stream = await devices.open();
+  starting = false;
   if (!stream) return;
-  if (seat() !== chosen) return release(stream);
-  endPreview();
+  stopWatchingLink();
   let token = link.token;
-  const battle = given("battle");
-  const host = new Host(EDGE, token, battle, stream, {
+  let fed = given("battle");
+  const host = new Host(EDGE, token, fed, stream, {
+    started: (battle) => {
+      fed = battle;
+      if (link.token === given("token") || battle !== given("battle")) return;
+      takeTokenFor(battle);
+      openShow();
+    },
     answered: (code, message) => {
       trouble = code === "ok" || code === "superseded" ? "" : `Your picture cannot be shown: ${message}`;
     },
-    ended: (code) => stop(ENDINGS.get(code) ?? `You cannot go live (${code}).`, code === "ended"),
+    // If the next battle has no seat for her, it is her own that has ended.
+    ended: (code) => leaveAir(code === "forbidden" && host.battle !== fed ? "ended" : code),
     token: async () => {
       own.waits = true;
       token = await link.insteadOf(token);
@@ -105,10 +115,9 @@ async function goLive() {
       return token;
     },
   });
-  const own = { stream, host, sub: claimsOf(token).sub, waits: false, liveAt: performance.now() };
+  const own = { host, sub: claimsOf(token).sub, waits: false, liveAt: performance.now(), viewAt: performance.now() };
   live = own;
-  show = canPlay() ? new Show(video("picture"), EDGE, battle, link, new Ballots(), "portrait0") : undefined;
-  video("mirror").srcObject = stream;
+  openShow();
   keepAwakeWhileLive();
 }
 
@@ -118,21 +127,27 @@ function keepAwakeWhileLive() {
   wakeLock = live && !document.hidden ? navigator.wakeLock?.request().catch(() => undefined) : undefined;
 }
 
-/** @param {MediaStream} [stream] */
-function release(stream) {
-  for (const track of stream?.getTracks() ?? []) track.stop();
+function closeShow() {
+  show?.retire();
+  [show, lastResult] = [undefined, ""];
 }
 
-function stop(why = "", keepsShow = false) {
+function stop() {
+  if (live) changedAt.live = changedAt.look = performance.now();
   live?.host.close();
-  release(live?.stream);
-  endPreview();
-  linkCheck?.close();
-  [live, linkCheck, trouble] = [undefined, undefined, why];
+  devices.close();
+  stopWatchingLink();
+  [live, trouble] = [undefined, ""];
   keepAwakeWhileLive();
-  if (keepsShow) return;
-  show?.retire();
-  show = undefined;
+}
+
+/** @param {string} code Why, or "ok" if she has chosen to. */
+function leaveAir(code) {
+  stop();
+  if (code !== "ended") closeShow();
+  verdict = { ...verdict, code: DEAD_LINKS.has(code) ? code : "ok" };
+  if (code !== verdict.code) trouble = ENDINGS.get(code) ?? `You cannot go live (${code}).`;
+  checkLink(false);
 }
 
 function addressTrouble() {
@@ -142,51 +157,145 @@ function addressTrouble() {
   return canHost() ? "" : "This browser cannot encode video. Use a newer one, or OBS.";
 }
 
-/** A new token for the same host changes nothing on air, nor does a battle on her way. Any other address needs a tap. */
-async function followAddress() {
-  const sameHost = live && given("battle") && given("token") && claimsOf(given("token")).sub === live.sub;
-  if (!sameHost) stop(addressTrouble());
-  link.token = given("token");
-  live?.host.setToken(link.token);
-  show?.update("portrait0");
-  element("live").disabled = addressTrouble() !== "";
-  if (!live && !addressTrouble()) checkLink();
-  const [own, chosen] = [live, seat()];
-  if (!own || (await own.host.leadsTo(given("battle")))) return;
-  if (live === own && seat() === chosen) stop(addressTrouble());
+function linkTrouble() {
+  return addressTrouble() || (verdict.code === "unauthorized" ? link.trouble : (DEAD_LINKS.get(verdict.code) ?? ""));
 }
 
-/** @param {NonNullable<typeof live>} live */
-function noticeWhile({ host, sub, waits, liveAt }) {
-  if (waits) return link.trouble;
-  const own = show?.hostWithId(host.battle, sub);
-  if (own?.blanked) return "A moderator has hidden you.";
-  if (own?.muted) return "A moderator has muted you.";
-  if (show?.viewer.awaitsToken || show?.awaitingNext) return show.trouble;
-  return performance.now() - liveAt > NOT_THROUGH_MS ? "Your picture is not getting through." : "";
+/** She may wait on air for a link that is not valid yet. */
+function mayGoLive() {
+  const early = verdict.code === "unauthorized" && (claimsOf(link.token).nbf ?? 0) * 1000 > Date.now();
+  return !starting && (early || !linkTrouble());
+}
+
+/** A new token for the same host changes nothing on air, nor does a battle on her way. Any other address needs a tap. */
+async function followAddress() {
+  const [own, chosen] = [live, seat()];
+  const isRenewal = chosen === followedSeat && !addressTrouble();
+  followedSeat = chosen;
+  if (!own && isRenewal) return takeLink();
+  if (!own || addressTrouble() || claimsOf(given("token")).sub !== own.sub) return startAfresh();
+  own.host.setToken(given("token"));
+  takeTokenFor(own.host.battle);
+  const isOnHerWay = await own.host.leadsTo(given("battle"));
+  if (!isOnHerWay && live === own && seat() === chosen) startAfresh();
+}
+
+/** @param {string} battle The one that she feeds. A token for only another battle has to wait. */
+function takeTokenFor(battle) {
+  if ((claimsOf(given("token")).battle ?? battle) !== battle) return;
+  link.token = given("token");
+  show?.update("portrait0");
+}
+
+function startAfresh() {
+  stop();
+  closeShow();
+  takeLink();
+}
+
+/** While she is off air. */
+function takeLink() {
+  stopWatchingLink();
+  link.token = given("token");
+  verdict = { code: "ok" };
+  if (!addressTrouble()) checkLink(true);
+}
+
+/** @param {Live} live */
+function observe(live) {
+  const now = performance.now();
+  if (live.host.feeding || live.waits || show?.awaitingNext) live.liveAt = now;
+  const seen = show?.hostWithId(live.host.battle, live.sub);
+  if (seen || !show || !live.host.feeding) live.viewAt = now;
+  if (seen) live.wasBlanked = seen.blanked;
+}
+
+/**
+ * @param {Live} live
+ * @returns {[status: string, notice: string]}
+ */
+function wordsWhile({ host, sub, waits, liveAt, viewAt, wasBlanked }) {
+  const now = performance.now();
+  if (!host.feeding) {
+    if (waits) return ["Waiting for a valid link", link.trouble];
+    if (show?.viewer.awaitsToken || show?.awaitingNext) return ["Connecting", show.trouble];
+    return ["Connecting", now - liveAt > NOT_THROUGH_MS ? "Your picture is not getting through." : ""];
+  }
+  if (now - viewAt > STALLED_MS) {
+    const cause = show?.viewer.awaitsToken ? link.trouble : "The battle's picture has stalled.";
+    return ["You are sending", `${cause} This page cannot tell if you are seen and heard.`];
+  }
+  const seen = show?.hostWithId(host.battle, sub);
+  if (!seen && wasBlanked) return ["You are sending", ""];
+  if (seen?.blanked) return ["Nobody sees or hears you", "A moderator has hidden you."];
+  return ["You are live", seen?.muted ? "A moderator has muted you." : ""];
+}
+
+/** @returns {[status: string, notice: string]} */
+const wordsOffAir = () => [verdict.name ? `${verdict.name}, you are off air` : "You are off air", linkTrouble()];
+
+/** The clock or the result. Her own battle's result stays when the show goes on without her. */
+function battleLine() {
+  if (!show) return "";
+  const recalled = lastResultOf(show);
+  lastResult = recalled || (live ? "" : lastResult);
+  return lastResult || statusOf(show);
+}
+
+/** @param {keyof typeof changedAt} id */
+const isSettling = (id) => performance.now() - changedAt[id] < SETTLING_MS;
+
+/**
+ * @param {keyof typeof changedAt} id
+ * @param {string} label
+ */
+function drawButton(id, label) {
+  write(id, label);
+  element(id).ariaDisabled = String(isSettling(id));
 }
 
 function draw() {
-  requestAnimationFrame(draw);
-  if (live && (live.host.feeding || live.waits || show?.awaitingNext)) live.liveAt = performance.now();
-  const muted = live?.stream.getAudioTracks().some(({ enabled }) => !enabled) ?? false;
-  if (live) write("status", live.host.feeding ? "You are live" : "Connecting");
-  else write("status", show?.final ? statusOf(show) : "");
-  write("notice", trouble || (live ? noticeWhile(live) : ""));
-  write("live", live ? "Stop" : "Go live");
-  write("look", preview ? "Camera off" : "Check my camera");
+  if (live) observe(live);
+  const [status, notice] = live ? wordsWhile(live) : wordsOffAir();
+  write("status", status);
+  write("battle", battleLine());
+  write("notice", trouble || notice || devices.trouble || (devices.muted ? "Your microphone is off." : ""));
+  drawButton("live", live ? "Stop" : "Go live");
+  element("live").disabled = !live && !mayGoLive();
+  drawButton("look", devices.stream ? "Camera off" : "Check my camera");
   element("look").hidden = !!live || !isSecureContext;
-  video("mirror").className = preview ? "alone" : "";
-  write("microphone", muted ? "Unmute me" : "Mute me");
-  Object.assign(element("microphone"), { disabled: !live, className: muted ? "calling" : "" });
+  drawButton("microphone", devices.muted ? "Unmute me" : "Mute me");
+  element("microphone").className = devices.muted ? "muted" : "";
+  const mirror = video("mirror");
+  if (mirror.srcObject !== (devices.stream ?? null)) mirror.srcObject = devices.stream ?? null;
+  Object.assign(mirror, { className: live ? "" : "alone", hidden: !devices.stream });
 }
 
-element("live").onclick = () => (live ? stop() : goLive());
-element("look").onclick = () => (preview ? endPreview() : startPreview());
-element("microphone").onclick = () => {
-  for (const track of live?.stream.getAudioTracks() ?? []) track.enabled = !track.enabled;
-};
+/**
+ * The second tap of a double tap must not undo the first.
+ * @param {keyof typeof changedAt} id
+ * @param {() => unknown} act
+ */
+function onTap(id, act) {
+  element(id).onclick = () => {
+    if (isSettling(id)) return;
+    changedAt[id] = performance.now();
+    act();
+    draw();
+  };
+}
+
+function keepDrawing() {
+  requestAnimationFrame(keepDrawing);
+  draw();
+}
+
+onTap("live", () => (live ? leaveAir("ok") : goLive()));
+onTap("look", () => (devices.stream ? devices.close() : devices.open()));
+onTap("microphone", () => {
+  devices.muted = !devices.muted;
+});
 addEventListener("hashchange", followAddress);
 document.addEventListener("visibilitychange", keepAwakeWhileLive);
 followAddress();
-draw();
+keepDrawing();

@@ -24,6 +24,13 @@ async function goLive(id, given, on = page) {
   await sees("You are live", on);
 }
 
+const isHeard = () => page.evaluate(() => document.getElementById("mirror").srcObject.getAudioTracks()[0].enabled);
+const screenshot = (name) =>
+  process.env.SCREENSHOTS && page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png` });
+/** Both taps are made in one turn of the page, so that a busy machine cannot part them. */
+const tapBoth = (...ids) => page.evaluate((all) => all.map((id) => document.getElementById(id).click()), ids);
+const settled = (id) => page.locator(`#${id}[aria-disabled=false]`).waitFor();
+
 before(async () => {
   await cluster.start("--cell-size", "1");
   ({ browser } = await openPhone("--use-fake-device-for-media-stream", "--use-fake-ui-for-media-stream"));
@@ -56,7 +63,7 @@ test("a link to another battle takes her off the air until she taps, and so does
     document.getElementById("mirror").srcObject.getVideoTracks()[0].dispatchEvent(new Event("ended")),
   );
   await sees("Your camera or microphone has stopped.");
-  assert.equal(await page.textContent("#status"), "");
+  await sees("Ana, you are off air");
 });
 
 test("a bad link is named before the camera is on, and her preview goes to nobody", async () => {
@@ -195,4 +202,186 @@ test("the screen stays awake while she is live, also after the page was hidden",
   await holds(1);
   await page.tap("#live");
   await holds(0);
+});
+
+test("a double tap undoes nothing, and her mute outlasts a stop and a reload", async () => {
+  await page.addInitScript(() => {
+    const { getUserMedia } = MediaDevices.prototype;
+    window.asked = 0;
+    MediaDevices.prototype.getUserMedia = function (wanted) {
+      window.asked++;
+      return getUserMedia.call(this, wanted);
+    };
+  });
+  await goLive(await create());
+  await tapBoth("microphone", "microphone");
+  assert.equal(await isHeard(), false);
+  await sees("Your microphone is off.");
+  await settled("live");
+  await tapBoth("live", "live", "look");
+  assert.equal(await page.evaluate(() => window.asked), 1);
+  for (const reloads of [false, true]) {
+    if (reloads) await page.reload();
+    await sees("Ana, you are off air");
+    await page.tap("#live");
+    await sees("You are live");
+    assert.equal(await isHeard(), false);
+  }
+  await page.tap("#microphone");
+  assert.equal(await isHeard(), true);
+});
+
+test("she is not called live while she is hidden or her view stalls, and her clock runs on", async () => {
+  let delivers = true;
+  await page.routeWebSocket(
+    (url) => !url.pathname.includes("feed"),
+    (socket) => socket.connectToServer().onMessage((message) => delivers && socket.send(message)),
+  );
+  const id = await create();
+  await goLive(id);
+  await cluster.call("POST", `battles/${id}/hosts/host0/blank`);
+  await sees("Nobody sees or hears you");
+  await cluster.call("POST", `battles/${id}/hosts/host0/unblank`);
+  await sees("You are live");
+  delivers = false;
+  await sees("The battle's picture has stalled.");
+  assert.notEqual(await page.textContent("#status"), "You are live");
+  const clock = await page.textContent("#battle");
+  await page.locator("#battle", { hasText: "left", hasNotText: clock }).waitFor();
+  await screenshot("host-stalled");
+});
+
+test("she comes back after the browser has suspended her sound", async () => {
+  await page.addInitScript(() => {
+    window.AudioContext = class extends AudioContext {
+      constructor(options) {
+        super(options);
+        window.context = this;
+      }
+    };
+  });
+  await goLive(await create());
+  const stoppedAt = await page.evaluate(() => context.suspend().then(() => context.currentTime));
+  await page.waitForFunction((time) => context.currentTime > time + 1, stoppedAt);
+  await sees("You are live");
+});
+
+test("her own camera covers neither the battle nor the controls", async () => {
+  await goLive(await cluster.create(["Ana", "Bo"], { ...LIGHT, style: { top_percent: 10 } }));
+  await page.waitForFunction(() => document.getElementById("picture").videoWidth > 0);
+  const apart = (a, b) => a.x + a.width <= b.x + 1 || a.y + a.height <= b.y + 1;
+  for (const [width, height] of [
+    [390, 720],
+    [720, 390],
+  ]) {
+    await page.setViewportSize({ width, height });
+    const [own, ...others] = await Promise.all(
+      ["#mirror", "#picture", "footer"].map((id) => page.locator(id).boundingBox()),
+    );
+    assert.ok(
+      others.every((box) => apart(own, box) || apart(box, own)),
+      JSON.stringify([own, others]),
+    );
+    await screenshot(`host-${width}`);
+  }
+});
+
+test("she keeps the result when the next battle goes on, with or without her", async () => {
+  const { id: without } = await cluster.call("POST", "battle-ids");
+  await cluster.call("PUT", `battles/${without}`, { ...LIGHT, hosts: [{ id: "cy" }, { id: "di" }], rooms: ["room0"] });
+  const rematch = await cluster.create(["Ana", "Bo"], { ...LIGHT, result_s: 0, next: without });
+  const first = await cluster.create(["Ana", "Bo"], { ...LIGHT, result_s: 0, next: rematch });
+  await goLive(first);
+  for (const [id, points] of [
+    [first, 7],
+    [rematch, 9],
+  ]) {
+    await until("her feed", () => feeding(id));
+    await cluster.call("POST", `battles/${id}/votes`, { id: "1".repeat(32), host: "host1", points });
+    await cluster.call("POST", `battles/${id}/end`);
+    await sees(`Last battle: Bo wins with ${points}`);
+  }
+  await sees("The battle has ended.");
+  await sees("Last battle: Bo wins with 9");
+});
+
+test("a link that cannot put her on air says so and offers no start, until it can", async () => {
+  const [ended, takenDown, unseated] = [await create(), await create(), await create()];
+  await cluster.call("POST", `battles/${ended}/end`);
+  await cluster.call("POST", `battles/${takenDown}/take-down`);
+  await cluster.call("DELETE", `battles/${unseated}/hosts/host0`);
+  for (const [id, ...texts] of [
+    [ended, "The battle has ended.", "A tie at 0"],
+    [takenDown, "The battle was taken down."],
+    [await cluster.create(["Ana", "Bo"]), "This battle takes no real video."],
+    [unseated, "You have no seat in this battle."],
+  ]) {
+    await visit(id);
+    for (const text of texts) await sees(text);
+    assert.ok(await page.isDisabled("#live"));
+  }
+  await cluster.call("PUT", `battles/${unseated}/hosts/host0`, { name: "Ana", room: "room0" });
+  await page.locator("#live:enabled").waitFor();
+  assert.equal(await page.textContent("#notice"), "");
+});
+
+test("the words on her devices name the one that is missing, and go when it works", async () => {
+  await page.addInitScript(() => {
+    const { getUserMedia } = MediaDevices.prototype;
+    MediaDevices.prototype.getUserMedia = function (wanted) {
+      const [device, name] = window.fault;
+      return wanted[device] ? Promise.reject(new DOMException("", name)) : getUserMedia.call(this, wanted);
+    };
+  });
+  const check = async (...fault) => {
+    await page.evaluate((given) => Object.assign(window, { fault: given }).fault, fault);
+    await page.getByRole("button", { name: "Check my camera" }).tap();
+  };
+  await visit(await create());
+  await check("video", "NotFoundError");
+  await sees("No free camera was found.");
+  await check("video", "NotAllowedError");
+  await sees("Allow the camera and the microphone.");
+  await check();
+  await sees("Camera off");
+  assert.equal(await page.textContent("#notice"), "");
+  await screenshot("host-preview");
+  await page.tap("#look");
+  await check("audio", "NotFoundError");
+  await sees("No microphone was found");
+  await page.tap("#live");
+  await sees("You are live");
+});
+
+test("her link for the next battle keeps her on air in both, and her viewer's link takes her off", async () => {
+  const next = await cluster.create(["Ana", "Bo"], { ...LIGHT, start: "manual" });
+  const first = await cluster.create(["Ana", "Bo"], { ...LIGHT, next });
+  const only = (battle) => token({ room: undefined, battle });
+  await goLive(first, only(first));
+  await visit(next, only(next));
+  await cluster.call("POST", `battles/${first}/hosts/host0/mute`);
+  await sees("A moderator has muted you.");
+  await cluster.call("POST", `battles/${first}/end`);
+  await until("her move", () => feeding(next));
+  await sees("Starting soon");
+  await visit(next, token({ role: "viewer" }));
+  await sees("You are off air");
+});
+
+test("a renewal and a second tap while the camera opens put her on air once", async () => {
+  await page.addInitScript(() => {
+    const { getUserMedia } = MediaDevices.prototype;
+    window.prompts = [];
+    MediaDevices.prototype.getUserMedia = function (wanted) {
+      return new Promise((allow) => prompts.push(allow)).then(() => getUserMedia.call(this, wanted));
+    };
+  });
+  const id = await create();
+  await visit(id);
+  await page.tap("#live");
+  await visit(id, token({ jti: "renewed" }));
+  await page.waitForFunction(() => document.getElementById("live").ariaDisabled !== "true");
+  await tapBoth("live", "live");
+  assert.equal(await page.evaluate(() => prompts.map((allow) => allow()).length), 1);
+  await sees("You are live");
 });

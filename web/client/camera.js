@@ -66,6 +66,7 @@ export class Camera {
   #fit = 1;
   #fitFrom = 0;
   #settings = "";
+  #closing = new AbortController();
   #pictures;
   #sounds;
   #give;
@@ -118,6 +119,7 @@ export class Camera {
   close() {
     // An encoder that was replaced may still give frames.
     this.#give = () => {};
+    this.#closing.abort();
     this.#video.srcObject = null;
     for (const part of [this.#context, this.#pictures, this.#sounds]) if (part.state !== "closed") part.close();
   }
@@ -147,7 +149,16 @@ export class Camera {
     if (stream.getAudioTracks().length > 0) this.#context.createMediaStreamSource(stream).connect(tap);
     // It writes silence, but runs only while it is connected.
     tap.connect(this.#context.destination);
+    this.#keepRunning();
     await this.#context.resume();
+  }
+
+  /** A phone call can suspend the sound, and with it the picture. Some browsers resume it only on a tap. */
+  #keepRunning() {
+    const resume = () => this.#context.resume().catch(() => {});
+    const { signal } = this.#closing;
+    this.#context.addEventListener("statechange", resume, { signal });
+    for (const event of ["click", "visibilitychange"]) document.addEventListener(event, resume, { signal });
   }
 
   /** @param {number} chunk */

@@ -34,6 +34,8 @@ export class Host {
    * @type {Set<string>}
    */
   #passed = new Set();
+  /** @type {Map<string, string>} By the one battle that each opens. */
+  #laterTokens = new Map();
   #sub;
   #stream;
   #edges;
@@ -100,9 +102,11 @@ export class Host {
     return Promise.race([search().catch(() => false), late]).then((found) => !!found || this.hasReached(battle));
   }
 
-  /** @param {string} token For the same host. It opens later connections and battles. */
+  /** @param {string} token For the same host. It opens later connections. One for another battle waits for that. */
   setToken(token) {
-    this.#edges.setToken(token);
+    const { battle = this.battle } = claimsOf(token);
+    if (battle === this.battle) this.#edges.setToken(token);
+    else this.#laterTokens.set(battle, token);
   }
 
   /** The stream's tracks stay open. */
@@ -122,6 +126,9 @@ export class Host {
    */
   async #follow(id, isNext, hasEnded = false) {
     this.battle = id;
+    const token = this.#laterTokens.get(id);
+    this.#laterTokens.delete(id);
+    if (token) this.#edges.setToken(token);
     try {
       const { phase, taken_down, next, media, hosts } = await (await this.#edges.get(`battles/${id}`)).json();
       if (this.#closed) return;
