@@ -16,6 +16,7 @@
 #include "contracts/placement/homes.h"
 #include "contracts/placement/placement.h"
 #include "fleet/capacity.h"
+#include "fleet/machine_list.h"
 
 namespace duelcast {
 namespace {
@@ -175,6 +176,8 @@ void give_ports(FleetFile& file, NodeEntry& node, const std::function<bool(uint1
   };
   if (node.member.role == Role::ingest) {
     for (uint16_t* port : {&node.rtmp_port, &node.rtmps_port, &node.srt_port}) *port = take();
+    // Plain RTMP would show hosts' tokens to a network that the fleet does not trust.
+    if (file.client_tls && !is_loopback(node.address)) node.rtmp_port = 0;
   }
   next = std::max(next, kFirstPort);
   if (node.member.role == Role::edge) {

@@ -320,6 +320,13 @@ TEST_F(FleetCommand, ANewFleetBeyondLoopbackAsksForTlsUnlessItIsPlain) {
   EXPECT_FALSE(write("--machines m2=192.0.2.2 --edges 4").link_tls);
 }
 
+TEST_F(FleetCommand, APlanWithTlsOpensNoPlainRtmp) {
+  const std::string words = "--machines m1=192.0.2.1 --cell-size 1 --ingests 1";
+  EXPECT_EQ(write(words).node("ingest0").rtmp_port, 0);
+  remove(folder / "fleet.toml");
+  EXPECT_EQ(write(words + " --plain").node("ingest0").rtmp_port, 1935);
+}
+
 TEST_F(FleetCommand, ANameWithTwoMeaningsIsAvoidedOrRefused) {
   EXPECT_EQ(write("--machines edge1=127.9.0.1,m2=127.9.0.2 --cell-size 1").find("edge1"), nullptr);
   write("--machines edge0=127.9.0.3 --mixers 9");
