@@ -5,9 +5,11 @@
 #include <boost/asio/post.hpp>
 
 #include "common/feeds/sender_cost.h"
+#include "ingest/node/edge_clocks.h"
 #include "ingest/node/gate.h"
 #include "ingest/node/seat_desk.h"
 #include "ingest/node/sender.h"
+#include "ingest/node/stage_reach.h"
 #include "ingest/ports/rtmp_port.h"
 #include "ingest/ports/srt_port.h"
 
@@ -38,6 +40,7 @@ class Ingest::Parts : public Part {
         failed_(node.metrics().counter("ingest_failed_total", "Senders whose stream could not be used")) {
     av::silence_log();
     add_gauges();
+    note_draining();
     tick();
     const auto take_flv = [this, open = in_each_connection_](std::string_view key,
                                                              std::shared_ptr<Pipe> pipe) {
@@ -49,7 +52,8 @@ class Ingest::Parts : public Part {
       rtmps_.emplace(io, Tcp(ports.address, ports.rtmps), std::move(tls), take_flv);
     if (ports.srt != 0) {
       srt_.emplace(boost::asio::ip::udp::endpoint(ports.address, ports.srt),
-                   std::bind_front(&Parts::check_srt_caller, this), std::bind_front(&Parts::take_srt, this));
+                   std::bind_front(&Parts::check_srt_caller, this), std::bind_front(&Parts::take_srt, this),
+                   std::bind_front(&Parts::post_refusal, this));
     }
   }
 
@@ -68,11 +72,15 @@ class Ingest::Parts : public Part {
     inform_gate();
   }
 
-  void on_fleet_change() override { inform_gate(); }
+  void on_fleet_change() override {
+    note_draining();
+    inform_gate();
+  }
 
   // A refused connection makes an encoder or a balancer try the next node, and a refusal in RTMP does not.
   void on_drain() override {
     stopping_ = true;
+    note_draining();
     rtmp_.reset();
     rtmps_.reset();
     tick();
@@ -90,6 +98,7 @@ class Ingest::Parts : public Part {
   // So a balancer that asks for readiness sends newcomers elsewhere.
   std::string waiting_for() const override {
     if (node_.self().draining) return "the end of its draining";
+    if (reach_.cut_off()) return "a way to a stage that other ingest nodes reach";
     return hosts().size() >= room() ? "room for another sender" : "";
   }
 
@@ -99,6 +108,8 @@ class Ingest::Parts : public Part {
 
  private:
   bool draining() const { return stopping_ || node_.self().draining; }
+
+  void note_draining() { draining_since_ = draining() ? std::min(draining_since_, node_.now()) : kNever; }
 
   bool has_successor() const {
     return std::ranges::any_of(node_.fleet().members(), [this](const auto& each) {
@@ -141,7 +152,7 @@ class Ingest::Parts : public Part {
     return hosts;
   }
 
-  void inform_gate() { gate_.set({keys_, room(), draining(), hosts()}); }
+  void inform_gate() { gate_.set({keys_, room(), draining(), hosts(), clocks_.correction()}); }
 
   void note_refusal(const std::string& why) {
     ++refused_;
@@ -150,15 +161,15 @@ class Ingest::Parts : public Part {
     spdlog::info("refused a sender: {}", why);
   }
 
+  // From any thread.
+  void post_refusal(const std::string& why) {
+    surroundings_.post([this, why] { note_refusal(why); });
+  }
+
   std::string check_srt_caller(std::string_view stream_id) {
-    try {
-      std::string signature = gate_.missing_signature(stream_id, wall_ms());
-      gate_.admit(token_of_srt(stream_id, signature), wall_ms());
-      return signature;
-    } catch (const Refusal& refusal) {
-      surroundings_.post([this, why = refusal.error()] { note_refusal(why.message); });
-      throw;
-    }
+    std::string signature = gate_.missing_signature(stream_id, wall_ms());
+    gate_.admit(token_of_srt(stream_id, signature), wall_ms());
+    return signature;
   }
 
   // The caller has proved any signature that its stream ID lacks.
@@ -212,7 +223,7 @@ class Ingest::Parts : public Part {
   void look_for_battles(Sender& sender) {
     const Grant& grant = sender.grant();
     desk_.await(host_key(grant), sender.connected());
-    if (grant.battle) offer(sender, *grant.battle);
+    if (grant.battle) sender.offer(*grant.battle);
   }
 
   // A notice makes its sender look newer by its time on the way. The lead keeps two from ending each other,
@@ -224,13 +235,9 @@ class Ingest::Parts : public Part {
     }
   }
 
-  void offer(Sender& sender, const BattleId& battle) const {
-    if (!draining()) sender.offer(battle);
-  }
-
   void on_found(seats::Key key, const BattleId& battle) {
     for (const auto& sender : senders_) {
-      if (host_key(sender->grant()) == key) offer(*sender, battle);
+      if (host_key(sender->grant()) == key) sender->offer(battle);
     }
   }
 
@@ -238,10 +245,16 @@ class Ingest::Parts : public Part {
     tick_.set_in(seats::kRepeat);
     for (const auto& sender : senders_) {
       // A host dials again, which costs her nothing between two battles.
-      if (draining() && !sender->on_air())
+      if (draining() && !sender->has_battle_to_finish(draining_since_))
         sender->end({Code::draining, "this ingest node is draining: use another"});
+      const auto is_out_of_reach = [this](const BattleId& battle) {
+        return reach_.cut_off_from(battle.shard);
+      };
+      if (std::ranges::any_of(sender->battles(), is_out_of_reach))
+        sender->end({Code::unavailable, "this ingest node cannot reach the battle's stage: use another"});
       if (sender->has_picture() && !sender->ending()) look_for_battles(*sender);
     }
+    clocks_.ask();
     report_troubles();
     inform_gate();
   }
@@ -259,6 +272,7 @@ class Ingest::Parts : public Part {
   boost::asio::io_context& io_;
   Keys keys_;
   bool stopping_ = false;
+  Time draining_since_ = kNever;
   Time leave_by_ = kLongAgo;
   // RTMP's ports and connections hold copies while they are open.
   std::shared_ptr<void> in_each_connection_ = std::make_shared<bool>();
@@ -268,6 +282,8 @@ class Ingest::Parts : public Part {
   Gate gate_;
   Leaders leaders_{node_};
   stage::FeedLines lines_{node_, leaders_};
+  StageReach reach_{node_, lines_};
+  EdgeClocks clocks_{node_};
   SeatDesk desk_{node_, std::bind_front(&Parts::on_found, this), std::bind_front(&Parts::on_rival, this)};
   Sender::Surroundings surroundings_{
       node_, lines_, [&io = io_](std::function<void()> work) { boost::asio::post(io, std::move(work)); },

@@ -257,6 +257,19 @@ TEST_F(PlayoutTest, TimestampsThatRestWhileTheSoundFlowsDelayNoBattleAndHideNoLa
   EXPECT_LT(std::ranges::max(take.sound), 100);
 }
 
+TEST_F(PlayoutTest, FramesMayComeBeforeTheirSettings) {
+  make_film(kTone, "-ar 32000");
+  for (Tag& tag : film) {
+    const bool is_settings = tag.byte(0) != 18 && tag.byte(12) == 0;
+    if (!is_settings) continue;
+    tag.sent = 500ms;
+    tag.restamp(tag.sent);
+  }
+  play(2s, 3500ms);
+  EXPECT_EQ(holes(), 0);
+  EXPECT_GT(frames.back(), 60);
+}
+
 class Channels : public PlayoutTest, public testing::WithParamInterface<std::string> {};
 
 TEST_P(Channels, InAnyLayoutAreAsLoud) {

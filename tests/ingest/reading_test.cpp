@@ -3,7 +3,9 @@
 
 #include "ingest/media/ages.h"
 #include "ingest/media/frame_queue.h"
+#include "ingest/media/sound_decoder.h"
 #include "ingest/media/source.h"
+#include "support/known_bug.h"
 #include "support/system.h"
 
 namespace duelcast::ingest {
@@ -45,6 +47,89 @@ TEST(Demuxer, RefusesAFrameThatNeverEnds) {
   EXPECT_LT(pipe->given, 20 << 20);
 }
 
+class BytesPipe final : public Pipe {
+ public:
+  explicit BytesPipe(std::string bytes) : bytes_(std::move(bytes)) {}
+
+  size_t read(std::span<char> room) override {
+    const size_t count = bytes_.copy(room.data(), std::min<size_t>(room.size(), 1316), given);
+    given += count;
+    return count;
+  }
+  Duration delay() const override { return 3s; }
+  void close(const Error& /*why*/) override {}
+
+  size_t given = 0;
+
+ private:
+  std::string bytes_;
+};
+
+// 4 s of H.264, and the sound tracks that the options map from input 1.
+std::string encoded(const std::string& options, const std::string& format = "mpegts") {
+  return test::shell(
+             "ffmpeg -nostdin -v quiet -f lavfi -i color=s=64x64 -f lavfi -i sine=r=48000 -t 4 -ac 2 "
+             "-strict -2 -map 0 -c:v libx264 -g 10 " +
+             options + " -f " + format + " -")
+      .output;
+}
+
+TEST(Demuxer, NeverTakesASecondSoundTrackForTheFirst) {
+  for (const std::string first : {"flac", "pcm_s16le"}) {
+    Demuxer demuxer(std::make_shared<BytesPipe>(encoded("-map 1 -map 1 -c:a:1 aac -c:a:0 " + first)),
+                    "mpegts");
+    ASSERT_TRUE(demuxer.next());
+    EXPECT_EQ(demuxer.first_track(AVMEDIA_TYPE_AUDIO)->index, 1) << first;
+  }
+}
+
+TEST(Demuxer, HoldsNothingBackForAFurtherTrack) {
+  for (const std::string second : {"s302m", "pcm_s16le"}) {
+    const auto pipe = std::make_shared<BytesPipe>(encoded("-map 1 -map 1 -c:a:0 aac -c:a:1 " + second));
+    Demuxer demuxer(pipe, "mpegts");
+    for (size_t before = 0; demuxer.next(); before = pipe->given)
+      ASSERT_LT(pipe->given - before, 50'000) << second;
+    EXPECT_GT(pipe->given, 500'000);
+  }
+}
+
+TEST(Demuxer, FollowsTracksThatChangeTheirCodecsOrNumbers) {
+  const std::string bytes = encoded("-map 1 -c:a aac") + encoded("-map 1 -c:a mp2") +
+                            encoded("-map 1 -c:a aac -mpegts_start_pid 65");
+  Demuxer demuxer(std::make_shared<BytesPipe>(bytes), "mpegts");
+  std::map<std::pair<int, AVCodecID>, int> frames;
+  while (const auto packet = demuxer.next()) {
+    const AVStream* track = demuxer.first_track(AVMEDIA_TYPE_AUDIO);
+    if (packet->stream_index == track->index) ++frames[{track->id, track->codecpar->codec_id}];
+  }
+  for (const auto& track : {std::pair{257, AV_CODEC_ID_AAC}, {257, AV_CODEC_ID_MP2}, {66, AV_CODEC_ID_AAC}})
+    EXPECT_GT(frames[track], 130) << track.first << " in " << avcodec_get_name(track.second);
+}
+
+TEST(SoundDecoder, RefusesAPacketWithMinutesOfSound) {
+  Demuxer demuxer(std::make_shared<BytesPipe>(encoded("-map 1 -c:a aac -af volume=0", "flv")), "flv");
+  av::Ptr<AVPacket> frame;
+  while (auto packet = demuxer.next()) {
+    if (demuxer.format().streams[packet->stream_index] == demuxer.first_track(AVMEDIA_TYPE_AUDIO))
+      frame = std::move(packet);
+  }
+  constexpr int kFrames = 20'000;
+  const auto many = av::own(av_packet_alloc());
+  ASSERT_EQ(av_new_packet(many.get(), kFrames * frame->size), 0);
+  for (int at = 0; at < many->size; at += frame->size) std::copy_n(frame->data, frame->size, many->data + at);
+  SoundDecoder decoder(*demuxer.first_track(AVMEDIA_TYPE_AUDIO));
+  EXPECT_EQ(decoder.decode(*frame).size(), 1);
+  EXPECT_THROW(decoder.decode(*many), Refusal);
+}
+
+TEST(Arrivals, CountTheTimeThatTheTransportKeepsAPacket) {
+  Demuxer demuxer(std::make_shared<BytesPipe>(encoded("", "flv")), "flv");
+  ASSERT_TRUE(demuxer.next());
+  const Time now = demuxer.earliest_arrival();
+  EXPECT_EQ(Arrivals().note_sound(demuxer, 0s, 20ms, now).sent, now - 3s);
+  EXPECT_EQ(Arrivals().note_frame(demuxer, 0s, Arrivals(), now).sent, now - 3s);
+}
+
 // Made-up packets of sound and picture, 40 ms apart, by a clock that lies far behind the demuxer's.
 class ArrivalsTest : public testing::Test {
  protected:
@@ -59,20 +144,18 @@ class ArrivalsTest : public testing::Test {
     std::vector<Duration> errors;
     for (Duration made{}; made < 200s; made += 40ms) {
       const Time now = began + arrival(made);
-      const Time heard = sound.note_sound(demuxer_, stamp(made), 40ms, now).sent;
-      const Time seen = frames.note_frame(demuxer_, frames_keep_time ? made : stamp(made), sound, now).sent;
+      const Time heard = sound.note_sound(demuxer, stamp(made), 40ms, now).sent;
+      const Time seen = frames.note_frame(demuxer, frames_keep_time ? made : stamp(made), sound, now).sent;
       if (made < from) continue;
       for (const Time sent : {heard, seen}) errors.push_back(std::chrono::abs(sent - (began + made)));
     }
     return errors;
   }
 
-  void SetUp() override { ASSERT_TRUE(demuxer_.next()); }
+  void SetUp() override { ASSERT_TRUE(demuxer.next()); }
 
   bool frames_keep_time = false;
-
- private:
-  Demuxer demuxer_{std::make_shared<EndlessFramePipe>(), "mpegts"};
+  Demuxer demuxer{std::make_shared<EndlessFramePipe>(), "mpegts"};
 };
 
 TEST_F(ArrivalsTest, ABacklogKeepsItsAgeHoweverLongItIsAndHoweverSlowlyItDrains) {
@@ -108,6 +191,20 @@ TEST_F(ArrivalsTest, AClockThatIsSetMakesNoPacketOld) {
   }
 }
 
+TEST_F(ArrivalsTest, PacketsThatComeOutOnlyAtAnEncodersRestartMakeNoLaterOneOld) {
+  Arrivals sound;
+  Arrivals frames;
+  const Time began = steady_now() - 1000s;
+  const auto ages = [&](Duration stamp, Duration arrival) {
+    const Time now = began + arrival;
+    const Time heard = sound.note_sound(demuxer, stamp, 40ms, now).sent;
+    return std::pair(now - heard, now - frames.note_frame(demuxer, stamp, sound, now).sent);
+  };
+  for (Duration stamp{}; stamp < 5s; stamp += 40ms) ages(stamp, stamp < 4920ms ? stamp : 30s);
+  for (Duration stamp{}; stamp < 1s; stamp += 40ms) ages(stamp, 30s + stamp);
+  EXPECT_THAT(ages(1s, 31s), testing::Pair(0s, 0s));
+}
+
 Duration rests(Duration made) { return made - std::clamp<Duration>(made - 5s, 0s, 20s); }
 Duration drifts(Duration made) { return made - made / 200; }
 
@@ -125,6 +222,22 @@ TEST_F(ArrivalsTest, AClockThatRestsDriftsOrJittersHidesNoLag) {
     for (const Clock& stamp : {Clock(rests), Clock(drifts), Clock(jitters)})
       EXPECT_LT(std::ranges::max(errors(0s, lagging, stamp)), 100ms);
   }
+}
+
+TEST_F(ArrivalsTest, ADelayThatEveryPacketHasHadKeepsItsAge) {
+  const auto delayed = [](Duration made) { return made + 20s; };
+  EXPECT_KNOWN_BUG(EXPECT_LT(std::ranges::max(errors(0s, delayed)), 100ms), "delayed");
+}
+
+TEST_F(ArrivalsTest, AClockThatRestsTogetherWithTheSoundMakesNoPacketOld) {
+  Arrivals sound;
+  const Time began = steady_now() - 1000s;
+  Duration age{};
+  for (Duration stamp{}; stamp < 10s; stamp += 40ms) {
+    const Time made = began + stamp + (stamp < 5s ? 0s : 20s);
+    age = made - sound.note_sound(demuxer, stamp, 40ms, made).sent;
+  }
+  EXPECT_KNOWN_BUG(EXPECT_LT(age, 100ms), "age");
 }
 
 TEST(FrameQueue, OfHugeFramesKeepsToItsBytesAndThinsThemEvenly) {

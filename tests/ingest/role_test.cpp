@@ -145,6 +145,12 @@ class IngestRole : public ClusterTest {
     file.save(cluster->fleet_path());
   }
 
+  void drain_ingests() {
+    edit_fleet([](FleetFile& file) {
+      for (NodeEntry& node : file.nodes) node.member.draining = node.member.role == Role::ingest;
+    });
+  }
+
   std::string anas_key() { return token("host --room r1 --host ana"); }
 
  private:
@@ -249,6 +255,7 @@ TEST_F(IngestRole, RefusalsNameTheirCause) {
               HasSubstr("codec pcm_s16le"));
   EXPECT_NE(send(film(100, "-c:v mpeg2video -c:a aac"), url(kSrt, ana))->last_words(), "it still sends");
   EXPECT_THAT(read_whole_file(cluster->log_path("ingest0")), HasSubstr("codec mpeg2video"));
+  EXPECT_NE(send(show + " -map 0 -map 0:a -c:a:0 flac", url(kSrt, ana))->last_words(), "it still sends");
 
   const auto only = send(show, url(kRtmp, ana));
   await_metric("ingest_senders 1");
@@ -270,6 +277,8 @@ TEST_F(IngestRole, SrtTakesATokensSignatureAsThePassphrase) {
   for (const char* guess : {"", "&passphrase=not-the-signature"})
     EXPECT_THAT(send(show, address + guess)->last_words(), HasSubstr("failed"));
   EXPECT_THAT(read_whole_file(cluster->log_path("ingest0")), testing::Not(HasSubstr("has connected")));
+  await_metric("ingest_refused_total 2");
+  EXPECT_THAT(read_whole_file(cluster->log_path("ingest0")), HasSubstr("passphrase is wrong"));
   const auto encoder = send(show, address + "&passphrase=" + whole.substr(whole.rfind('.') + 1));
   until_on_air(battle);
   expect_to_see_and_hear(battle, 100);
@@ -289,15 +298,56 @@ TEST_F(IngestRole, DamagedStreamsDisturbNoOtherAndDrainingWaitsForTheBattle) {
   const auto di = send(show, url(kRtmp, token("host --room r4 --host di")));
   expect_to_see_and_hear(battle, 100);
 
-  edit_fleet([](FleetFile& file) {
-    for (NodeEntry& node : file.nodes) node.member.draining = node.member.role == Role::ingest;
-  });
+  drain_ingests();
   EXPECT_THAT(di->last_words(), HasSubstr("draining"));
   EXPECT_THAT(send(show, url(kRtmp, anas_key()))->last_words(), HasSubstr("draining"));
   EXPECT_TRUE(ana->sends());
   insist("POST", "/v1/battles/" + battle + "/end");
   await_metric("ingest_senders 0");
   EXPECT_EQ(cluster->stop("ingest0"), 0);
+}
+
+TEST_F(IngestRole, AHostIsOnAirWhateverLobbiesWaitForHer) {
+  start();
+  const auto encoder = send(film(100), url(kRtmp, anas_key()));
+  for (int lobby = 0; lobby < 4; ++lobby) until_on_air(create(mint(), kAna, R"(, "start": "manual")"));
+  until_on_air(create(mint()));
+}
+
+TEST_F(IngestRole, ADrainingNodeFeedsANewBattleAndIsNotHeldByANewLobby) {
+  start();
+  const std::string first = create(mint());
+  const auto encoder = send(film(100), url(kRtmp, anas_key()));
+  until_on_air(first);
+  drain_ingests();
+  ASSERT_TRUE(eventually(
+      [&] { return cluster->admin_get("ingest0", "/readyz").find("draining") != std::string::npos; }));
+  const std::string second = create(mint());
+  until_on_air(second);
+  until_on_air(create(mint(), kAna, R"(, "start": "manual")"));
+  insist("POST", "/v1/battles/" + first + "/take-down");
+  EXPECT_EQ(encoder->last_words(1500ms), "it still sends");
+  insist("POST", "/v1/battles/" + second + "/take-down");
+  EXPECT_THAT(encoder->last_words(), HasSubstr("draining"));
+}
+
+TEST_F(IngestRole, AStreamForOneBattleEndsWhenItsHostIsRemoved) {
+  start();
+  const std::string battle = create(mint());
+  const auto encoder = send(film(100), url(kRtmp, token("host --host ana --battle " + battle)));
+  until_on_air(battle);
+  insist("POST", "/v1/battles/" + battle + "/hosts/ana/remove");
+  EXPECT_THAT(encoder->last_words(), HasSubstr("was removed"));
+}
+
+TEST_F(IngestRole, RtmpsLeavesNothingToResumeASessionWith) {
+  options.own_tls = true;
+  start();
+  const NodeEntry& node = cluster->file().node("ingest0");
+  const Ran ran =
+      shell(fmt::format("openssl s_client -tls1_2 -connect {}:{} </dev/null", node.address, node.rtmps_port));
+  EXPECT_THAT(ran.output, testing::AllOf(HasSubstr("BEGIN CERTIFICATE"), HasSubstr("Session-ID: \n"),
+                                         testing::Not(HasSubstr("session ticket"))));
 }
 
 TEST_F(IngestRole, AStoppingNodeKeepsAHostOnAirUntilSheHasMoved) {

@@ -45,6 +45,8 @@ std::string tag(uint8_t type, const std::string& body, uint32_t time) {
 struct Server : RtmpSession::Listener {
   void on_publish(std::string_view given) override { key = given; }
   void on_flv(std::string_view bytes) override { flv += bytes; }
+  void on_unpublish() override { key = flv = ""; }
+  void on_pong() override { ++pongs; }
 
   // The refusal's message, or "".
   std::string take(std::string_view bytes, size_t piece = SIZE_MAX) {
@@ -61,6 +63,7 @@ struct Server : RtmpSession::Listener {
   RtmpSession session{*this};
   std::string key;
   std::string flv;
+  int pongs = 0;
 };
 
 const std::string kFrame = "\x17" + std::string(299, 'v');
@@ -109,6 +112,31 @@ TEST(RtmpSession, FurtherTracksAreLeftOut) {
   Server server;
   ASSERT_EQ(server.take(kHandshake + kOpening + message(8, "\x95\1mp4a\1call") + message(8, kSound)), "");
   EXPECT_EQ(server.flv.substr(13), tag(8, kSound, 0));
+}
+
+TEST(RtmpSession, DescriptionsOfSpeakersAndColoursAreLeftOut) {
+  Server server;
+  const std::string descriptions = message(8, "\x94mp4a\1\6\0\0\0\x3f"s) + message(9, "\xd4" + "avc1"s);
+  ASSERT_EQ(server.take(kHandshake + kOpening + descriptions + message(8, kSound)), "");
+  EXPECT_EQ(server.flv.substr(13), tag(8, kSound, 0));
+}
+
+TEST(RtmpSession, AStreamThatHasEndedMakesWayForAnother) {
+  for (const char* ending : {"FCUnpublish", "closeStream", "deleteStream"}) {
+    Server server;
+    ASSERT_EQ(server.take(kHandshake + kOpening + command(ending) + message(8, kSound)), "");
+    EXPECT_EQ(server.key + server.flv, "");
+    ASSERT_EQ(server.take(command("publish", "\5" + text("second")) + message(8, kSound)), "");
+    EXPECT_EQ(server.key, "second");
+    EXPECT_EQ(server.flv.substr(13), tag(8, kSound, 0));
+  }
+}
+
+TEST(RtmpSession, OnlyAPublishersPongCounts) {
+  Server server;
+  const std::string pong = message(4, "\0\7time"s);
+  ASSERT_EQ(server.take(kHandshake + pong + kOpening + pong), "");
+  EXPECT_EQ(server.pongs, 1);
 }
 
 // It counts most under the sanitizers. DUELCAST_FUZZ_RUNS sets another number of runs.

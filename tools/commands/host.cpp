@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/url/parse.hpp>
 #include <set>
@@ -31,7 +32,8 @@ struct Listener {
             endpoint, [key](std::string_view /*stream_id*/) { return key; },
             [this](const std::string& /*stream_id*/, std::shared_ptr<ingest::Pipe> pipe) {
               senders.add(std::make_unique<ingest::Demuxer>(std::move(pipe), nullptr));
-            }) {}
+            },
+            [](const std::string& why) { spdlog::warn("refused a sender: {}", why); }) {}
 
   ingest::LiveSource senders;
   ingest::SrtPort port;

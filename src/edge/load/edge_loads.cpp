@@ -73,6 +73,8 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
   node.on<WayTimed>([this](NodeId, WayTimed way) { blame(node_.now() - Time(Duration(way.sent_us))); });
   node.on<Blame>([this](NodeId from, Blame) { judge_link(from, /*blamed=*/true); });
   node.on<ClockRead>([this](NodeId from, ClockRead read) { take_clock(from, read.wall_ms); });
+  // Ingest nodes judge tokens by the edges' clocks.
+  node.on<AskClock>([this](NodeId from, AskClock /*ask*/) { node_.send(from, ClockRead{token_clock()}); });
   node.on<Knock>([](NodeId, Knock) {});
   EdgeLoads::on_fleet_change();
   post_.set_in(Duration(node.world().random() % kPostEvery.count()));

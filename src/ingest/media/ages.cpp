@@ -10,21 +10,26 @@ namespace {
 constexpr Duration kLongestHold = 300ms;
 // A busy camera or encoder leaves out frames for so long, which damages none.
 constexpr Duration kLongestSkip = 400ms;
+// MPEG-TS puts up to about so many frames of sound into one packet.
+constexpr size_t kSoundFramesPerPacket = 20;
 
 }  // namespace
 
-void SenderClock::note(Duration place, Time now) {
+void SenderClock::note(Duration place, Time now, size_t held) {
   const Duration late = now.time_since_epoch() - place;
   // A timestamp that is out of line with both its neighbours has strayed, and leaves no trace.
   if (before_ && before_->place <= place && (last_->place < before_->place || last_->place > place))
     last_ = before_;
-  // Across a break in the clock, the lag stays as it was. No backlog makes timestamps fall.
-  Duration behind = lag();
+  // Across a break in the clock, the lag stays as it was. No backlog makes timestamps fall. But the last
+  // packets before an encoder's restart come out only after it, and their lag is not the stream's.
+  Duration behind = std::ranges::min(lags_);
   if (last_ && place >= last_->place) {
     const Duration held_up = late - last_->late + last_->lag;
     behind = held_up >= 0us ? held_up : std::min(behind, -held_up);
   }
   before_ = std::exchange(last_, Packet{place, late, behind});
+  lags_.push_back(behind);
+  while (lags_.size() > held + 1) lags_.pop_front();
 }
 
 void Slip::note(Duration place, Duration length) {
@@ -38,7 +43,7 @@ void Slip::note(Duration place, Duration length) {
 
 Arrivals::Arrival Arrivals::note_sound(const Demuxer& demuxer, Duration place, Duration length, Time now) {
   slip_.note(place, length);
-  clock_.note(place + slip_.total(), now);
+  clock_.note(place + slip_.total(), now, demuxer.held_packets() * kSoundFramesPerPacket);
   note(demuxer, place, lag(), now);
   return last_;
 }
@@ -47,7 +52,7 @@ Arrivals::Arrival Arrivals::note_frame(const Demuxer& demuxer, std::optional<Dur
                                        const Arrivals& sound, Time now) {
   // A packet without a timestamp is as late as the last.
   const Duration known = place.value_or(now.time_since_epoch() - last_.late);
-  clock_.note(known, now);
+  clock_.note(known, now, demuxer.held_packets());
   // Its timestamps may have slipped with the sound's. If they have not, it is still as far behind as the
   // sound.
   note(demuxer, known, std::max(lag() - sound.slip_.total(), std::min(lag(), sound.lag())), now);
@@ -61,7 +66,7 @@ void Arrivals::note(const Demuxer& demuxer, Duration place, Duration lag, Time n
   came_out_.pop_front();
   last_.place = place;
   last_.late = std::min(now, arrived + kLongestHold).time_since_epoch() - last_.place;
-  last_.sent = std::max(last_.sent, std::min(arrived, now - lag));
+  last_.sent = std::max(last_.sent, std::min(arrived, now - lag) - demuxer.delay());
 }
 
 Time FrameAges::oldest_in(AVPacket& packet, const Arrivals::Arrival& arrival, std::optional<bool> lost) {

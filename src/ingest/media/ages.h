@@ -16,8 +16,8 @@ class SenderClock {
  public:
   explicit SenderClock(Duration first_lag) : first_lag_(first_lag) {}
 
-  // Takes each packet in order.
-  void note(Duration place, Time now);
+  // Takes each packet in order. FFmpeg may hold back as many as `held` until later ones come.
+  void note(Duration place, Time now, size_t held);
   // Of the last packet.
   Duration lag() const { return last_ ? last_->lag : first_lag_; }
 
@@ -32,6 +32,8 @@ class SenderClock {
   Duration first_lag_;
   std::optional<Packet> before_;
   std::optional<Packet> last_;
+  // Of the last packets, back to one that cannot have been held.
+  std::deque<Duration> lags_{first_lag_};
 };
 
 // The time that a sound track's timestamps have left out, by resting or running slow. Its samples prove it,

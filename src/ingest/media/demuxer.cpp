@@ -16,6 +16,10 @@ constexpr int64_t kMostUnfinishedBytes = 16 << 20;
 // Beyond any clock that counts from 1970, and far below an overflow.
 constexpr Duration kLatestTime = std::chrono::years(100);
 
+bool is_unknown(const AVStream& track) {
+  return track.codecpar->codec_id == AV_CODEC_ID_NONE || track.codecpar->codec_id == AV_CODEC_ID_BIN_DATA;
+}
+
 }  // namespace
 
 Demuxer::Demuxer(const std::string& path, std::stop_token stop)
@@ -39,6 +43,7 @@ Demuxer::Demuxer(std::shared_ptr<Pipe> pipe, const char* format)
     demuxer.overgrown_ |= demuxer.unfinished_bytes() > kMostUnfinishedBytes;
     if (demuxer.overgrown_) return AVERROR_EOF;
     const size_t count = demuxer.pipe_->read({reinterpret_cast<char*>(room), static_cast<size_t>(size)});
+    demuxer.types_.read({reinterpret_cast<char*>(room), count});
     return count > 0 ? static_cast<int>(count) : AVERROR_EOF;
   };
   auto* buffer = static_cast<uint8_t*>(av_malloc(kPipeBufferBytes));
@@ -49,6 +54,8 @@ Demuxer::Demuxer(std::shared_ptr<Pipe> pipe, const char* format)
 void Demuxer::open(const std::string& url, const AVInputFormat* container, const std::string& name) {
   AVFormatContext* format = av::own(avformat_alloc_context()).release();
   format->pb = pipe_reader_.get();
+  // FFmpeg holds back all tracks for as long as it probes one.
+  if (pipe_) format->max_probe_packets = 1;
   // FFmpeg calls it at each read of an address.
   format->interrupt_callback = {[](void* self) {
                                   auto& demuxer = *static_cast<Demuxer*>(self);
@@ -63,6 +70,7 @@ void Demuxer::open(const std::string& url, const AVInputFormat* container, const
   if (result < 0) check_pipe();
   av::check(result, "open " + name);
   format_.reset(format);
+  ++openings_;
   past_probe_ = false;
 }
 
@@ -82,6 +90,11 @@ void Demuxer::check_pipe() const {
 }
 
 av::Ptr<AVPacket> Demuxer::next() {
+  if (format_ && is_mpegts() && types_.changed()) {
+    types_ = {};
+    container_ = "mpegts";
+    format_.reset();
+  }
   if (!format_) open("", container_ != nullptr ? av_find_input_format(container_) : nullptr, "the stream");
   auto packet = av::own(av_packet_alloc());
   int result = AVERROR(EAGAIN);
@@ -105,10 +118,24 @@ void Demuxer::close(const Error& why) {
   if (pipe_) pipe_->close(why);
 }
 
+std::vector<AVStream*> Demuxer::tracks() const {
+  std::vector<AVStream*> tracks;
+  // FFmpeg keeps the tracks that the tables of MPEG-TS no longer list.
+  for (const AVProgram* program : std::span(format_->programs, pipe_ ? format_->nb_programs : 0)) {
+    for (const unsigned index : std::span(program->stream_index, program->nb_stream_indexes))
+      tracks.push_back(format_->streams[index]);
+  }
+  if (tracks.empty()) tracks.assign(format_->streams, format_->streams + format_->nb_streams);
+  return tracks;
+}
+
 AVStream* Demuxer::first_track(AVMediaType type) const {
   AVStream* first = nullptr;
-  for (AVStream* track : std::span(format_->streams, format_->nb_streams)) {
+  AVStream* unknown = nullptr;
+  for (AVStream* track : tracks()) {
+    if (unknown == nullptr && is_mpegts() && is_unknown(*track)) unknown = track;
     if (track->codecpar->codec_type != type) continue;
+    if (type == AVMEDIA_TYPE_AUDIO) return unknown != nullptr ? unknown : track;
     if (first == nullptr || (is_cover(*first) && !is_cover(*track))) first = track;
   }
   return first;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <optional>
 #include <stop_token>
@@ -7,6 +8,7 @@
 #include "base/time.h"
 #include "common/media/h264/ffmpeg.h"
 #include "ingest/media/pipe.h"
+#include "ingest/media/track_types.h"
 
 namespace duelcast::ingest {
 
@@ -27,12 +29,19 @@ class Demuxer {
   av::Ptr<AVPacket> next();
   // From any thread.
   void close(const Error& why);
+  // As Pipe's.
+  Duration delay() const { return pipe_ ? pipe_->delay() : 0us; }
+  Time answered() const { return pipe_ ? pipe_->answered() : kLongAgo; }
 
   // The rest is for the reading thread, and with a pipe only after the first packet.
 
   AVFormatContext& format() { return *format_; }
   // Null if there is none. A further track may be private, such as the hosts' own call, so none is ever used.
+  // A track of unknown content that comes before the first sound may be sound too, and is given in its place.
   AVStream* first_track(AVMediaType type) const;
+  bool lists(const AVStream& track) const { return std::ranges::count(tracks(), &track) > 0; }
+  // It rises when a pipe's tracks have changed their codecs. All earlier tracks are gone then.
+  size_t openings() const { return openings_; }
   Time began() const { return began_; }
   // The earliest time at which the last packet can have come out of the transport.
   Time earliest_arrival() const { return past_probe_ ? read_at_ : began_; }
@@ -44,6 +53,9 @@ class Demuxer {
  private:
   void open(const std::string& url, const AVInputFormat* container, const std::string& name);
   void check_pipe() const;
+  bool is_mpegts() const { return std::string_view(format_->iformat->name) == "mpegts"; }
+  // Those that the stream has now, in its own order.
+  std::vector<AVStream*> tracks() const;
   // Of frames whose end FFmpeg has yet to find.
   int64_t unfinished_bytes() const;
 
@@ -53,6 +65,8 @@ class Demuxer {
   std::atomic<bool> closed_ = false;
   bool live_ = true;
   bool overgrown_ = false;
+  TrackTypes types_;
+  size_t openings_ = 0;
   Time began_;
   Time read_at_;
   // FFmpeg gives out what it has read while opening before it reads on.

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "ingest/media/playout.h"
 
 namespace duelcast::ingest {
@@ -20,6 +22,8 @@ constexpr size_t kPacketOverhead = 512;
 constexpr int64_t kMostPixels = 4096 * 2304;
 constexpr double kMostPixelsPerS = 30.0 * kMostPixels;
 constexpr double kMostBytesPerS = 50e6 / 8;
+// Seconds of sound in a second. Even a long backlog passes.
+constexpr double kMostSoundPerS = 40;
 // A smaller frame costs no less.
 constexpr int kLeastPixels = 640 * 360;
 
@@ -67,18 +71,37 @@ class LiveStream::Reader {
     if (lost.value_or(false)) ++stream_.options_.troubles->losses;
     if (lost.value_or(false) && sound_) sound_->note_loss();
     const AVStream& track = *demuxer_.format().streams[packet->stream_index];
-    if (&track == choose(video_track_, AVMEDIA_TYPE_VIDEO)) return take_video(track, std::move(packet), now);
-    if (&track == choose(sound_track_, AVMEDIA_TYPE_AUDIO)) take_sound(track, *packet, now);
+    only_sound_ &= track.codecpar->codec_type == AVMEDIA_TYPE_AUDIO;
+    if (is_first(track, AVMEDIA_TYPE_VIDEO)) return take_video(track, std::move(packet), now);
+    if (is_first(track, AVMEDIA_TYPE_AUDIO)) return take_sound(track, *packet, now);
+    pass_over(track);
   }
 
  private:
-  // A track can begin at any time.
-  const AVStream* choose(const AVStream*& chosen, AVMediaType type) {
-    return chosen = chosen != nullptr ? chosen : demuxer_.first_track(type);
+  // The demuxer's opening, and the track's place in it.
+  using TrackName = std::pair<size_t, int>;
+  // A decoder serves one track, and must have been given its settings, which can follow its first frames.
+  using Setup = std::pair<TrackName, bool>;
+
+  TrackName name_of(const AVStream& track) const { return {demuxer_.openings(), track.index}; }
+  Setup setup_of(const AVStream& track) const { return {name_of(track), track.codecpar->extradata_size > 0}; }
+
+  // Tracks can come and go at any time. One that was a second stays private when the first has gone.
+  bool is_first(const AVStream& track, AVMediaType type) const {
+    return &track == demuxer_.first_track(type) && !seconds_.contains(name_of(track));
+  }
+
+  void pass_over(const AVStream& track) {
+    const AVMediaType type = track.codecpar->codec_type;
+    if ((type != AVMEDIA_TYPE_VIDEO && type != AVMEDIA_TYPE_AUDIO) || !demuxer_.lists(track)) return;
+    seconds_.insert(name_of(track));
+    // The first may send nothing for a long time, and she must not be left silent without a word.
+    if (stream_.options_.guarded && type == AVMEDIA_TYPE_AUDIO)
+      check_codec(*demuxer_.first_track(AVMEDIA_TYPE_AUDIO));
   }
 
   void take_video(const AVStream& track, av::Ptr<AVPacket> packet, Time now) {
-    if (!ages_) begin_video(track);
+    if (video_setup_ != setup_of(track)) begin_video(track);
     const auto place = time_of(packet->dts != AV_NOPTS_VALUE ? packet->dts : packet->pts, track.time_base);
     const Arrivals::Arrival arrival = video_arrivals_.note_frame(demuxer_, place, sound_arrivals_, now);
     const std::scoped_lock lock(stream_.mutex_);
@@ -92,30 +115,33 @@ class LiveStream::Reader {
     const Time oldest = ages_->oldest_in(*packet, arrival, std::exchange(video_lost_, std::nullopt));
     for (Playout* playout : stream_.playouts_) playout->expect_frame(arrival, now);
     stream_.waiting_bytes_ += size_of(*packet);
-    stream_.waiting_.push_back({std::move(packet), arrival, oldest});
+    stream_.waiting_.push_back({std::move(packet), video_codec_, arrival, oldest});
     stream_.queued_.notify_one();
   }
 
   void begin_video(const AVStream& track) {
     if (stream_.options_.guarded) check_codec(track);
     ages_.emplace(*track.codecpar);
-    video_arrivals_ = Arrivals(sound_arrivals_.lag());
-    const std::shared_ptr<AVCodecParameters> codec(
-        avcodec_parameters_alloc(), [](AVCodecParameters* unused) { avcodec_parameters_free(&unused); });
-    if (!codec) throw std::bad_alloc();
-    av::check(avcodec_parameters_copy(codec.get(), track.codecpar), "keep the video's settings");
+    if (!video_setup_) video_arrivals_ = Arrivals(sound_arrivals_.lag());
+    video_setup_ = setup_of(track);
+    video_codec_.reset(avcodec_parameters_alloc(),
+                       [](AVCodecParameters* unused) { avcodec_parameters_free(&unused); });
+    if (!video_codec_) throw std::bad_alloc();
+    av::check(avcodec_parameters_copy(video_codec_.get(), track.codecpar), "keep the video's settings");
     const std::scoped_lock lock(stream_.mutex_);
-    stream_.video_ = {codec, track.time_base, Posture(track)};
+    if (!stream_.video_) stream_.video_ = {track.time_base, Posture(track)};
   }
 
   void take_sound(const AVStream& track, const AVPacket& packet, Time now) {
-    if (!std::exchange(sound_began_, true)) begin_sound(track);
+    if (sound_setup_ != setup_of(track)) begin_sound(track);
     if (!sound_) return;
     if ((packet.flags & AV_PKT_FLAG_CORRUPT) != 0) sound_->note_loss();
     const std::vector<SoundPiece> pieces = sound_->decode(packet);
     if (pieces.empty()) return;
     Duration length{};
     for (const SoundPiece& piece : pieces) length += piece.length;
+    if (stream_.options_.guarded) sound_time_.spend(to_seconds(length));
+    if (only_sound_) wait_for_camera(now);
     const Duration place = time_of(packet.pts, track.time_base).value_or(time_of(pieces[0].place));
     const Arrivals::Arrival arrival = sound_arrivals_.note_sound(demuxer_, place, length, now);
     const std::scoped_lock lock(stream_.mutex_);
@@ -123,9 +149,17 @@ class LiveStream::Reader {
     stream_.changed_.notify_all();
   }
 
+  // Her camera may come on at any time.
+  void wait_for_camera(Time now) {
+    if (now >= demuxer_.began() + kLongestGroup) stream_.note_picture();
+    const std::scoped_lock lock(stream_.mutex_);
+    stream_.frame_due_ = now + kLongestGroup;
+  }
+
   void begin_sound(const AVStream& track) {
     if (stream_.options_.guarded) check_codec(track);
-    sound_arrivals_ = Arrivals(video_arrivals_.lag());
+    if (!sound_setup_) sound_arrivals_ = Arrivals(video_arrivals_.lag());
+    sound_setup_ = setup_of(track);
     try {
       sound_.emplace(track);
     } catch (const Refusal& refusal) {
@@ -137,13 +171,16 @@ class LiveStream::Reader {
   LiveStream& stream_;
   Demuxer& demuxer_;
   Allowance bytes_{kMostBytesPerS};
-  const AVStream* video_track_ = nullptr;
+  Allowance sound_time_{kMostSoundPerS};
+  std::set<TrackName> seconds_;
+  bool only_sound_ = true;
+  std::optional<Setup> video_setup_;
+  std::shared_ptr<AVCodecParameters> video_codec_;
   Arrivals video_arrivals_;
   std::optional<FrameAges> ages_;
   std::optional<bool> video_lost_;
-  const AVStream* sound_track_ = nullptr;
+  std::optional<Setup> sound_setup_;
   Arrivals sound_arrivals_;
-  bool sound_began_ = false;
   std::optional<SoundDecoder> sound_;
 };
 
@@ -153,7 +190,7 @@ LiveStream::LiveStream(std::unique_ptr<Demuxer> demuxer, Options options)
 LiveStream::~LiveStream() { end({Code::unavailable, "the stream is no longer taken"}); }
 
 void LiveStream::start() {
-  started_ = steady_now();
+  frame_due_ = steady_now() + demuxer_->delay() + kLongestGroup;
   reader_ = std::jthread([this] { run(&LiveStream::read); });
   decoder_ = std::jthread([this] { run(&LiveStream::decode); });
 }
@@ -186,7 +223,7 @@ std::optional<LiveStream::Waiting> LiveStream::next_due() {
   std::unique_lock lock(mutex_);
   while (!ended_) {
     const Time now = steady_now();
-    if (!has_picture_ && now >= started_ + kLongestGroup) {
+    if (now >= frame_due_) {
       throw Refusal(Code::malformed,
                     "the stream has no picture that can be decoded: send H.264 of up to 4K, "
                     "with a keyframe every few seconds");
@@ -221,11 +258,13 @@ bool LiveStream::starves_a_playout(const Waiting& next, Time decoder_began) {
 
 void LiveStream::decode() {
   av::Ptr<AVCodecContext> decoder;
+  std::shared_ptr<AVCodecParameters> codec;
   Time began;
   Allowance pixels(kMostPixelsPerS);
   while (std::optional<Waiting> next = next_due()) {
-    if (!decoder || starves_a_playout(*next, began)) {
-      decoder = open_decoder(*video_->codec, video_->time_base, options_.guarded ? 1 : 3,
+    if (codec != next->codec || starves_a_playout(*next, began)) {
+      codec = next->codec;
+      decoder = open_decoder(*codec, video_->time_base, options_.guarded ? 1 : 3,
                              options_.guarded ? kMostPixels : INT_MAX);
       began = next->arrival.sent;
     }
@@ -245,11 +284,16 @@ void LiveStream::show(av::Ptr<AVFrame> frame, Duration place) {
   const Time oldest{Duration(frame->pkt_pos)};
   const std::shared_ptr<const AVFrame> shared = std::move(frame);
   std::unique_lock lock(mutex_);
-  const bool first = !has_picture_.exchange(true);
-  if (first) video_->posture.learn(*shared);
+  if (frame_due_ != kNever) video_->posture.learn(*shared);
+  frame_due_ = kNever;
   for (Playout* playout : playouts_) playout->see({place, shared}, oldest);
   changed_.notify_all();
   lock.unlock();
+  note_picture();
+}
+
+void LiveStream::note_picture() {
+  const bool first = !has_picture_.exchange(true);
   if (first) options_.on_first_picture();
 }
 

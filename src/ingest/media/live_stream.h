@@ -33,18 +33,19 @@ class LiveStream {
   // From any thread. Only the first cause counts.
   void end(const Error& why);
   bool ended() const { return ended_; }
+  // A stream that has had nothing but sound for 12 s counts as having a black one.
   bool has_picture() const { return has_picture_; }
 
  private:
   friend class Playout;
 
   struct Video {
-    std::shared_ptr<AVCodecParameters> codec;
     AVRational time_base;
     Posture posture;
   };
   struct Waiting {
     av::Ptr<AVPacket> packet;
+    std::shared_ptr<AVCodecParameters> codec;
     Arrivals::Arrival arrival;
     Time oldest;
   };
@@ -56,11 +57,11 @@ class LiveStream {
   // Waits until a packet is due. Nothing at the end.
   std::optional<Waiting> next_due();
   bool starves_a_playout(const Waiting& next, Time decoder_began);
+  void note_picture();
   void show(av::Ptr<AVFrame> frame, Duration place);
 
   std::unique_ptr<Demuxer> demuxer_;
   Options options_;
-  Time started_;
 
   // For all below, and for the playouts.
   std::mutex mutex_;
@@ -68,6 +69,8 @@ class LiveStream {
   std::condition_variable queued_;
   std::atomic<bool> ended_ = false;
   std::atomic<bool> has_picture_ = false;
+  // The stream is refused unless a frame has been decoded by then. kNever once one has.
+  Time frame_due_;
   std::vector<Playout*> playouts_;
   std::optional<Video> video_;
   // A backlog waits here, since seconds of decoded frames would take gigabytes.

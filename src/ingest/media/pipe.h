@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/error.h"
+#include "base/time.h"
 
 namespace duelcast::ingest {
 
@@ -16,6 +17,10 @@ class Pipe {
   virtual size_t read(std::span<char> room) = 0;
   // On the reading thread: whether the transport has lost bytes among those read since the last call.
   virtual bool take_loss() { return false; }
+  // For how long the transport keeps all bytes before it gives them out.
+  virtual Duration delay() const { return 0us; }
+  // From any thread: when the sender last proved that she is there and that nothing of hers is held up.
+  virtual Time answered() const { return kLongAgo; }
   // Why it has ended, unless the sender has simply left.
   virtual std::optional<Error> fault() { return std::nullopt; }
   // From any thread. It asks the sender to dial again while she goes on sending here, if the protocol can.

@@ -93,8 +93,9 @@ Playout::Timing Playout::timing() const {
 }
 
 bool Playout::has_run_dry(Time now) const {
-  return now > std::max(sound_lateness_.noted(), picture_lateness_.noted()) + kLongestRest &&
-         frames_.empty() && tape_.empty() && stream_->waiting_.empty();
+  const Time alive =
+      std::max({sound_lateness_.noted(), picture_lateness_.noted(), stream_->demuxer_->answered()});
+  return now > alive + kLongestRest && frames_.empty() && tape_.empty() && stream_->waiting_.empty();
 }
 
 // The first take comes as soon as there is a picture, and is filled up with it.

@@ -18,6 +18,10 @@ constexpr int64_t kMostDrift = samples_in(70ms);
 // In each `kJudged`: a twelfth of a semitone.
 constexpr int64_t kMostBend = kJudged / 200;
 constexpr int kMostChannels = 32;
+// The resampler's filter grows with the rate.
+constexpr int kHighestRate = 768'000;
+// A few bytes can stand for a frame, so a packet's size does not bound its sound.
+constexpr Duration kLongestPacket = 30s;
 
 // The usual ones for a mix down to stereo, halved. So a voice is as loud in any layout, where FFmpeg's own
 // would lower it by 8 dB in 5.1.
@@ -35,9 +39,15 @@ SoundDecoder::SoundDecoder(const AVStream& track)
 std::vector<SoundPiece> SoundDecoder::decode(const AVPacket& packet) {
   std::vector<SoundPiece> pieces;
   if (packet.size == 0) return pieces;
+  Duration total{};
   avcodec_send_packet(decoder_.get(), &packet);
   for (const auto frame = av::own(av_frame_alloc());
        avcodec_receive_frame(decoder_.get(), frame.get()) == 0;) {
+    if (frame->sample_rate < 1 || frame->sample_rate > kHighestRate) continue;
+    const Duration length = Duration(1s) * frame->nb_samples / frame->sample_rate;
+    total += length;
+    if (total > kLongestPacket)
+      throw Refusal(Code::too_large, "one packet of the stream has over 30 s of sound");
     prepare_resampler(*frame);
     if (!resampler_) continue;
     if (const auto time = time_of(frame->best_effort_timestamp, decoder_->pkt_timebase))
@@ -49,7 +59,7 @@ std::vector<SoundPiece> SoundDecoder::decode(const AVPacket& packet) {
                                 const_cast<const uint8_t**>(frame->extended_data), frame->nb_samples)));
     const int64_t place = place_.value_or(0);
     place_ = place + std::ssize(samples);
-    pieces.push_back({place, std::move(samples), Duration(1s) * frame->nb_samples / frame->sample_rate});
+    pieces.push_back({place, std::move(samples), length});
   }
   return pieces;
 }

@@ -23,7 +23,8 @@ class SoundDecoder {
   // Throws Refusal.
   explicit SoundDecoder(const AVStream& track);
 
-  // A damaged packet gives nothing.
+  // A damaged packet gives nothing. Throws Refusal if a packet has far more sound than an encoder puts into
+  // one.
   std::vector<SoundPiece> decode(const AVPacket& packet);
   // Packets were lost, so the next gap is real.
   void note_loss() { after_loss_ = true; }

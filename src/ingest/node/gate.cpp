@@ -17,11 +17,21 @@ void Gate::set(State state) {
   state_ = std::move(state);
 }
 
+// This machine's clock comes first, since slow edges must not put a token's `nbf` in the future.
+Claims Gate::check(std::string_view token, WallMs now) const {
+  try {
+    return check_token(state_.keys, token, now);
+  } catch (const Refusal&) {
+    if (!state_.edges_time) throw;
+    return check_token(state_.keys, token, *state_.edges_time);
+  }
+}
+
 Grant Gate::admit(std::string_view token, WallMs now) const {
   const std::scoped_lock lock(mutex_);
   if (std::ranges::count(token, '.') != 2)
     throw Refusal(Code::unauthorized, "the stream key must be a host's token");
-  const Claims claims = check_token(state_.keys, token, now);
+  const Claims claims = check(token, now);
   if (claims.role != TokenRole::host) throw Refusal(Code::forbidden, "the stream key is a viewer's token");
   if (state_.draining) throw Refusal(Code::draining, "this ingest node is draining: use another");
   if (state_.hosts.size() >= state_.room && !state_.hosts.contains(host_key(claims.grant))) {
@@ -37,7 +47,7 @@ std::string Gate::missing_signature(std::string_view stream_id, WallMs now) cons
   for (const TokenKey& key : state_.keys.tokens) {
     std::string signature = absl::WebSafeBase64Escape(hmac_sha256(key.secret, stream_id));
     try {
-      check_token(state_.keys, fmt::format("{}.{}", stream_id, signature), now);
+      check(fmt::format("{}.{}", stream_id, signature), now);
       return signature;
     } catch (const Refusal&) {
       continue;

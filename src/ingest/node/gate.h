@@ -20,6 +20,8 @@ class Gate {
     bool draining = false;
     // Those who have a sender here. Another of theirs replaces it, and so needs no room.
     std::set<seats::Key> hosts;
+    // See EdgeClocks::correction.
+    std::optional<WallMs> edges_time;
   };
 
   void set(State state);
@@ -31,6 +33,9 @@ class Gate {
   std::string missing_signature(std::string_view stream_id, WallMs now) const;
 
  private:
+  // With the lock held. Throws Refusal.
+  Claims check(std::string_view token, WallMs now) const;
+
   mutable std::mutex mutex_;
   State state_;
 };

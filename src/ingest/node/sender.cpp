@@ -2,76 +2,119 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "common/media/feed_size.h"
 #include "ingest/media/chunker.h"
 #include "ingest/media/playout.h"
 
 namespace duelcast::ingest {
-namespace {
 
-// A battle, and the next one while the first shows its result. Each costs an encoder.
-constexpr size_t kMostAirings = 3;
-
-}  // namespace
-
-// The sender's feed to one battle, with the thread that makes its chunks.
-class Sender::Airing final : stage::FeedLine::Listener, public std::enable_shared_from_this<Airing> {
+// The thread that makes a sender's chunks for all her battles that have the same media.
+class Sender::Maker : public std::enable_shared_from_this<Maker> {
  public:
-  explicit Airing(Sender& sender) : line(sender.surroundings_.lines, sender.grant_, *this), sender_(sender) {}
-  ~Airing() override { stop(); }
+  // What one battle's stage asks of the chunks.
+  struct Wishes {
+    size_t rung = kRungs - 1;
+    Duration spare{};
+  };
 
-  stage::FeedLine line;
+  explicit Maker(Surroundings& surroundings) : surroundings_(surroundings) {}
+  Maker(const Maker&) = delete;
+  Maker& operator=(const Maker&) = delete;
+  ~Maker() {
+    work_->thread.request_stop();
+    surroundings_.discard(std::move(work_));
+  }
+
+  void start(const std::shared_ptr<LiveStream>& stream, const Media& media) {
+    work_->thread = std::jthread([media, stream, &rung = work_->rung, &spare = work_->spare,
+                                  weak = weak_from_this(), post = surroundings_.post,
+                                  troubles = surroundings_.troubles](const std::stop_token& stop) {
+      try {
+        Playout playout(stream);
+        Chunker chunker(playout, media, troubles);
+        while (const auto chunk = chunker.next(feed_size_for(media, rung), stop)) {
+          chunker.advise(spare.exchange(0us));
+          post([weak, chunk] {
+            if (const auto self = weak.lock()) self->deliver(*chunk);
+          });
+        }
+      } catch (const Refusal& refusal) {
+        stream->end(refusal.error());
+      } catch (const std::bad_alloc&) {
+        stream->end({Code::overloaded, "there is no memory for the stream"});
+      }
+    });
+  }
+
+  // The chunks must be large and early enough for every battle.
+  void follow_wishes() {
+    work_->rung = std::ranges::max(std::views::values(lines), {}, &Wishes::rung).rung;
+    work_->spare = std::ranges::min(std::views::values(lines), {}, &Wishes::spare).spare;
+  }
+
+  // All are open.
+  std::map<stage::FeedLine*, Wishes> lines;
 
  private:
-  struct Maker {
+  struct Work {
     std::atomic<size_t> rung = kRungs - 1;
     std::atomic<Duration> spare{};
     std::jthread thread;
   };
 
+  void deliver(const Bytes& chunk) {
+    for (stage::FeedLine* line : std::views::keys(lines)) line->send(0, chunk);
+  }
+
+  Surroundings& surroundings_;
+  std::shared_ptr<Work> work_ = std::make_shared<Work>();
+};
+
+// The sender's feed to one battle.
+class Sender::Airing final : stage::FeedLine::Listener {
+ public:
+  explicit Airing(Sender& sender)
+      : line(sender.surroundings_.lines, sender.grant_, *this),
+        offered(sender.surroundings_.node.now()),
+        sender_(sender) {}
+  ~Airing() override { stop(); }
+
+  stage::FeedLine line;
+  const Time offered;
+
+ private:
   void on_opened() override {
-    const Media media = line.media();
-    if (media.codec != CodecKind::h264)
+    if (line.media().codec != CodecKind::h264)
       return line.end({Code::unsupported, "a stream needs a battle whose codec is h264"});
-    sender_.since_ = std::max(sender_.since_, line.since());
     spdlog::info("host {} is on air in {}", sender_.grant_.host, to_string(line.battle()));
-    maker_ = std::make_shared<Maker>();
-    maker_->thread =
-        std::jthread([media, &rung = maker_->rung, &spare = maker_->spare, stream = sender_.stream_,
-                      weak = weak_from_this(), post = sender_.surroundings_.post,
-                      troubles = sender_.surroundings_.troubles](const std::stop_token& stop) {
-          try {
-            Playout playout(stream);
-            Chunker chunker(playout, media, troubles);
-            while (const auto chunk = chunker.next(feed_size_for(media, rung), stop)) {
-              chunker.advise(spare.exchange(0us));
-              post([weak, chunk] {
-                if (const auto self = weak.lock(); self && self->line.open()) self->line.send(0, *chunk);
-              });
-            }
-          } catch (const Refusal& refusal) {
-            stream->end(refusal.error());
-          } catch (const std::bad_alloc&) {
-            stream->end({Code::overloaded, "there is no memory for the stream"});
-          }
-        });
+    maker_ = sender_.maker_for(line.media());
+    maker_->lines[&line] = {};
+    maker_->follow_wishes();
   }
 
   void on_chunk_answered(uint32_t /*number*/, const Error& /*answer*/, Duration spare) override {
-    maker_->spare = spare;
+    maker_->lines.at(&line).spare = spare;
+    maker_->follow_wishes();
   }
-  void on_rung(size_t rung) override { maker_->rung = rung; }
+
+  void on_rung(size_t rung) override {
+    maker_->lines.at(&line).rung = rung;
+    maker_->follow_wishes();
+  }
 
   void on_ended(const Error& why) override {
     stop();
-    sender_.on_feed_ended(why);
+    sender_.on_feed_ended(line, why);
   }
 
   void stop() {
-    if (!maker_) return;
-    maker_->thread.request_stop();
-    sender_.surroundings_.discard(std::move(maker_));
+    if (maker_) maker_->lines.erase(&line);
+    maker_.reset();
   }
+
+  friend class Sender;
 
   Sender& sender_;
   std::shared_ptr<Maker> maker_;
@@ -106,18 +149,28 @@ void Sender::start(std::shared_ptr<Pipe> pipe, const char* format) {
 }
 
 void Sender::offer(const BattleId& battle) {
+  for (const auto& airing : airings_) since_ = std::max(since_, airing->line.since());
   std::erase_if(airings_, [](const auto& airing) { return airing->line.over(); });
   const bool fed =
       std::ranges::any_of(airings_, [&](const auto& airing) { return airing->line.battle() == battle; });
-  if (fed || !has_picture_ || ending_ || airings_.size() == kMostAirings) return;
+  if (fed || !has_picture_ || ending_) return;
   const auto airing = airings_.emplace_back(std::make_shared<Airing>(*this));
   airing->line.start(battle, since_, (surroundings_.node.now() - connected_) / 1ms);
 }
 
+std::shared_ptr<Sender::Maker> Sender::maker_for(const Media& media) {
+  for (const auto& airing : airings_) {
+    if (airing->maker_ && airing->line.media() == media) return airing->maker_;
+  }
+  auto maker = std::make_shared<Maker>(surroundings_);
+  maker->start(stream_, media);
+  return maker;
+}
+
 // Otherwise she may be seated again, there or elsewhere.
-void Sender::on_feed_ended(const Error& why) {
+void Sender::on_feed_ended(const stage::FeedLine& line, const Error& why) {
   const bool has_no_other_battle =
-      grant_.battle && (why.code == Code::ended || why.code == Code::unsupported);
+      grant_.battle && (line.barred() || why.code == Code::ended || why.code == Code::unsupported);
   if (why.code == Code::displaced || has_no_other_battle) end(why);
 }
 
@@ -135,6 +188,20 @@ void Sender::end(const Error& why) {
 
 bool Sender::on_air() const {
   return std::ranges::any_of(airings_, [](const auto& airing) { return airing->line.open(); });
+}
+
+bool Sender::has_battle_to_finish(Time then) const {
+  return std::ranges::any_of(airings_, [then](const auto& airing) {
+    return airing->line.open() && (airing->offered <= then || airing->line.opened_while_voting());
+  });
+}
+
+std::vector<BattleId> Sender::battles() const {
+  std::vector<BattleId> battles;
+  for (const auto& airing : airings_) {
+    if (!airing->line.over()) battles.push_back(airing->line.battle());
+  }
+  return battles;
 }
 
 bool Sender::feeds(const BattleId& battle) const {

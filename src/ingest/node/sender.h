@@ -39,11 +39,18 @@ class Sender : public std::enable_shared_from_this<Sender> {
   const std::optional<Error>& ending() const { return ending_; }
   bool on_air() const;
   bool feeds(const BattleId& battle) const;
+  // Those that she feeds or is about to.
+  std::vector<BattleId> battles() const;
+  // Whether she feeds a battle that she had joined by then, or that was voting when she joined it.
+  bool has_battle_to_finish(Time then) const;
 
  private:
   class Airing;
+  class Maker;
 
-  void on_feed_ended(const Error& why);
+  // The one that her battles with this media share.
+  std::shared_ptr<Maker> maker_for(const Media& media);
+  void on_feed_ended(const stage::FeedLine& line, const Error& why);
 
   Surroundings& surroundings_;
   Grant grant_;

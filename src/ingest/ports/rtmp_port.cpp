@@ -23,6 +23,8 @@ using ErrorCode = boost::system::error_code;
 constexpr Duration kKeyDeadline = 10s;
 constexpr size_t kMostStrangers = 1024;
 constexpr Duration kSenderSilence = 30s;
+// A sender that has been silent for so long is asked whether she is there.
+constexpr Duration kPingAfter = 500ms;
 // Closing with unread input would reset the connection before the sender has read why.
 constexpr Duration kLinger = 2s;
 constexpr size_t kMostUnreadBytes = 32 << 20;
@@ -66,6 +68,8 @@ class FlvPipe final : public Pipe {
     const std::scoped_lock lock(mutex_);
     return fault_;
   }
+  Time answered() const override { return answered_; }
+  void note_answer() { answered_ = steady_now(); }
   void ask_to_move() override { on_move_(); }
   void close(const Error& why) override {
     finish();
@@ -81,16 +85,21 @@ class FlvPipe final : public Pipe {
   // Of the first part.
   size_t taken_ = 0;
   size_t bytes_ = 0;
+  std::atomic<Time> answered_ = kLongAgo;
   bool finished_ = false;
   std::optional<Error> fault_;
 };
 
 class Connection final : RtmpSession::Listener, public std::enable_shared_from_this<Connection> {
  public:
-  Connection(tcp::socket socket, TlsContext tls, RtmpPort::Take take)
+  using Idle = std::function<void(const std::shared_ptr<Connection>&)>;
+
+  // `idle` hears when its stream has ended and the connection stays.
+  Connection(tcp::socket socket, TlsContext tls, RtmpPort::Take take, Idle idle)
       : socket_(std::move(socket)),
         tls_(std::move(tls)),
         take_(std::move(take)),
+        idle_(std::move(idle)),
         timer_(socket_.get_executor()) {
     if (tls_) secure_.emplace(socket_, *tls_);
   }
@@ -112,11 +121,13 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
   }
 
  private:
-  // That member function, for any thread to call.
+  // That member function, for any thread to call about the stream that is published now.
   auto posted(auto member) {
-    return [member, executor = socket_.get_executor(), weak = weak_from_this()](const auto&... arguments) {
+    return [member, executor = socket_.get_executor(), weak = weak_from_this(),
+            stream = streams_ended_](const auto&... arguments) {
       asio::post(executor, [=] {
-        if (const auto self = weak.lock()) std::invoke(member, self, arguments...);
+        if (const auto self = weak.lock(); self && self->streams_ended_ == stream)
+          std::invoke(member, self, arguments...);
       });
     };
   }
@@ -126,18 +137,36 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
         std::make_shared<FlvPipe>(posted(&Connection::ask_to_move), posted(&Connection::refuse));
     take_(key, pipe);
     pipe_ = pipe;
+    expire_in(kPingAfter);
   }
 
   void on_flv(std::string_view bytes) override { pipe_->write(bytes); }
 
+  void on_unpublish() override {
+    ++streams_ended_;
+    std::exchange(pipe_, nullptr)->finish();
+    expire_in(kSenderSilence);
+    idle_(shared_from_this());
+  }
+
+  void on_pong() override { pipe_->note_answer(); }
+
   void expire_in(Duration time) {
     timer_.expires_after(time);
-    timer_.async_wait([weak = weak_from_this()](ErrorCode cancelled) {
-      const auto self = weak.lock();
-      if (cancelled || !self) return;
-      const Duration left = self->heard_ + kSenderSilence - steady_now();
-      self->pipe_ && !self->refused_ && left > 0us ? self->expire_in(left) : self->drop();
+    timer_.async_wait([weak = weak_from_this(), due = timer_.expiry()](ErrorCode /*cancelled*/) {
+      // A wait that has just run out can no longer be cancelled.
+      if (const auto self = weak.lock(); self && self->timer_.expiry() == due) self->on_timer();
     });
+  }
+
+  void on_timer() {
+    if (!pipe_ || refused_ || !socket_.is_open()) return drop();
+    const Duration silence = steady_now() - heard_;
+    if (silence >= kSenderSilence) return fail({Code::timeout, "the sender has been silent for 30 s"});
+    expire_in(kPingAfter);
+    if (silence < kPingAfter) return;
+    session_.ping();
+    write();
   }
 
   void read() {
@@ -157,9 +186,13 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
       session_.receive(bytes);
       write();
     } catch (const Refusal& refusal) {
-      refuse(refusal.error());
-      if (pipe_) pipe_->finish(refusal.error());
+      fail(refusal.error());
     }
+  }
+
+  void fail(const Error& why) {
+    refuse(why);
+    if (pipe_) pipe_->finish(why);
   }
 
   void ask_to_move() {
@@ -196,6 +229,7 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
   TlsContext tls_;
   std::optional<asio::ssl::stream<tcp::socket&>> secure_;
   RtmpPort::Take take_;
+  Idle idle_;
   asio::steady_timer timer_;
   RtmpSession session_{*this};
   std::shared_ptr<FlvPipe> pipe_;
@@ -203,8 +237,19 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
   std::string sending_;
   std::string unsent_;
   Time heard_;
+  uint64_t streams_ended_ = 0;
   bool refused_ = false;
 };
+
+// With TLS 1.2, a ticket's key or a cached session would open recorded streams. Senders dial too seldom to
+// gain from either.
+TlsContext without_resumption(TlsContext tls) {
+  if (!tls) return tls;
+  SSL_CTX_set_options(tls->native_handle(), SSL_OP_NO_TICKET);
+  SSL_CTX_set_session_cache_mode(tls->native_handle(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(tls->native_handle(), 0);
+  return tls;
+}
 
 }  // namespace
 
@@ -235,11 +280,22 @@ class RtmpPort::Door : public std::enable_shared_from_this<Door> {
   void welcome(tcp::socket socket) {
     ErrorCode ignored;
     socket.set_option(tcp::no_delay(true), ignored);
-    std::erase_if(strangers_, [](const auto& weak) { return weak.expired() || !weak.lock()->is_stranger(); });
-    if (strangers_.size() == kMostStrangers) drop_oldest_stranger();
-    const auto connection = std::make_shared<Connection>(std::move(socket), tls, take_);
-    strangers_.push_back(connection);
+    const auto on_idle = [weak = weak_from_this()](const std::shared_ptr<Connection>& connection) {
+      const auto self = weak.lock();
+      self && self->acceptor.is_open() ? self->add_stranger(connection) : connection->drop();
+    };
+    const auto connection = std::make_shared<Connection>(std::move(socket), tls, take_, on_idle);
+    add_stranger(connection);
     connection->start();
+  }
+
+  void add_stranger(const std::shared_ptr<Connection>& connection) {
+    std::erase_if(strangers_, [&](const auto& weak) {
+      const auto other = weak.lock();
+      return !other || other == connection || !other->is_stranger();
+    });
+    if (strangers_.size() == kMostStrangers) drop_oldest_stranger();
+    strangers_.push_back(connection);
   }
 
   void drop_oldest_stranger() {
@@ -254,7 +310,7 @@ class RtmpPort::Door : public std::enable_shared_from_this<Door> {
 
 RtmpPort::RtmpPort(asio::io_context& io, const tcp::endpoint& endpoint, TlsContext tls, Take take) {
   try {
-    door_ = std::make_shared<Door>(io, endpoint, std::move(tls), std::move(take));
+    door_ = std::make_shared<Door>(io, endpoint, without_resumption(std::move(tls)), std::move(take));
   } catch (const boost::system::system_error& error) {
     throw std::runtime_error(fmt::format("cannot listen for RTMP on {}, port {}: {}",
                                          endpoint.address().to_string(), endpoint.port(),
@@ -267,6 +323,6 @@ RtmpPort::~RtmpPort() { door_->close(); }
 
 uint16_t RtmpPort::port() const { return door_->acceptor.local_endpoint().port(); }
 
-void RtmpPort::set_tls(TlsContext tls) { door_->tls = std::move(tls); }
+void RtmpPort::set_tls(TlsContext tls) { door_->tls = without_resumption(std::move(tls)); }
 
 }  // namespace duelcast::ingest

@@ -87,16 +87,18 @@ std::string status(std::string_view level, std::string_view code, std::string_vi
   throw Refusal(Code::unsupported, "the stream has the codec " + name + ": send H.264 and AAC");
 }
 
-// Whether it belongs to the first track of its kind. Throws Refusal for a codec that is not taken.
+// Whether it is media of the first track of its kind. Throws Refusal for a codec that is not taken.
 bool is_of_first_track(uint8_t type, std::string_view message) {
   constexpr int kEnhancedSound = 9;
+  // Sound's MultichannelConfig names the speakers, and video's Metadata the colours.
+  constexpr int kDescription = 4;
   constexpr int kMoreSoundTracks = 5;
   constexpr int kMoreVideoTracks = 6;
   const auto head = static_cast<uint8_t>(message[0]);
   const int low = head & 15;
   const int high = head >> 4;
   if (type == kVideo ? high >= 8 : high == kEnhancedSound) {
-    if (low == (type == kVideo ? kMoreVideoTracks : kMoreSoundTracks)) return false;
+    if (low == kDescription || low == (type == kVideo ? kMoreVideoTracks : kMoreSoundTracks)) return false;
     refuse_codec(std::string(message.substr(1, 4)));
   }
   // FFmpeg names the older codecs.
@@ -196,8 +198,7 @@ void RtmpSession::take_message(const ChunkStream& stream, std::string_view messa
         held_bytes_ -= std::exchange(found->second.message, {}).size();
       return;
     case kUserControl:
-      if (take_number(message, 2) == kPing) send(kUserControl, big_endian(kPong, 2).append(take(message, 4)));
-      return;
+      return take_event(message);
     case kWindowSize:
       window_ = take_number(message, 4);
       return;
@@ -213,6 +214,12 @@ void RtmpSession::take_message(const ChunkStream& stream, std::string_view messa
     default:
       return;
   }
+}
+
+void RtmpSession::take_event(std::string_view message) {
+  const uint64_t event = take_number(message, 2);
+  if (event == kPing) send(kUserControl, big_endian(kPong, 2).append(take(message, 4)));
+  if (event == kPong && state_ == State::publishing) listener_.on_pong();
 }
 
 void RtmpSession::take_command(std::string_view message) {
@@ -233,13 +240,17 @@ void RtmpSession::take_command(std::string_view message) {
   } else if (name == "releaseStream" || name == "FCPublish") {
     if (transaction != 0) send(kCommand, result + char{kNull});
   } else if (name == "publish") {
-    require(state_ == State::commands, "a connection carries one stream");
+    require(state_ != State::publishing, "a connection carries one stream at a time");
     take(message, 1);
     listener_.on_publish(take_text(message));
     state_ = State::publishing;
     send(kUserControl, big_endian(kStreamBegin, 2) + big_endian(kMediaStream, 4));
     send_status("status", "NetStream.Publish.Start", "Publishing");
     listener_.on_flv("FLV\1\5\0\0\0\x09\0\0\0\0"s);
+  } else if (name == "FCUnpublish" || name == "closeStream" || name == "deleteStream") {
+    if (state_ != State::publishing) return;
+    state_ = State::unpublished;
+    listener_.on_unpublish();
   } else if (name == "play") {
     throw Refusal(Code::unsupported, "this port only takes streams: watch at an edge");
   }
@@ -247,6 +258,8 @@ void RtmpSession::take_command(std::string_view message) {
 
 void RtmpSession::take_media(uint8_t type, uint32_t time, std::string_view message) {
   constexpr size_t kTagHeaderBytes = 11;
+  // A stream's last frames can follow the command that ends it.
+  if (state_ == State::unpublished) return;
   require(state_ == State::publishing, "media came before the stream key");
   if (!is_of_first_track(type, message)) return;
   std::string tag = static_cast<char>(type) + big_endian(message.size(), 3) + big_endian(time, 3) +
@@ -264,6 +277,8 @@ void RtmpSession::ask_to_move() {
   send(kCommand, amf("onStatus") + amf(0) + char{kNull} +
                      status("status", "NetConnection.Connect.ReconnectRequest", "This node is stopping"));
 }
+
+void RtmpSession::ping() { send(kUserControl, big_endian(kPing, 2) + big_endian(0, 4)); }
 
 void RtmpSession::send_status(std::string_view level, std::string_view code, std::string_view description) {
   send(kCommand, amf("onStatus") + amf(0) + char{kNull} + status(level, code, description), kMediaStream);

@@ -14,9 +14,12 @@ class RtmpSession {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // Once at most. Both may throw Refusal.
+    // These two may throw Refusal.
     virtual void on_publish(std::string_view key) = 0;
     virtual void on_flv(std::string_view bytes) = 0;
+    // The stream has ended, and another may be published.
+    virtual void on_unpublish() = 0;
+    virtual void on_pong() = 0;
   };
 
   explicit RtmpSession(Listener& listener) : listener_(listener) {}
@@ -27,10 +30,11 @@ class RtmpSession {
   void refuse(const Error& why);
   // Enhanced RTMP's reconnect request. To a sender that lacks it, it is a status of no meaning.
   void ask_to_move();
+  void ping();
   std::string take_output() { return std::exchange(output_, {}); }
 
  private:
-  enum class State : uint8_t { greeting, confirming, commands, publishing };
+  enum class State : uint8_t { greeting, confirming, commands, publishing, unpublished };
   // Messages come in chunks, and those of several chunk streams take turns.
   struct ChunkStream {
     uint32_t time = 0;
@@ -47,6 +51,7 @@ class RtmpSession {
   bool read_payload(std::string_view& input);
 
   void take_message(const ChunkStream& stream, std::string_view message);
+  void take_event(std::string_view message);
   void take_command(std::string_view message);
   void take_media(uint8_t type, uint32_t time, std::string_view message);
   void send(uint8_t type, std::string_view message, uint32_t message_stream = 0);

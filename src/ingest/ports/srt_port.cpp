@@ -8,6 +8,8 @@
 #include <mutex>
 #include <utility>
 
+#include "ingest/media/source.h"
+
 namespace duelcast::ingest {
 namespace {
 
@@ -15,10 +17,15 @@ constexpr int kBacklog = 256;
 // All of a port's senders share it. The kernel gives at most net.core.rmem_max.
 constexpr int kUdpBufferBytes = 32 << 20;
 constexpr size_t kLongestStreamId = 512;
+// libsrt accepts or rejects a caller right after its check, without another round trip.
+constexpr Duration kTimeToProve = 500ms;
 
 class SrtPipe final : public Pipe {
  public:
-  explicit SrtPipe(SRTSOCKET socket) : socket_(socket) {}
+  explicit SrtPipe(SRTSOCKET socket) : socket_(socket) {
+    int size = sizeof latency_ms_;
+    srt_getsockflag(socket_, SRTO_RCVLATENCY, &latency_ms_, &size);
+  }
   ~SrtPipe() override { SrtPipe::close({}); }
 
   size_t read(std::span<char> room) override {
@@ -31,12 +38,14 @@ class SrtPipe final : public Pipe {
     return count;
   }
   bool take_loss() override { return std::exchange(lost_, false); }
+  Duration delay() const override { return latency_ms_ * 1ms; }
   void close(const Error& /*why*/) override {
     if (!closed_.exchange(true)) srt_close(socket_);
   }
 
  private:
   SRTSOCKET socket_;
+  int32_t latency_ms_ = 0;
   std::optional<int32_t> expected_;
   bool lost_ = false;
   std::atomic<bool> closed_ = false;
@@ -59,15 +68,15 @@ SRTSOCKET new_socket() {
 
 }  // namespace
 
-SrtPort::SrtPort(const boost::asio::ip::udp::endpoint& endpoint, Check check, Take take)
-    : check_(std::move(check)), take_(std::move(take)), socket_(new_socket()) {
+SrtPort::SrtPort(const boost::asio::ip::udp::endpoint& endpoint, Check check, Take take, Refused refused)
+    : check_(std::move(check)), take_(std::move(take)), refused_(std::move(refused)), socket_(new_socket()) {
   const int no = 0;
   srt_setsockflag(socket_, SRTO_UDP_RCVBUF, &kUdpBufferBytes, sizeof kUdpBufferBytes);
   // Or a second process could bind the same port, and take some of the packets.
   srt_setsockflag(socket_, SRTO_REUSEADDR, &no, sizeof no);
   if (endpoint.address().is_v6()) srt_setsockflag(socket_, SRTO_IPV6ONLY, &no, sizeof no);
   const auto on_call = [](void* self, SRTSOCKET caller, int /*version*/, const sockaddr* /*peer*/,
-                          const char* id) { return static_cast<const SrtPort*>(self)->check(caller, id); };
+                          const char* id) { return static_cast<SrtPort*>(self)->check(caller, id); };
   if (srt_listen_callback(socket_, on_call, this) != 0 ||
       srt_bind(socket_, endpoint.data(), static_cast<int>(endpoint.size())) != 0 ||
       srt_listen(socket_, kBacklog) != 0) {
@@ -77,6 +86,9 @@ SrtPort::SrtPort(const boost::asio::ip::udp::endpoint& endpoint, Check check, Ta
                                                endpoint.address().to_string(), endpoint.port(), cause));
   }
   acceptor_ = std::jthread([this] { accept(); });
+  reporter_ = std::jthread([this](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); sleep_until(steady_now() + kTimeToProve, stop)) report_unproven();
+  });
 }
 
 SrtPort::~SrtPort() { srt_close(socket_); }
@@ -88,20 +100,38 @@ uint16_t SrtPort::port() const {
   return endpoint.port();
 }
 
-int SrtPort::check(int caller, const char* stream_id) const {
+int SrtPort::check(int caller, const char* stream_id) {
   try {
     const std::string passphrase = check_(stream_id != nullptr ? stream_id : "");
-    return srt_setsockflag(caller, SRTO_PASSPHRASE, passphrase.data(), static_cast<int>(passphrase.size()));
+    const int result =
+        srt_setsockflag(caller, SRTO_PASSPHRASE, passphrase.data(), static_cast<int>(passphrase.size()));
+    const std::scoped_lock lock(mutex_);
+    proving_[caller] = steady_now();
+    return result;
   } catch (const Refusal& refusal) {
+    refused_(refusal.what());
     srt_setrejectreason(caller, reason_for(refusal.code()));
     return -1;
   }
 }
 
-void SrtPort::accept() const {
+// libsrt rejects a wrong passphrase by itself, and tells nobody.
+void SrtPort::report_unproven() {
+  std::unique_lock lock(mutex_);
+  const size_t count =
+      std::erase_if(proving_, [](const auto& each) { return each.second < steady_now() - kTimeToProve; });
+  lock.unlock();
+  for (size_t told = 0; told < count; ++told) refused_("the SRT passphrase is wrong, missing or not wanted");
+}
+
+void SrtPort::accept() {
   while (srt_getsockstate(socket_) == SRTS_LISTENING) {
     const SRTSOCKET caller = srt_accept(socket_, nullptr, nullptr);
     if (caller == SRT_INVALID_SOCK) continue;
+    {
+      const std::scoped_lock lock(mutex_);
+      proving_.erase(caller);
+    }
     std::string id(kLongestStreamId + 1, 0);
     auto size = static_cast<int>(id.size());
     id.resize(srt_getsockflag(caller, SRTO_STREAMID, id.data(), &size) == 0 ? size : 0);

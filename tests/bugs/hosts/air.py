@@ -1,0 +1,49 @@
+"""A small fleet with ingest nodes, real senders, and what a battle shows of them."""
+import subprocess
+import tempfile
+import threading
+import time
+
+HOSTS = [{"id": "ana", "room": "room-1"}, {"id": "bo", "room": "room-2"}]
+X264 = "-c:v libx264 -preset ultrafast -tune zerolatency -g 30 -pix_fmt yuv420p"
+PLAIN = f"-re -f lavfi -i testsrc2=size=320x180:rate=30 -re -f lavfi -i sine=440:r=48000 {X264} -c:a aac"
+
+
+def start(fleet, ingests=1, edges=1, machines=1, cell=1, **settings):
+    """Gives the ingest nodes."""
+    logs = ["--cell-size", cell, "--shards", 1, "--lanes", 1]
+    fleet.plan_on(machines, *logs, "--edges", edges, "--relays", 1, "--mixers", 1, "--ingests", ingests, **settings)
+    fleet.up()
+    return [node for node in fleet.nodes.values() if node.role == "ingest"]
+
+
+def battle(fleet, **settings):
+    return fleet.battle(**{"hosts": HOSTS, "media": {"codec": "h264"}, **settings})
+
+
+def rtmp(node, key):
+    return f"rtmp://{node.entry['address']}:{node.entry['rtmp_port']}/live/{key}"
+
+
+def ffmpeg(words, **options):
+    with open(f"{tempfile.gettempdir()}/ffmpeg.log", "a") as log:
+        return subprocess.Popen(["ffmpeg", "-nostdin", "-v", "error", *words.split()], **{"stderr": log, **options})
+
+
+def feeding(fleet, battle, host="ana"):
+    return host in fleet.insist("GET", f"battles/{battle}")["feeding"]
+
+
+def redialling(nodes, key, source=PLAIN):
+    """An encoder that dials again as OBS does, behind a balancer that gives it the first node that is ready."""
+    dials = []
+
+    def run():
+        while True:
+            if node := next((node for node in nodes if node.ready()), None):
+                dials.append(node.name)
+                ffmpeg(f"{source} -f flv {rtmp(node, key)}").wait()
+            time.sleep(0.5)
+
+    threading.Thread(target=run, daemon=True).start()
+    return dials
