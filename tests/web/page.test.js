@@ -530,6 +530,26 @@ test("no vote button lies over the picture or moves, as a battle grows from two 
   }
 });
 
+test("no vote button moves when the hosts of another row leave", async () => {
+  for (const [atFirst, leavers, stays] of [
+    [3, [2], 0],
+    [2, [2], 0],
+    [2, [0, 1], 2],
+  ]) {
+    const id = await cluster.create(SIX.slice(0, atFirst), LIGHT);
+    await open(id);
+    if (atFirst === 2) await cluster.call("PUT", `battles/${id}/hosts/host2`, {});
+    await page.waitForSelector('#votes [data-seat="2"]');
+    const place = await placeOf(stays);
+    for (const seat of leavers) {
+      await cluster.call("DELETE", `battles/${id}/hosts/host${seat}`);
+      await page.waitForSelector(`#votes [data-seat="${seat}"]`, { state: "detached" });
+    }
+    assert.deepEqual(await placeOf(stays), place);
+    await takeDown(id);
+  }
+});
+
 test("a swipe along a vote button is no vote, even if it comes back, but a tap may slip a little", async () => {
   const id = await cluster.create(["Ana", "Bo"], LIGHT);
   await open(id);
