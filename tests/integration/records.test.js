@@ -132,20 +132,24 @@ test("a recording has every frame through an edge's death, and follows to the ne
   }
 });
 
-/** Records through a proxy, which first awaits `meddle` for each segment's index. That may give a refusal's name. */
-async function recordThrough(t, battle, meddle) {
+/**
+ * Records through a proxy, which first awaits `meddle` for each segment's index. That may give a refusal's name.
+ * `hear` gets each address that the edge has answered.
+ */
+async function recordThrough(t, battle, meddle, layout = "grid.portrait0", hear = () => {}) {
   const proxy = createServer(async ({ url, headers: { authorization } }, response) => {
     const index = url.match(/segments\/.*\/(\d+)$/)?.[1];
     const error = index && (await meddle(Number(index)));
     if (error) return response.writeHead(410).end(JSON.stringify({ error, message: "" }));
     if (url.endsWith("/edges")) return response.end('{"edges": []}');
     const answer = await fetch(cluster.edges[1] + url, { headers: { authorization } }).catch(() => {});
+    await hear(url);
     response.writeHead(answer?.status ?? 502).end(answer && Buffer.from(await answer.arrayBuffer()));
   });
   await once(proxy.listen(0, "127.0.0.1"), "listening");
   t.after(() => proxy.close());
   const file = join(cluster.folder, `${battle}.mp4`);
-  const options = ["--layout", "grid.portrait0", "--edge", `http://127.0.0.1:${proxy.address().port}`];
+  const options = ["--layout", layout, "--edge", `http://127.0.0.1:${proxy.address().port}`];
   return textOf(cluster.spawn(binary, ["record", "--fleet", cluster.fleetPath, battle, file, ...options]).stdout);
 }
 
@@ -172,4 +176,27 @@ test("a recorder names all that it lacks, also the end of a battle", async (t) =
   });
   const { newest_index } = await cluster.call("GET", `battles/${battle}`);
   assert.match(said, new RegExp(`Segment ${first + 1} is gone.*\\nSegments ${first + 3} to ${newest_index} are gone`));
+});
+
+test("a recorder passes over a next battle that has ended before its turn", async (t) => {
+  const next = await cluster.create(["Ana", "Bo"], VIDEO);
+  const battle = await cluster.create(["Ana", "Bo"], { ...VIDEO, result_s: 0.5, next });
+  await cluster.call("POST", `battles/${next}/end`);
+  await until("its end", async () => (await cluster.call("GET", `battles/${next}`)).phase === "ended");
+  const said = await recordThrough(t, battle, async () => void (await cluster.call("POST", `battles/${battle}/close`)));
+  assert.match(said, new RegExp(`^Recording ${battle}\\nWrote`));
+});
+
+test("a recorder waits for the host of its layout to be seated in the next battle", async (t) => {
+  const next = await cluster.create(["Ana", "Bo"], { ...VIDEO, result_s: 0.5, start: "manual" });
+  const battle = await cluster.create(["Ana", "Bo", "Cy"], { ...VIDEO, result_s: 0.5, next });
+  let [watched, reads] = [battle, 0];
+  const close = async () => void (await cluster.call("POST", `battles/${watched}/close`));
+  const said = await recordThrough(t, battle, close, "seat2.portrait0", async (url) => {
+    if (!url.endsWith(next) || ++reads !== 2) return;
+    await cluster.call("PUT", `battles/${next}/hosts/host2`, {});
+    watched = next;
+  });
+  assert.match(said, new RegExp(`Recording ${next}`));
+  assert.equal((await cluster.call("GET", `battles/${next}`)).phase, "ended");
 });

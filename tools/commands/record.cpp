@@ -32,8 +32,16 @@ class Recorder {
     for (std::optional<BattleId> id = options_.access.battle(); id && passed.insert(*id).second;) {
       path_ = tools::battle_path(*id);
       token_ = options_.access.spectator_token(*id);
-      const Battle battle = read([](const Battle& /*any*/) { return true; });
+      const Battle battle = read([this](const Battle& copy) {
+        return copy.phase == Phase::ended || !recording_ || !lacks_only_a_host(copy);
+      });
       if (battle.phase == Phase::ended && !recording_) throw Refusal(Code::ended, "the battle has ended");
+      if (battle.phase == Phase::ended && (lacks_only_a_host(battle) || was_passed_over(battle))) {
+        if (lacks_only_a_host(battle))
+          say(to_string(*id) + " never had a host for this layout, and was left out");
+        id = battle.next;
+        continue;
+      }
       gateway_->take_edges(parse_json(get("/edges")));
       open({get(fmt::format("/init/{}.mp4", size_name(layout_.size))), get("/sound.mp4")});
       say("Recording " + to_string(*id));
@@ -125,6 +133,20 @@ class Recorder {
       if (ends_pictures(refusal.code()) || refusal.code() == Code::out_of_window) return std::nullopt;
       throw;
     }
+  }
+
+  // The battle will offer the layout once somebody has taken the seats that it names.
+  bool lacks_only_a_host(const Battle& battle) const {
+    Battle filled = battle;
+    filled.seats_used = UINT8_MAX;
+    return !offers(battle, layout_) && offers(filled, layout_);
+  }
+
+  // Whether an ended battle was over before the last one's audience came to it. Without pictures, only its
+  // close can tell.
+  bool was_passed_over(const Battle& battle) {
+    const std::optional<CutHeader> newest = newest_header();
+    return (newest ? newest->cut_ms : battle.closed_ms) <= last_cut_ms_;
   }
 
   // A battle that follows is taken up at the moment when the last one ended.
