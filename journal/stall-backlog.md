@@ -42,6 +42,6 @@ An edge could refuse every new connection's taps sooner, but that would cost hea
 | It adds what is over 0.2 s | 2, probably behind bridges |
 | It adds what is over 0.1 s (chosen) | 0 |
 
-## Left as it is
+## Fixed later
 
-A slow viewer that joins at a size whose first picture takes over 1.3 s takes that for silence, and dials again and again. The generator's viewers step down only after a segment, so they never get one.
+A slow viewer that joins at a size whose first picture takes over 1.3 s takes that for silence, and dials again and again. The generator's viewers step down only after a segment, so they never get one. See [its entry](bugs/slow-first-picture-is-dialled-for-ever.md).

@@ -8,4 +8,4 @@
 - **Tests:** `ARecording.*` and `VideoFileTest.AHoleInAFileIsNotItsEnd`, all seen to fail.
 - **On real processes:** all eight sizes, with up to 57 KB a segment, through two edges' deaths and `next`. No video frame was over 36 ms after the last, and no frame of sound over 39 ms. A full tmpfs gave an error and a file that decodes.
 - **Found on the way:** heavy noise gave chunks of 200 KB at the coarsest quantiser, which edges refused. `chunk_within` now halves such a picture.
-- **Open:** segments of 250 ms have 7 and 8 frames in turn. When ffmpeg converts a recording, it can guess a lower rate and warn of repeated timestamps.
+- **[Fixed later](recording-has-no-length.md):** segments of 250 ms have 7 and 8 frames in turn. When ffmpeg converts a recording, it can guess a lower rate and warn of repeated timestamps.

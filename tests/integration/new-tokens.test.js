@@ -162,3 +162,19 @@ test("under a limit, `duelcast vote --id` counts once however often it is repeat
     execFileSync(binary, ["vote", "--fleet", cluster.fleetPath, id, "host0", "--id", vote]);
   assert.deepEqual(await finalPoints(id), [1, 0]);
 });
+
+test("a read and a Join that the old token did not open are repeated with the new one", LIMIT, async (t) => {
+  const other = await cluster.create(["Cy", "Di"]);
+  battle = await cluster.create(["Ana", "Bo"]);
+  let ending;
+  const viewer = await watching(t, tokenFor(), { ended: (code) => (ending = code) });
+  const ask = globalThis.fetch;
+  t.mock.method(globalThis, "fetch").mock.mockImplementationOnce((...request) => {
+    viewer.join(other, LAYOUT);
+    viewer.setToken(tokenFor({ battle: other }));
+    return ask(...request);
+  });
+  assert.equal((await viewer.get(other)).status, 200);
+  await until("the Join's answer", () => viewer.served || ending);
+  assert.equal(ending, undefined);
+});

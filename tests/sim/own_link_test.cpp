@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/cluster.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -70,7 +69,7 @@ TEST_F(OwnLink, AnAutomaticSizeLeavesARungThatItsLinkCannotCarry) {
       "the step down", [&] { return viewer.segments.back().layout.rung() == 0; }, 3s);
 }
 
-// It takes the wait for silence, and begins again at the next edge.
+// It takes the first wait for silence, and gives the next edge more time.
 TEST_F(OwnLink, AFixedSizeStartsThoughItsFirstPictureTakesTwoSeconds) {
   const BattleId battle = create_at_full_bitrates();
   SimViewer& viewer = cluster.add_viewer();
@@ -78,7 +77,7 @@ TEST_F(OwnLink, AFixedSizeStartsThoughItsFirstPictureTakesTwoSeconds) {
   viewer.witness().set_slow(600'000 / 8);
   viewer.join(battle, {kGridFocus, 3});
   cluster.run_for(10s);
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(viewer.segments.empty()), "segments.empty()");
+  EXPECT_FALSE(viewer.segments.empty());
   viewer.close();
 }
 

@@ -47,6 +47,8 @@ const BROKEN_RULES = [
   ["takes a Probe for a picture", "connection", ', "probe"]', "]"],
   ["goes on with a visit that it has ended", "viewer", "= [newVisit(), false]", "= [this.#visit, false]"],
   ["echoes before its pooled votes", "viewer", "!vote.sent || !onFirst", "false"],
+  ["dials for ever on a narrow link", "viewer", "MOST_PATIENCE = 8", "MOST_PATIENCE = 1"],
+  ["lets its votes linger at edges that are cut off", "connection", " || this.#seeksForVotes", ""],
   ["ignores the vote gap", "viewer", "this.#connection.terms.voteGapMs", "0"],
   ["does not resume after bridges", "viewer", "run.nextIndex = s", "if (!segment.bridge) run.nextIndex = s"],
   ["lets a bridge answer a tap", "viewer", "&& !segment.bridge", ""],

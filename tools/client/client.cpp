@@ -51,8 +51,10 @@ void Client::connect(Time now, EdgeNumber edge) {
 Time Client::second_deadline() const {
   if (state_ == State::idle) return kNever;
   if (state_ == State::connecting) return rota_.due(in_a_hurry());
-  // A second that has taken the votes is in no hurry for Ready.
-  if (racing() || wants_second()) return excused(rota_.due(second_open() ? wants_second() : in_a_hurry()));
+  // A second that takes votes but is not Ready may be busy or cut off. It gets more time once each edge has
+  // had a turn.
+  const bool seeks = wants_second() || (has_votes() && rota_.in_first_round());
+  if (racing() || wants_second()) return excused(rota_.due(second_open() ? seeks : in_a_hurry()));
   if (second().step == Step::free) return kNever;
   return second_open() ? second_kept_until_ : Time();
 }

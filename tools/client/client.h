@@ -129,6 +129,7 @@ class Client {
   virtual std::optional<Duration> patience() const { return terms_.silence_ms * 1ms; }
   // Whether it has something to send that cannot wait out a back-off.
   virtual bool in_a_hurry() const { return true; }
+  virtual bool has_votes() const { return false; }
   // The race begins.
   virtual void suspected(Time /*now*/) {}
   // Whether it needs a second connection, or another one, although the first is not silent.

@@ -32,6 +32,9 @@ class Rota {
   // browser would queue a second handshake with one edge behind the first.
   std::optional<EdgeNumber> next(EdgeNumber last, std::optional<EdgeNumber> busy);
 
+  // Some edge has had no attempt since the last success.
+  bool in_first_round() const { return attempts_ < edges_->size(); }
+
   // Whether an edge of another region should be probed. One that has answered gets a turn, once the client's
   // own edges have failed since.
   bool needs_way_abroad() const;

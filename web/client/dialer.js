@@ -91,6 +91,11 @@ export class Dialer {
     this.#caller = caller;
   }
 
+  /** Some edge has had no attempt since the last success. */
+  get inFirstRound() {
+    return this.#tried < this.#caller.edges().length;
+  }
+
   /** @param {string} edge */
   start(edge) {
     this.succeed();

@@ -246,8 +246,10 @@ export class Edges {
     // A gateway's errors may look like an edge's.
     const busy = response.status >= 500 || response.status === 429;
     if (!CODES.includes(body.error) || busy !== isTransient(body.error)) throw new Error("no edge answered");
+    const ofOldToken = token !== this.#token && ["unauthorized", "forbidden"].includes(body.error);
+    if (ofOldToken) throw new Error("the token has been replaced");
     if (body.error !== "unauthorized" || !this.#renew) throw new Refusal(body);
-    if (token === this.#token) this.renew();
+    this.renew();
     throw new Error("the token is being replaced");
   }
 

@@ -1,0 +1,11 @@
+# A voter lingers at edges that are cut off (partly open)
+
+- **Found by** the checker's case `wide-cuts`, with seed 908.
+- **How it showed:** a viewer tried cut-off edges for 11 s, and its 9 timely votes missed the final.
+- **Cause:** the turn of an edge that opens but is not Ready doubled up to 8 s, even with votes open. And an edge that has yet to notice that it is cut off says Ready, which costs the voter 1.3 to 1.6 s.
+- **Fix:** with open votes, such a turn lasts 0.6 s at most until every edge has had one. With five edges of six cut off, 4 of 40 simulated voters then need over 4.5 s, against 8.
+- **Test:** the last trace of `tests/conformance/voting.txt`. `CutEdges.AVoterFindsTheOneThatWorksWhileACloseWouldWait` shows what is left.
+- **Cost:** the first round of dials comes sooner.
+- **Tried and undone:** after a move, sending open votes on round the other edges until a segment or a verdict came. All 40 voters were then in time. But after a hiccup on links that were two thirds full,
+  4 of 120 simulated fleets did not come to rest, against none. Doing it only while handshakes were quick left 2 of 120.
+- **Not tried:** an edge could say Ready only once another node has answered it since the socket opened.

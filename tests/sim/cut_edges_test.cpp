@@ -1,0 +1,44 @@
+// Voters whose own links work, among edges that still take connections but reach no other node.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/cluster.h"
+#include "support/known_bug.h"
+
+namespace duelcast::test {
+namespace {
+
+// From the last picture of a viewer's edge until its vote's answer, when five edges of six are cut off.
+Duration time_to_answer(uint64_t seed, bool they_still_hear) {
+  Shape shape = kSmallCluster;
+  shape.edges = 6;
+  Cluster cluster(shape, seed);
+  SimViewer& viewer = cluster.join(cluster.create(thin_battle()));
+  cluster.run_for(2s);
+  for (int number = 0; number < 5; ++number) {
+    const NodeId edge = node_id("edge" + std::to_string(number));
+    for (const auto& [id, member] : cluster.sim().fleet().members()) {
+      cluster.sim().block(edge, id, true);
+      if (!they_still_hear) cluster.sim().block(id, edge, true);
+    }
+  }
+  viewer.vote(0);
+  cluster.await(
+      "the move", [&] { return viewer.lost_connections > 0 || !viewer.answers.empty(); }, 30s);
+  const Time last_picture = viewer.last_picture;
+  cluster.await(
+      "the answer", [&] { return !viewer.answers.empty(); }, 30s);
+  return cluster.now() - last_picture;
+}
+
+// An edge that has yet to notice says Ready, and then costs the voter a further silence.
+TEST(CutEdges, AVoterFindsTheOneThatWorksWhileACloseWouldWait) {
+  spdlog::set_level(spdlog::level::critical);
+  Duration longest{};
+  for (uint64_t seed = 1; seed <= 20; ++seed)
+    longest = std::max({longest, time_to_answer(seed, false), time_to_answer(seed, true)});
+  EXPECT_KNOWN_BUG(EXPECT_LT(longest / 1ms, deadline::kQuietAfterLoss / 1ms), "kQuietAfterLoss");
+}
+
+}  // namespace
+}  // namespace duelcast::test
