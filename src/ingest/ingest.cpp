@@ -252,6 +252,7 @@ class Ingest::Parts : public Part {
       };
       if (std::ranges::any_of(sender->battles(), is_out_of_reach))
         sender->end({Code::unavailable, "this ingest node cannot reach the battle's stage: use another"});
+      sender->give_way_if_displaced();
       if (sender->has_picture() && !sender->ending()) look_for_battles(*sender);
     }
     clocks_.ask();

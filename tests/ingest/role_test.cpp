@@ -331,6 +331,21 @@ TEST_F(IngestRole, ADrainingNodeFeedsANewBattleAndIsNotHeldByANewLobby) {
   EXPECT_THAT(encoder->last_words(), HasSubstr("draining"));
 }
 
+TEST_F(IngestRole, ADeviceThatSheTriesInALobbyLetsHerFinishTheVoting) {
+  start();
+  const std::string voting = create(mint(), kAna, R"(, "start": "manual")");
+  const std::string lobby = create(mint(), kAna, R"(, "start": "manual")");
+  const std::string show = film(100);
+  const auto encoder = send(show, url(kRtmp, anas_key()));
+  for (const std::string& battle : {voting, lobby}) until_on_air(battle);
+  insist("POST", "/v1/battles/" + voting + "/start");
+  const auto tried = send(show, url(kRtmp, token("host --host ana --battle " + lobby)));
+  await_metric("ingest_senders_on_air 2");
+  EXPECT_EQ(encoder->last_words(2s), "it still sends");
+  insist("POST", "/v1/battles/" + voting + "/close");
+  EXPECT_THAT(encoder->last_words(10s), HasSubstr("a newer connection"));
+}
+
 TEST_F(IngestRole, AStreamForOneBattleEndsWhenItsHostIsRemoved) {
   start();
   const std::string battle = create(mint());

@@ -33,6 +33,8 @@ std::string explain(Code code) {
   }
 }
 
+bool is_voting(const Battle& battle) { return battle.phase == Phase::voting && battle.started(); }
+
 }  // namespace
 
 FeedLines::FeedLines(Node& node, Leaders& leaders)
@@ -172,6 +174,12 @@ void FeedLine::end(const Error& why) {
   listener_.on_ended(why);
 }
 
+void FeedLine::give_way() {
+  if (!open()) return end({Code::displaced, explain(Code::displaced)});
+  giving_way_ = true;
+  lines_.caller_.send(Ask{battle(), id(), command::Read{}});
+}
+
 bool FeedLine::check_unanswered() {
   if (asked_ != kNever) await_answer();
   return unanswered();
@@ -217,6 +225,8 @@ void FeedLine::resend() {
 }
 
 void FeedLine::on_battle(const Answer& answer) {
+  if (giving_way_ && answer.battle && !is_voting(*answer.battle))
+    end({Code::displaced, explain(Code::displaced)});
   if (state_ != State::reading) return;
   asked_ = kNever;
   if (!answer.battle) return end(answer.error);
@@ -300,7 +310,7 @@ void FeedLine::admit(const Battle& battle, uint64_t ticket) {
     throw Refusal(Code::unavailable, "this node does not have the battle's codec");
   }
   if (may_ignore_wait(battle, *host, ticket)) waited_ms_ = 0;
-  opened_while_voting_ = battle.phase == Phase::voting && battle.started();
+  opened_while_voting_ = is_voting(battle);
   source_.host = host - battle.hosts.data();
   source_.feed.ticket = ticket;
   source_.feed.since = since_at(ticket);

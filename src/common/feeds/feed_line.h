@@ -76,6 +76,8 @@ class FeedLine {
   // Only while it is open. `number` comes back with the answer.
   void send(uint32_t number, Bytes chunk);
   void end(const Error& why);
+  // Reads the battle again, and ends as displaced unless the line is open and that battle is voting.
+  void give_way();
 
   bool idle() const { return state_ == State::idle; }
   bool open() const { return state_ == State::open; }
@@ -128,6 +130,7 @@ class FeedLine {
   uint64_t asked_since_ = 0;
   uint64_t waited_ms_ = 0;
   bool barred_ = false;
+  bool giving_way_ = false;
   bool opened_while_voting_ = false;
   Media media_;
   // What the listener was last told.

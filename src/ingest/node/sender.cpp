@@ -153,7 +153,7 @@ void Sender::offer(const BattleId& battle) {
   std::erase_if(airings_, [](const auto& airing) { return airing->line.over(); });
   const bool fed =
       std::ranges::any_of(airings_, [&](const auto& airing) { return airing->line.battle() == battle; });
-  if (fed || !has_picture_ || ending_) return;
+  if (fed || !has_picture_ || displaced_ || ending_) return;
   const auto airing = airings_.emplace_back(std::make_shared<Airing>(*this));
   airing->line.start(battle, since_, (surroundings_.node.now() - connected_) / 1ms);
 }
@@ -171,7 +171,17 @@ std::shared_ptr<Sender::Maker> Sender::maker_for(const Media& media) {
 void Sender::on_feed_ended(const stage::FeedLine& line, const Error& why) {
   const bool has_no_other_battle =
       grant_.battle && (line.barred() || why.code == Code::ended || why.code == Code::unsupported);
-  if (why.code == Code::displaced || has_no_other_battle) end(why);
+  if (why.code == Code::displaced && !displaced_ && !ending_) {
+    displaced_ = why;
+    give_way_if_displaced();
+  }
+  if (displaced_ && !on_air()) end(*displaced_);
+  if (has_no_other_battle) end(why);
+}
+
+void Sender::give_way_if_displaced() {
+  if (!displaced_) return;
+  for (const auto& airing : airings_) airing->line.give_way();
 }
 
 void Sender::ask_to_move() const {

@@ -29,6 +29,9 @@ class Sender : public std::enable_shared_from_this<Sender> {
   void start(std::shared_ptr<Pipe> pipe, const char* format);
   // She may be seated there. It does nothing if that battle is being fed.
   void offer(const BattleId& battle);
+  // Once another device has taken one of her seats, this one only finishes the voting that it is on air in.
+  // Call it about once a second.
+  void give_way_if_displaced();
   void ask_to_move() const;
   void end(const Error& why);
 
@@ -58,6 +61,7 @@ class Sender : public std::enable_shared_from_this<Sender> {
   // See stage::Feed. 0 before its first feed.
   uint64_t since_ = 0;
   bool has_picture_ = false;
+  std::optional<Error> displaced_;
   std::optional<Error> ending_;
   std::weak_ptr<Pipe> pipe_;
   std::shared_ptr<LiveStream> stream_;
