@@ -105,6 +105,16 @@ std::vector<NodeId> Close::witnesses() const {
   std::vector<NodeId> edges = fallbacks();
   std::ranges::stable_partition(edges, [this](NodeId id) { return !term_.node.fleet().find(id)->draining; });
   edges.resize(std::min(edges.size(), Homes::kNamedEdges));
+  if (std::ranges::any_of(edges, [this](NodeId id) { return term_.node.healthy(id); })) return edges;
+  // If none of these has served the battle, as when they have yet to start, its clients have found others.
+  std::vector<NodeId> serving;
+  for (const Roster::Life& life : std::views::values(staged_.roster.lives)) {
+    if (std::ranges::count(edges, life.edge) > 0) return edges;
+    if (age_at(term_.node.now()) <= life.lapses() && term_.node.fleet().find(life.edge) != nullptr &&
+        serving.size() < Homes::kNamedEdges)
+      serving.push_back(life.edge);
+  }
+  edges.insert(edges.end(), serving.begin(), serving.end());
   return edges;
 }
 
