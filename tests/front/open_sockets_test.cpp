@@ -85,6 +85,37 @@ TEST_F(OpenSockets, ASocketHasTheRightsOfItsNewestToken) {
   EXPECT_EQ(vote(viewer, 2), Verdict::forbidden);
 }
 
+TEST_F(OpenSockets, ASignInIsAnsweredOnlyOnceTheStageHasTheVoter) {
+  Peer viewer = watch(token({.room = "bo", .only_watches = true}));
+  const NodeId stage = sim.fleet().with_role(Role::stage).front();
+  sim.pause(stage, true);
+  const Time thaw = sim.now() + 800ms;
+  sim.after(800ms, [&] { sim.pause(stage, false); });
+  EXPECT_EQ(show(viewer, token({.room = "bo"})), Code::ok);
+  EXPECT_GE(sim.now(), thaw);
+}
+
+TEST_F(OpenSockets, AVoterWhoRenewsItsTokenInTheGraceIsHeard) {
+  const std::string brief = create(R"("voting_s": 3, "result_s": 60)");
+  const auto expires_s = static_cast<int64_t>(sim.wall_ms() / 1000 + 3);
+  Peer viewer =
+      open_socket("/v1/watch", sign_token(kTokenKey, {.grant = {id_of(brief)}, .expires_s = expires_s}));
+  const auto cast = [&](uint64_t number) {
+    send(viewer, protocol::CastVotes{.votes = {{1, id_of(brief), {number, 1}, 1}}, .visit = 7});
+    return next<protocol::VoteAnswers>(viewer).items.at(0).answer.verdict;
+  };
+  EXPECT_EQ(cast(1), Verdict::counted);
+  sim.run_for(3500ms);
+  EXPECT_EQ(cast(2), Verdict::retry);
+  EXPECT_EQ(show(viewer, token({id_of(brief)})), Code::ok);
+  EXPECT_EQ(cast(2), Verdict::counted);
+  send(viewer, protocol::Leave{});
+  show(viewer, token({id_of(brief)}));
+  sim.run_for(6s);
+  EXPECT_EQ(ok("GET", brief).at("voters"), 1);
+  EXPECT_EQ(ok("GET", brief).at("unheard_voters"), 0);
+}
+
 TEST_F(OpenSockets, NoneChangesABattleOnceItsKeyIsRemoved) {
   const TokenKey next_key{"one", "another secret under the same ID"};
   door->set_keys({{"next-key", kKey}, {kTokenKey}});

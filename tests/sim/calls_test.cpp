@@ -3,6 +3,7 @@
 
 #include "contracts/placement/homes.h"
 #include "sim/contest.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -153,6 +154,27 @@ TEST(Close, TakesNoWitnessThatItsViewersWereNotToldOf) {
   EXPECT_GT(contest.judge(), kClose + 8s);
 }
 
+TEST(Close, TakesItsOwnEdgesAsWitnessesIfThoseOfItsHomeNeverServedIt) {
+  Shape shape = kSixEdges;
+  shape.edges = shape.machines = 12;
+  Contest contest(1, 0s, shape, 20s, 0);
+  Cluster& cluster = contest.cluster;
+  const std::vector<NodeId> near =
+      cluster.sim().fleet().homes().ranked(contest.battle, Role::edge, Homes::kNamedEdges);
+  for (const NodeId id : near) cluster.crash(id);
+  std::vector<NodeId> serving;
+  for (const NodeId id : cluster.with_role(Role::edge)) {
+    if (std::ranges::count(near, id) > 0) continue;
+    cluster.join(contest.battle, {}, std::stoul(cluster.member(id).name.substr(4)));
+    serving.push_back(id);
+  }
+  contest.run_to(15s);
+  cluster.crash(serving.front());
+  cluster.restart(serving.front());
+  contest.run_to(35s);
+  EXPECT_EQ((*cluster.command(contest.battle, command::Read{}))->outcome, Outcome::exact);
+}
+
 TEST(Close, IsNotHeldUpByIdleEdgesThatFlap) {
   Contest contest(1, 0s, kSixEdges);
   for (const char* edge : {"edge2", "edge5"}) flap(contest.cluster, node_id(edge), kNever);
@@ -171,6 +193,17 @@ TEST(Close, IsNotHeldUpByFullDoorsWithoutALoss) {
   unheard.go_offline(true);
   for (const NodeId edge : contest.cluster.with_role(Role::edge)) fill_door(contest.cluster, edge);
   EXPECT_NEAR(contest.judge() / 1ms, kClose / 1ms, 300);
+}
+
+TEST(Close, HasAFirstVoteThatMeetsFullDoorsWithoutALoss) {
+  Contest contest(1, 0s, kSixEdges);
+  contest.run_to(kVoting - 2s);
+  for (const NodeId edge : contest.cluster.with_role(Role::edge)) fill_door(contest.cluster, edge);
+  // Its sender gets in once the doors are open again.
+  contest.run_to(kVoting + 9s);
+  const VoteId gift = contest.cluster.gift(contest.battle, 1, 5);
+  contest.cluster.await("its answer", [&] { return contest.cluster.gift_answers.contains(gift); });
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(contest.cluster.gift_answers.at(gift).saved()), "saved");
 }
 
 // An edge is lost, and another's door is full for the next 10 s.

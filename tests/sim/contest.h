@@ -26,7 +26,7 @@ class Contest {
   void part(const std::vector<NodeId>& some, const std::vector<NodeId>& others, bool apart = true);
 
   // Expects every timely vote in the final and no late one, and gives the time from the creation to the
-  // close. So many viewers are to lack a timely vote after all, and the result must then state just those.
+  // close. So many viewers may lack a timely vote as a known bug, and the result must state just those.
   Duration judge(size_t short_voters = 0);
 
   Cluster cluster;

@@ -118,8 +118,19 @@ TEST_F(OwnWord, IsNotNeededFromThoseWhoJoinAtACloseThatBringsNoOvertime) {
   allow_overtime();
   join(1)[0]->vote(0);
   cluster.run_for(8s);
-  for (int more = 0; more < 100; ++more, cluster.run_for(20ms)) cluster.add_viewer().join(battle, {});
+  for (int more = 0; more < 100; ++more, cluster.run_for(30ms)) {
+    SimViewer& viewer = cluster.add_viewer();
+    viewer.line().latency = 50ms;
+    viewer.join(battle, {});
+  }
   EXPECT_EQ(final()->voter_count.value().unheard, 0);
+}
+
+TEST_F(OwnWord, ComesFromASocketThatHasNotVotedForMinutes) {
+  battle = cluster.create(thin_battle(2, 140s, 600s));
+  cluster.add_viewer(0, {.battle = battle}).resend({.battle = battle, .vote = {{1, 1}, 0}});
+  cluster.run_for(130s);
+  EXPECT_EQ(final()->voter_count, (VoterCount{1, 0, 0}));
 }
 
 TEST_F(OwnWord, OfTheLanesIsAwaitedBeforeATieIsJudged) {

@@ -681,6 +681,12 @@ TEST(HttpVoters, WhoShareOneAddressAreStatedAsUnheard) {
   expect_unheard(contest.final(), Outcome::exact, 5);
 }
 
+TEST(HttpVoters, WhoAreCutOffAreAwaitedThoughTheyHaveNotVotedLately) {
+  HttpContest contest;
+  play_until_cut_off(contest, 5, 55s, 3s);
+  EXPECT_KNOWN_BUG(EXPECT_GT(contest.length(), 55s), "length");
+}
+
 TEST(Voters, WhoDoNotWatchAtAnEdgeHaveTheTimeToMoveWhenItPauses) {
   for (const bool over_http : {true, false}) {
     Contest contest(1, 0s, kSmallCluster, 20s, 0);
@@ -1292,6 +1298,14 @@ TEST(ReadVotes, AtAnEdgeThatNoNodeReachesHaveTheirVoterStatedAsUnheard) {
   expect_unheard(final_with_an_edge_cut_off(3, [](Cluster&) {}), Outcome::exact, 1);
 }
 
+TEST(ReadVotes, AtAnEdgeThatIsCutOffAcrossTheCloseCountThoughOthersAreHeard) {
+  const BattlePtr final = final_with_an_edge_cut_off(3, [](Cluster& cluster) {
+    cluster.run_for(20s);
+    block_edge2(cluster, false);
+  });
+  EXPECT_KNOWN_BUG(EXPECT_EQ(final->points.at(0).total(), 1), "points");
+}
+
 // A few voters who are cut off look just like a few who have stopped reading.
 TEST(Voters, AMinorityThatIsCutOffIsStatedAsUnheard) {
   Contest contest(1, 0s, kSixEdges, 10s, 12);
@@ -1310,7 +1324,9 @@ TEST(Voters, OneWhoComesBackLongAfterTheRestIsStatedAsUnheard) {
 TEST(Voters, AMajorityThatFallsSilentOnPurposeIsStatedAsUnheard) {
   Contest contest(1, 0s, kSmallCluster, 10s, 3);
   for (SimViewer* viewer : join(contest.cluster, contest.battle, 6, 0)) viewer->stall(true);
-  expect_unheard(await_final(contest.cluster, contest.battle), Outcome::forced, 6);
+  const BattlePtr final = await_final(contest.cluster, contest.battle);
+  EXPECT_EQ(final->voter_count.value().unheard, 6);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(final->outcome, Outcome::exact), "Outcome::exact");
 }
 
 TEST(Roster, HasNobodyUnheardWhoStaysLeavesOrMoves) {

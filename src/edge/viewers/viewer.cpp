@@ -323,8 +323,11 @@ void Viewer::await_sign_in() {
   Seat* seat = run_ ? find_seat(run_->battle_id()) : nullptr;
   if (seat == nullptr) return;
   seat->saved = false;
-  await_roster(*seat,
-               [](Viewer& viewer, bool saved) { saved ? viewer.wake_.set_soon() : viewer.await_sign_in(); });
+  await_roster(*seat, [battle = seat->battle](Viewer& viewer, bool /*saved*/) {
+    // A further token may have changed its name meanwhile.
+    const Seat* newest = viewer.find_seat(battle);
+    newest == nullptr || newest->saved ? viewer.wake_.set_soon() : viewer.await_sign_in();
+  });
 }
 
 // A run passes from the old name to the new one.
@@ -344,7 +347,7 @@ void Viewer::retake_seats() {
   }
   // The last token may have been a spectator's, which takes none.
   if (run_ && !joining_) take_seat(run_->battle_id(), Crowd::Way::vote);
-  await_sign_in();
+  if (new_tokens_ == 0) await_sign_in();
 }
 
 // One that only votes names no battle when it comes from another edge, which misses it.

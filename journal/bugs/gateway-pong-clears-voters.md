@@ -1,0 +1,8 @@
+# A gateway's pongs cleared voters who were cut off
+
+- **Found by** a model-made review of the design.
+- **Showed:** 6 timely votes missed an `exact` result with 0 unheard.
+- **Cause:** a WebSocket's pong counted as the viewer's word.
+- **Fix:** a client with a visit gets a Probe, which only it can answer.
+- **Test:** `OwnWord.IsNotAGatewaysPong`.
+- **Cost:** two new messages. Clients of 0.9.0 are still cleared by a pong.
