@@ -73,6 +73,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [The close calls the edges](calls.md)
 - [The close hears the voters](hearing-the-voters.md)
 - [A roster makes the close's answer true](roster.md)
+- [Visits tie a voter's runs together](visits.md)
 - [Why a final is late after a lost edge](late-finals.md)
 - [The close fixes the winners](winners.md)
 

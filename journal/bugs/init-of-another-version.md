@@ -4,5 +4,5 @@
 - **Showed:** a battle of version 5 did not decode after the edge had served one of version 4.
 - **Cause:** the cache's key lacked the version.
 - **Fix:** the key has it.
-- **Test:** `tests/front/hls_test.cpp`, `AnInitSegmentIsThatOfItsBattlesCodecVersion`.
+- **Test:** `Door.AnInitSegmentIsThatOfItsBattlesCodecVersion`.
 - **Cost:** none.

@@ -299,6 +299,16 @@ TEST_F(Door, AViewersSignOffMustKnowTheAddedTime) {
   ok("POST", sign_off, viewer, R"({"added_s": 20})");
 }
 
+TEST_F(Door, AnInitSegmentIsThatOfItsBattlesCodecVersion) {
+  const auto init = [this](const std::string& version) {
+    const std::string battle = create(R"("media": {"codec": "h264", "codec_version": )" + version + "}");
+    const Response response = call("GET", battle + "/init/portrait1.mp4");
+    EXPECT_EQ(response.result_int(), 200);
+    return response.body();
+  };
+  EXPECT_NE(init("4"), init("5"));
+}
+
 TEST_F(Door, BadCallsNameTheirCause) {
   const std::string battle = create();
   BattleId unused = id_of(battle);

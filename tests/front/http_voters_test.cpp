@@ -54,6 +54,19 @@ TEST_F(DoorsVoters, AreClearedByLeavingOrByASignOffAfterZero) {
   EXPECT_THAT(count(), testing::Pair(2, 0));
 }
 
+TEST_F(DoorsVoters, OfOneTokenDoNotPassForAnAudience) {
+  const std::string shown = create(R"("voting_s": 5, "result_s": 60, "media": {"codec": "h264"})");
+  const std::string one = token({id_of(shown)});
+  for (int visit = 0; visit < 5; ++visit) {
+    const std::string entry = fmt::format("{}/hls/seat1.portrait0.m3u8?visit={:016}", shown, visit);
+    EXPECT_EQ(call("GET", entry, one).result_int(), 200);
+    ok("POST", fmt::format("{}/votes?visit={:016}", shown, visit), one,
+       fmt::format(R"({{"id": "{:032}", "host": "bo"}})", visit + 1));
+  }
+  sim.run_for(12s);
+  EXPECT_EQ(ok("GET", shown).at("outcome"), "exact");
+}
+
 TEST_F(DoorsVoters, OfOneTokenAreFewHoweverManyVisitsItDraws) {
   for (int visit = 0; visit < 100; ++visit) sign_off(R"({"leaves": true})", visit);
   EXPECT_THAT(count(), testing::Pair(roster::Entry::kMostVisits + 1, 1));

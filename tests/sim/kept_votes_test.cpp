@@ -1,5 +1,6 @@
 // Votes that an edge keeps while it is cut off, and whose retries another edge may refuse meanwhile.
 #include "sim/contest.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -57,6 +58,13 @@ TEST_F(AKeptVote, ForAGuestDoesNotCountOnceSheIsSeated) {
   ASSERT_TRUE(cluster.command(battle, command::SeatHost{{"guest", "Guest", "guest"}}));
   cut_off(false);
   EXPECT_EQ(points(2), 0);
+}
+
+TEST_F(AKeptVote, ThatHasCountedIsNotRefusedAfterABan) {
+  create(false);
+  EXPECT_EQ(vote("edge0", 1), Verdict::counted);
+  ASSERT_TRUE(cluster.command(battle, command::Ban{{1}}));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(vote("edge1", 1), Verdict::already_counted), "already_counted");
 }
 
 TEST_F(AKeptVote, DoesNotCountIfItsVoterWasBannedMeanwhile) {

@@ -28,7 +28,7 @@ export function overHttp({ cluster, call }, battle, { signsOff = false } = {}) {
     },
     signOff: (n) =>
       until(async () => {
-        const options = { method: "POST", token: tokenOf(n), ms: 1000, from: VIEWERS };
+        const options = { method: "POST", token: tokenOf(n), body: { leaves: true }, ms: 1000, from: VIEWERS };
         return (await request(urlOf(n, "sign-off"), options)).status === 200;
       }, 30000),
     // Viewer n's player reloads its media playlist each second.
