@@ -26,6 +26,7 @@ A looser one would ask healthy viewers for reports there, which [once fed a jam]
 
 **The viewer reconnects** (chosen), if 0.3 s after its stall it still reads pictures that are over 1.5 s behind. That empties its buffer, and it needs nothing that the edge has measured. Only a client that stops reading by its own choice can do so.
 A browser never does, so the web client is unchanged. Earlier releases' C++ clients still read their backlog.
+`Backlog.ASlowReaderKeepsTheCapAndAFreshBarAfterAStall` plays such a viewer, and is a known bug: it breaks `bitrate` in two cases of three, also with the patch above.
 
 We did not widen the checker's second for reading a backlog. The way back to live would have been too late anyway.
 

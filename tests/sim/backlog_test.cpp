@@ -1,0 +1,68 @@
+// A slow viewer that stalls, and then reads all that has piled up in its receive buffer.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/cluster.h"
+#include "support/known_bug.h"
+
+namespace duelcast::test {
+namespace {
+
+// It pauses after each segment, so TCP acknowledges bytes long before they are read.
+class SlowReader {
+ public:
+  SlowReader(Cluster& cluster, SimViewer& viewer, uint32_t bytes_per_s, Duration per_segment)
+      : cluster_(cluster), viewer_(viewer) {
+    viewer.witness().set_slow(bytes_per_s);
+    viewer.after_segment = [this, per_segment] {
+      if (viewer_.segments.back().layout.is_bridge()) return;
+      viewer_.line().stalled = true;
+      cluster_.sim().after(per_segment, [this] { viewer_.line().stalled = stalled_; });
+    };
+  }
+
+  // Its client is not told of the stall's end, and so keeps its connection, as those before 0.9.0 do.
+  void stall_for(Duration span) {
+    stalled_ = true;
+    viewer_.stall(true);
+    cluster_.run_for(span);
+    viewer_.line().stalled = stalled_ = false;
+    viewer_.witness().set_stalled(cluster_.now(), false);
+  }
+
+ private:
+  Cluster& cluster_;
+  SimViewer& viewer_;
+  bool stalled_ = false;
+};
+
+// Gives the broken promises. The viewer has been watching for a while when its link narrows.
+std::string violations_after(Duration stall, Duration slow_before) {
+  spdlog::set_level(spdlog::level::critical);
+  Cluster cluster;
+  const BattleSpec spec = thin_battle();
+  const BattleId battle = cluster.create(spec);
+  SimViewer& viewer = cluster.join(battle, {kGridFocus, 0});
+  SimViewer& voter = cluster.join(battle);
+  voter.after_segment = [&] { voter.vote(0); };
+  cluster.run_for(10s);
+  SlowReader reader(cluster, viewer, spec.media.rung_bits_per_s[0] / 8 * 3 / 2, spec.media.segment() * 3 / 5);
+  cluster.run_for(slow_before);
+  reader.stall_for(stall);
+  cluster.run_for(15s);
+  voter.after_segment = viewer.after_segment = {};
+  cluster.run_for(1s);
+  viewer.stall(false);
+  return cluster.finish().scores.examples();
+}
+
+TEST(Backlog, ASlowReaderThatDoesNotStallKeepsEveryPromise) { EXPECT_EQ(violations_after(0s, 2s), ""); }
+
+TEST(Backlog, ASlowReaderKeepsTheCapAndAFreshBarAfterAStall) {
+  std::string violations;
+  for (const Duration slow_before : {1s, 3s, 10s}) violations += violations_after(4s, slow_before);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(violations, ""), "bitrate");
+}
+
+}  // namespace
+}  // namespace duelcast::test
