@@ -7,7 +7,7 @@ import { Cluster, until } from "../support/cluster.js";
 import { newPage, openPhone, suspend } from "./browser.js";
 
 const LIGHT = { media: { codec: "h264", fps: 4 }, sizes: ["portrait0", "landscape0"], result_s: 0.5 };
-const [JOIN, VOTE, RUN_ENDED, VOTES, TOKEN_ANSWER] = [16, 18, 24, 25, 31];
+const [JOIN, VOTE, VOTE_ANSWERS, RUN_ENDED, VOTES, TOKEN_ANSWER] = [16, 18, 23, 24, 25, 31];
 const JOIN_REFUSED = 21;
 const [OUT_OF_WINDOW, ENDED] = [14, 15];
 const SIX = ["Alexandra", "Alexander", "Alexandria Wolfeschlegelstein-Hausen the Third", "Alexa", "Alexei", "Alexis"];
@@ -443,6 +443,28 @@ test("votes that wait outlast a reload, and stay with the sub that tapped them",
   await sees("No votes left. Your votes: 3");
   await finish(id);
   assert.deepEqual(await pointsOf(id), [2, 2]);
+});
+
+test("a kept vote without a sub stays with the first sub that sends it", async () => {
+  let [sends, hears] = [false, false];
+  await page.routeWebSocket(/watch/, (socket) => {
+    const server = socket.connectToServer();
+    socket.onMessage((message) => (!sends && [VOTE, VOTES].includes(message[0])) || server.send(message));
+    server.onMessage((message) => (!hears && message[0] === VOTE_ANSWERS) || socket.send(message));
+  });
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, free_votes_per_viewer: 3 });
+  await open(id);
+  await vote(0);
+  await page.goto("about:blank");
+  sends = true;
+  await open(id, viewer({ sub: "a" }));
+  await until("the vote", async () => (await pointsOf(id))[0] === 1);
+  await page.goto("about:blank");
+  hears = true;
+  await open(id, viewer({ sub: "b" }));
+  await page.waitForFunction(() => !Object.keys(sessionStorage).some((key) => key.startsWith("duelcast.vote.")));
+  await finish(id);
+  assert.deepEqual(await pointsOf(id), [1, 0]);
 });
 
 test("a viewer learns that another device has used up her votes, and the next sub has its own", async () => {
