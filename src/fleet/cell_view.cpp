@@ -130,7 +130,7 @@ CellView::Names CellView::keepers() const {
 std::string CellView::why_needed() const {
   if (!holdings_.empty()) return fmt::format("it has {}", fmt::join(holdings_, ", and "));
   if (!missing_.empty()) return fmt::format("it is without {}", fmt::join(missing_, ", "));
-  return leaderless_ > 0 && !is_unfounded() ? "it has no leader to tell what it holds" : "";
+  return waits() ? "it has no leader to tell what it holds" : "";
 }
 
 std::string CellView::text() const {

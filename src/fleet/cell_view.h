@@ -29,6 +29,7 @@ class CellView {
   // Why its members cannot call the cell idle, or empty.
   std::string why_needed() const;
   bool is_unfounded() const { return epochs_.empty() && missing_.empty(); }
+  bool waits() const { return leaderless_ > 0 && !is_unfounded(); }
 
  private:
   void read_log(size_t number, const Reports& reports);

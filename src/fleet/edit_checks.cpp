@@ -30,6 +30,10 @@ std::string why_not_remove(const FleetFile& file, const boost::json::array& repo
     if (has_another_file(reports[i], digest))
       return fmt::format("{} runs on another fleet file", member.name);
   }
+  for (const CellView& other : view_cells(file, reports)) {
+    if (cell.cell().role == Role::tally && other.cell().role == Role::stage && other.waits())
+      return fmt::format("stage cell {} has no leader to tell where its battles count", other.cell().number);
+  }
   return cell.why_needed();
 }
 
@@ -44,6 +48,13 @@ bool check_with_nodes(const FleetFile& before, const FleetFile& after) {
   const boost::json::array reports = ask_statuses(before);
   if (std::ranges::all_of(reports, [](const auto& report) { return report.as_object().contains("error"); }))
     return false;
+  // What answers at a member's address may be the machine that an earlier edit has replaced.
+  for (size_t i = 0; i < reports.size(); ++i) {
+    const NodeEntry& node = before.nodes[i];
+    const boost::json::value* machine = reports[i].as_object().if_contains("machine");
+    if (movers.contains(node.member.cell) && machine != nullptr && machine->as_string() != node.machine_or_address())
+      movers[node.member.cell].insert(node.member.name);
+  }
   for (const CellView& view : view_cells(before, reports)) {
     const CellNumber number = view.cell().number;
     std::string why;

@@ -52,7 +52,7 @@ FleetPtr FleetFile::fleet() const {
   members.reserve(nodes.size());
   for (const NodeEntry& node : nodes) {
     Member& member = members.emplace_back(node.member);
-    member.machine = node.machine.empty() ? node.address : node.machine;
+    member.machine = node.machine_or_address();
     member.address = node.address;
   }
   return std::make_shared<Fleet>(members, cells, settings, removed.highest);

@@ -33,6 +33,7 @@ struct NodeEntry {
   uint16_t rtmps_port = 0;
   uint16_t srt_port = 0;
 
+  const std::string& machine_or_address() const { return machine.empty() ? address : machine; }
   // Such as "http://127.0.0.1:7002".
   std::string admin_url() const;
   std::string default_client_url(bool tls) const;

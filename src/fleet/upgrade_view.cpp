@@ -25,7 +25,7 @@ UpgradeView::UpgradeView(const FleetFile& file, const boost::json::array& report
   const std::string digest = file.digest();
   for (size_t i = 0; i < reports.size(); ++i) {
     const NodeEntry& node = file.nodes[i];
-    const std::string& machine = node.machine.empty() ? node.address : node.machine;
+    const std::string& machine = node.machine_or_address();
     machines_[machine].insert(node.member.name);
     const boost::json::value* version = reports[i].as_object().if_contains("version");
     if (version == nullptr) {

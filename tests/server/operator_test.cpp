@@ -140,18 +140,21 @@ TEST_F(Operator, ACellMayBeRemovedOnlyOnceItHoldsNoBattle) {
 }
 
 TEST_F(Operator, ASecondMachineIsNotReplacedBeforeTheFirstHasCaughtUp) {
+  options.planned = LocalCluster::plan(options);
+  for (NodeEntry& node : options.planned->nodes) node.machine = "m-" + node.member.name;
   start();
-  FleetFile file = cluster->file();
-  for (NodeEntry& node : file.nodes) node.machine = "m-" + node.member.name;
-  file.save(folder / "desk.toml");
-  Ran first;
-  EXPECT_TRUE(eventually([&] {
-    return (first = command("fleet desk.toml --replace m-stage0 m8=127.9.9.8")).status == 0;
-  })) << first.output;
-  const std::string second = "fleet desk.toml --replace m-stage1 m9=127.9.9.9";
-  EXPECT_THAT(command(second).output, HasSubstr("LOSE data of cell 1: only 1 of its 3 members"));
-  EXPECT_EQ(FleetFile::load(folder / "desk.toml").node("stage1").machine, "m-stage1");
-  EXPECT_EQ(command(second + " --unchecked").status, 0);
+  for (const std::string& address : {std::string("127.9.9.8"), cluster->file().node("stage0").address}) {
+    cluster->file().save(folder / "desk.toml");
+    Ran first;
+    EXPECT_TRUE(eventually([&] {
+      first = command("fleet desk.toml --replace m-stage0 m8=" + address);
+      return first.status == 0;
+    })) << first.output;
+    const std::string second = "fleet desk.toml --replace m-stage1 m9=127.9.9.9";
+    EXPECT_THAT(command(second).output, ContainsRegex("LOSE data of cell 1: only [01] of its 3 members"));
+    EXPECT_EQ(FleetFile::load(folder / "desk.toml").node("stage1").machine, "m-stage1");
+    EXPECT_EQ(command(second + " --unchecked").status, 0);
+  }
 }
 
 TEST_F(Operator, AnEditTurnsOnTheGuardAgainstRevertedMachines) {

@@ -60,7 +60,10 @@ export class Fleet {
 
   /** Runs `duelcast fleet`, and gives the nodes that it added. No node sees the edit before `copyTo`. */
   async edit(...options: unknown[]) {
-    await run(binary, ["fleet", this.path, ...options.map(String)]);
+    const attempt = () => run(binary, ["fleet", this.path, ...options.map(String)]);
+    // It refuses a risky edit until the cells have settled.
+    const refusedForNow = (error: Error) => (/try again later/.test(error.message) ? false : Promise.reject(error));
+    if (!(await until(() => attempt().then(() => true, refusedForNow), undefined, 200))) await attempt();
     return this.#read();
   }
 
@@ -79,7 +82,7 @@ export class Fleet {
    */
   async succeed(member: Node, how: "replaced" | "cloned") {
     const machine = this.newMachine();
-    if (how === "replaced") await run(binary, ["fleet", this.path, "--replace", String(member.entry.machine), machine]);
+    if (how === "replaced") await run(binary, ["fleet", this.path, "--replace", String(member.entry.machine), machine, "--unchecked"]);
     const file = readFleet(this.path);
     const entry = file.node.find(({ name }) => name === member.name) as NodeEntry;
     entry.address = machine.split("=")[1];
