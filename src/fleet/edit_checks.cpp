@@ -52,7 +52,8 @@ bool check_with_nodes(const FleetFile& before, const FleetFile& after) {
   for (size_t i = 0; i < reports.size(); ++i) {
     const NodeEntry& node = before.nodes[i];
     const boost::json::value* machine = reports[i].as_object().if_contains("machine");
-    if (movers.contains(node.member.cell) && machine != nullptr && machine->as_string() != node.machine_or_address())
+    if (movers.contains(node.member.cell) && machine != nullptr &&
+        machine->as_string() != node.machine_or_address())
       movers[node.member.cell].insert(node.member.name);
   }
   for (const CellView& view : view_cells(before, reports)) {

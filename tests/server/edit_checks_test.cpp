@@ -13,9 +13,13 @@ TEST(EditChecks, NoTallyCellIsIdleWhileAStageHasNoLeader) {
   file.nodes = {{.member = {.name = "stage0", .role = Role::stage, .cell = 1}},
                 {.member = {.name = "tally0", .role = Role::tally, .cell = 2}}};
   const auto led_by = [](const std::string& leader) {
-    const boost::json::object log{{"leader", leader}, {"term", 1}, {"voter", true}, {"lag", 0}, {"waits_for", boost::json::array()}};
-    return boost::json::object{{"epoch", 1}, {"ready", true}, {"logs", boost::json::array(1, log)},
-                               {"holds", boost::json::array()}, {"unreachable", boost::json::array()}};
+    const boost::json::object log{
+        {"leader", leader}, {"term", 1}, {"voter", true}, {"lag", 0}, {"waits_for", boost::json::array()}};
+    return boost::json::object{{"epoch", 1},
+                               {"ready", true},
+                               {"logs", boost::json::array(1, log)},
+                               {"holds", boost::json::array()},
+                               {"unreachable", boost::json::array()}};
   };
   const auto verdict_with = [&](const std::string& stage_leader) {
     const boost::json::array reports{led_by(stage_leader), led_by("tally0")};

@@ -105,8 +105,7 @@ void print_short_machines(const FleetFile& file, const json::array& reports) {
   std::map<std::string, std::vector<std::string>> machines;
   for (size_t i = 0; i < reports.size(); ++i) {
     const NodeEntry& node = file.nodes[i];
-    if (short_of_cpu(reports[i].as_object()))
-      machines[node.machine_or_address()].push_back(node.member.name);
+    if (short_of_cpu(reports[i].as_object())) machines[node.machine_or_address()].push_back(node.member.name);
   }
   for (const auto& [machine, nodes] : machines)
     fmt::print("{} is short of CPU ({}), and hands on work if others have room\n", machine,

@@ -5,6 +5,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parse, stringify } from "smol-toml";
 import { binary } from "../binary.ts";
+import { until } from "../clients/session.ts";
 import { type NodeEntry, readFleet } from "../fleet-file.ts";
 import { groupBy, keepIdsSeconds, upgrades } from "../history.ts";
 import type { Plan, Recorder, Size } from "../record.ts";
@@ -82,7 +83,8 @@ export class Fleet {
    */
   async succeed(member: Node, how: "replaced" | "cloned") {
     const machine = this.newMachine();
-    if (how === "replaced") await run(binary, ["fleet", this.path, "--replace", String(member.entry.machine), machine, "--unchecked"]);
+    if (how === "replaced")
+      await run(binary, ["fleet", this.path, "--replace", String(member.entry.machine), machine, "--unchecked"]);
     const file = readFleet(this.path);
     const entry = file.node.find(({ name }) => name === member.name) as NodeEntry;
     entry.address = machine.split("=")[1];

@@ -9,10 +9,11 @@ def case(fleet):
     fleet.up()
     members = fleet.stages + fleet.tallies
     need(lambda: all(node.metric("log_leading") == 1 for node in members), "each member leads one log")
-    battles = [fleet.battle() for _ in range(10)]
-    leads = lambda node: '"load":0' not in node.admin(f"/status?battle={battles[0]}")[1]
-    a = next(filter(leads, fleet.stages)).entry["address"]
-    b = next(node.entry["address"] for node in fleet.tallies if node.entry["address"] not in (a, fleet.edge()[0]))
+    minted = fleet.insist("POST", "battle-ids")["id"]
+    battles = [f"{minted[:12]}{shard:02x}{minted[14:]}" for shard in range(5)]
+    for battle in battles:
+        fleet.insist("PUT", f"battles/{battle}", fleet.BATTLE)
+    a, b = [node.entry["address"] for node in fleet.stages if node.entry["address"] != fleet.edge()[0]][:2]
     if not CONTROL:
         drop(f"ip saddr {a} ip daddr {b}", f"ip saddr {b} ip daddr {a}")
     time.sleep(3)
