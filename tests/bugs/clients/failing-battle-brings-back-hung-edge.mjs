@@ -1,7 +1,6 @@
 #!/usr/bin/env tests/bugs/clients/in-namespace
 // ffmpeg plays HLS through the nginx recipe, and one of three edges hangs. Every 5 s another viewer asks for a battle that all edges
 // answer 503, as its stage cell is not in the fleet. ffmpeg must get nine frames in ten. CONTROL=1: nobody asks for that battle.
-// KNOWN BUG: ffmpeg got [0-9]+% of the frames
 import { Cluster, control, main, sleep, start } from "./lab.mjs";
 import { PROXY, startRecipe } from "./nginx.mjs";
 
