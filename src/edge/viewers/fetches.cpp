@@ -31,6 +31,7 @@ class Fetches::Request : public delivery::Reader {
   void on_change() override { wake_.set_soon(); }
 
   Reply<Edge::Fetched> reply;
+  BattleId battle;
   std::optional<Index> index;
   // It takes the newest segment that can be had.
   bool any_index = false;
@@ -127,10 +128,11 @@ void Fetches::audit(const Rendition& rendition, Index index, size_t mixer_rank, 
 
 void Fetches::begin(const Rendition& rendition, Reply<Edge::Fetched> reply, Duration wait,
                     std::function<void(uint64_t, Request&)> go) {
-  if (requests_.size() >= kMaxRequests)
-    return reply(Error{Code::overloaded, "too many segments are being fetched"});
+  make_room();
   const uint64_t number = next_number_++;
   requests_[number] = std::make_unique<Request>(*this, number, std::move(reply), wait);
+  requests_[number]->battle = rendition.battle;
+  by_battle_[rendition.battle].insert(number);
   const Layout layout = rendition.layout.plain();
   const Battles::Test served = [layout](const Battle& battle) {
     return layout.is_bridge() ? (battle.spec.sizes >> layout.size & 1U) != 0 : offers(battle, layout);
@@ -152,8 +154,26 @@ void Fetches::begin(const Rendition& rendition, Reply<Edge::Fetched> reply, Dura
                });
 }
 
+// The battle with the most requests loses its oldest, which are the least likely to be answered. A batch goes
+// at once, so that a flood does not pay for the search each time.
+void Fetches::make_room() {
+  while (requests_.size() >= kMaxRequests) {
+    const auto& numbers = std::ranges::max_element(by_battle_, {}, [](const auto& entry) {
+                            return entry.second.size();
+                          })->second;
+    for (const uint64_t number :
+         std::vector(numbers.begin(), std::next(numbers.begin(), 1 + numbers.size() / 100)))
+      finish(number, Error{Code::overloaded, "too many of this battle's segments are being fetched"});
+  }
+}
+
 void Fetches::finish(uint64_t number, Result<Edge::Fetched> result) {
-  if (const auto entry = requests_.extract(number)) entry.mapped()->reply(std::move(result));
+  const auto entry = requests_.extract(number);
+  if (!entry) return;
+  const auto siblings = by_battle_.find(entry.mapped()->battle);
+  siblings->second.erase(number);
+  if (siblings->second.empty()) by_battle_.erase(siblings);
+  entry.mapped()->reply(std::move(result));
 }
 
 }  // namespace duelcast

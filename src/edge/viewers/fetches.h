@@ -24,6 +24,7 @@ class Fetches {
   // Makes a request if the battle offers the layout, and then calls `go` with its number.
   void begin(const Rendition& rendition, Reply<Edge::Fetched> reply, Duration wait,
              std::function<void(uint64_t, Request&)> go);
+  void make_room();
   void finish(uint64_t number, Result<Edge::Fetched> result);
 
   Node& node_;
@@ -32,6 +33,8 @@ class Fetches {
   // A mixer may still answer the process before this one, whose numbers must not come again.
   uint64_t next_number_ = node_.world().random();
   absl::flat_hash_map<uint64_t, std::unique_ptr<Request>> requests_;
+  // The numbers of each battle's requests, the oldest first.
+  absl::flat_hash_map<BattleId, absl::btree_set<uint64_t>> by_battle_;
   absl::flat_hash_map<Rendition, std::unique_ptr<Lease>> leases_;
 };
 
