@@ -33,13 +33,13 @@ class Hls : public Door {
     const std::string playlist = addresses_in(call("GET", entry(), viewer).body()).at(0);
     return battle + "/hls/" + playlist.substr(0, playlist.rfind('/') + 1);
   }
-  Peer feed_one_chunk() {
+  Peer feed_one_chunk(uint64_t frame = 0) {
     Peer host = open_socket("/v1/feed", token({id_of(battle), "", "ana"}));
     host.send(client_frame(protocol::encode(protocol::StartFeed{id_of(battle)})));
     EXPECT_EQ(host.message().payload.at(0), protocol::Ready::kType);
     EXPECT_EQ(host.message().payload.at(0), protocol::Receipt::kType);
     EXPECT_EQ(host.message().payload.at(0), protocol::Terms::kType);
-    const Bytes chunk = h264::make_chunk({.codec = CodecKind::h264}, {h264::test_picture(64, 64, 0, 0)});
+    const Bytes chunk = h264::make_chunk({.codec = CodecKind::h264}, {h264::test_picture(64, 64, 0, frame)});
     host.send(client_frame(protocol::encode(protocol::Chunk{1, chunk})));
     return host;
   }
@@ -50,6 +50,20 @@ class Hls : public Door {
                                  .tally_cells = 1,
                                  .cell_size = 1,
                                  .settings = {.cut_window = window}}));
+  }
+  // The cell has no other member, so its chunks are lost.
+  void restart_stage() {
+    const NodeId stage = node_id("stage0");
+    sim.crash(stage);
+    sim.start<Stage>(stage, disks[stage], results);
+  }
+  // The segments of the playlist, none of which may be a gap or refused.
+  std::vector<std::string> playable(const std::string& folder) {
+    const std::string playlist = call("GET", folder + "live.m3u8", "").body();
+    EXPECT_THAT(playlist, Not(HasSubstr("GAP")));
+    for (const std::string& name : addresses_in(playlist))
+      EXPECT_EQ(call("GET", folder + name, "").result_int(), 200) << name;
+    return addresses_in(playlist);
   }
   Index newest() { return ok("GET", battle).at("newest_index").as_int64(); }
   // Gives an index that shows the chunk which has just been fed.
@@ -101,23 +115,81 @@ TEST_F(Hls, ThePlaylistEndsWithTheBattle) {
   EXPECT_EQ(call("GET", folder + last, "").result_int(), 200);
 }
 
-TEST_F(Hls, AnIndexWhoseChunksAreLostIsAGap) {
+TEST_F(Hls, AnIndexWhoseChunksAreLostIsNotListed) {
   const Peer host = feed_one_chunk();
-  // The cell's only member restarts while the chunk is the host's last picture.
   const Index lost = run_until_shown();
-  const NodeId stage = node_id("stage0");
-  sim.crash(stage);
-  sim.start<Stage>(stage, disks[stage], results);
+  restart_stage();
   sim.run_for(3s);
 
   const std::string folder = signed_folder(viewer);
-  EXPECT_THAT(call("GET", folder + "live.m3u8", "").body(),
-              HasSubstr(fmt::format("#EXT-X-GAP\n#EXTINF:0.500,\n{}.m4s\n", lost)));
+  EXPECT_EQ(playable(folder).at(0), fmt::format("{}.m4s", lost + 1));
   EXPECT_THAT(refusal("GET", fmt::format("{}{}.m4s", folder, lost), ""), StartsWith("410 out_of_window"));
-  EXPECT_THAT(call("GET", folder + "live.m3u8", "").body(),
-              Not(HasSubstr(fmt::format("#EXT-X-GAP\n#EXTINF:0.500,\n{}.m4s\n", lost + 1))));
-  EXPECT_THAT(call("GET", folder + "live.m3u8", "").body(), HasSubstr(fmt::format("\n{}.m4s\n", lost + 1)));
   EXPECT_EQ(call("GET", fmt::format("{}{}.m4s", folder, newest()), "").result_int(), 200);
+}
+
+TEST_F(Hls, AnEndedBattlesLostIndexesAreGaps) {
+  const Peer host = feed_one_chunk();
+  const Index lost = run_until_shown();
+  ok("POST", battle + "/end");
+  sim.run_for(30s);
+  EXPECT_THAT(call("GET", signed_folder(viewer) + "live.m3u8", "").body(),
+              HasSubstr(fmt::format("#EXT-X-GAP\n#EXTINF:0.500,\n{}.m4s\n", lost)));
+}
+
+TEST_F(Hls, APlayerThatOpensJustAfterARestartHasThreeSegments) {
+  const Peer host = feed_one_chunk();
+  run_until_shown();
+  restart_stage();
+  sim.run_for(500ms);
+  EXPECT_GE(playable(signed_folder(viewer)).size(), 3);
+}
+
+// A player that opens now shares its list with those that were running.
+TEST_F(Hls, AfterALongStallNoListNamesWhatHasExpired) {
+  const std::string folder = signed_folder(viewer);
+  std::string other = folder;
+  other.replace(other.find("seat1"), 5, "seat0");
+  for (int chunk = 0; chunk < 2; ++chunk) {
+    const Peer host = feed_one_chunk(chunk);
+    run_until_shown();
+  }
+  ok("POST", battle + "/hosts/ana/blank");
+  run_until_shown();
+  call("GET", folder + "live.m3u8", "");
+  sim.pause(node_id("stage0"), true);
+  loop.tick = [this] { sim.run_for(20ms); };
+  for (const Time end = sim.now() + 18s; sim.now() < end; sim.run_for(1s))
+    call("GET", folder + "live.m3u8", "");
+  sim.pause(node_id("stage0"), false);
+  sim.run_for(2s);
+  EXPECT_GE(playable(other).size(), 3);
+  EXPECT_GE(playable(folder).size(), 3);
+}
+
+TEST_F(Hls, AListedSegmentAndAnEndedPlaylistWaitOutAStall) {
+  sim.run_for(3s);
+  const std::string folder = signed_folder(viewer);
+  loop.tick = [this] { sim.run_for(20ms); };
+  const auto status_in_a_stall = [&](const std::string& name) {
+    sim.pause(node_id("stage0"), true);
+    sim.after(6s, [this] { sim.pause(node_id("stage0"), false); });
+    return call("GET", folder + name, "").result_int();
+  };
+  EXPECT_EQ(status_in_a_stall(addresses_in(call("GET", folder + "live.m3u8", "").body()).at(0)), 200);
+  sim.run_for(6s);
+  ok("POST", battle + "/end");
+  sim.run_for(5s);
+  EXPECT_EQ(status_in_a_stall("live.m3u8"), 200);
+}
+
+TEST_F(Hls, ABanEndsTheViewersPlaylist) {
+  const std::string folder = signed_folder(sign_token(
+      kTokenKey,
+      {TokenRole::viewer, {id_of(battle), "", "troll"}, static_cast<int64_t>(sim.wall_ms() / 1000 + 600)}));
+  ok("PUT", battle + "/bans/troll");
+  sim.run_for(3s);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(call("GET", folder + "live.m3u8", "").result_int(), 403) << "she plays on",
+                   "she plays on");
 }
 
 TEST_F(Hls, TheVariantNamesItsCodecAndEverySegmentHasADate) {
@@ -133,15 +205,26 @@ TEST_F(Hls, TheVariantNamesItsCodecAndEverySegmentHasADate) {
   }
 }
 
-TEST_F(Hls, ThePlaylistIsRepeatedWithoutAStageAndOnlyEverAppendedTo) {
+TEST_F(Hls, ThePlaylistIsRepeatedWithoutAStageAndNoLineChanges) {
   const Peer host = feed_one_chunk();
   sim.run_for(2s);
   const std::string folder = signed_folder(viewer);
+  const Index before_outage = newest();
+  const Time began = sim.now();
   std::string last;
   const auto reload = [&] {
     const Response playlist = call("GET", folder + "live.m3u8", "");
     ASSERT_EQ(playlist.result_int(), 200) << playlist.body();
-    EXPECT_THAT(playlist.body(), StartsWith(last));
+    const Index first = std::stoull(addresses_in(playlist.body()).at(0));
+    const std::string left = fmt::format("\n{}.m4s\n", first - 1);
+    if (const size_t at = last.find(left); at != std::string::npos) {
+      // Only those from before the outage leave, once they are older than the window.
+      EXPECT_LE(first, before_outage + 1);
+      EXPECT_GE(sim.now() - began, 15s);
+      EXPECT_THAT(playlist.body(), HasSubstr("init.mp4\"\n" + last.substr(at + left.size())));
+    } else {
+      EXPECT_THAT(playlist.body(), StartsWith(last));
+    }
     last = playlist.body();
   };
   reload();

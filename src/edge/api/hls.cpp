@@ -17,9 +17,6 @@ constexpr const char* kImmutable = "public, max-age=60, immutable";
 constexpr Duration kRepeatAfter = 1s;
 // How long a request waits for an outage's end.
 constexpr Duration kLongestOutage = 20s;
-// Chromium's own player fails on a live playlist of under three segments, so a new battle's waits for this
-// one.
-constexpr Index kFirstListed = 2;
 
 Rendition signed_rendition(const Call& call) {
   const BattleId id = call.battle_id();
@@ -85,12 +82,12 @@ void with_rendition(const Call& call, SignedCall::Serve serve) {
 }
 
 // An ended battle's copy hears of no take-down. Its last bridge is kept for as long as anything of it is.
-void unless_withdrawn(Edge& edge, const Battle& battle, Layout layout, const Respond& respond,
+void unless_withdrawn(Edge& edge, const Battle& battle, Layout layout,
+                      const std::function<void(const Error&)>& fail,
                       const std::function<void(Index kept_from)>& next) {
   if (battle.phase != Phase::ended) return next(0);
-  edge.fetch({battle.id, {kBridgeFocus, layout.size}}, battle.newest, [=](const Result<Edge::Fetched>& kept) {
-    kept ? next(kept->kept_from) : respond(HttpResponse::error(kept.error()));
-  });
+  edge.fetch({battle.id, {kBridgeFocus, layout.size}}, battle.newest,
+             [=](const Result<Edge::Fetched>& kept) { kept ? next(kept->kept_from) : fail(kept.error()); });
 }
 
 // A player's own cache would add a second to the age that a shared one has already given it.
@@ -125,7 +122,8 @@ void entry(const Call& call) {
         const auto serve = [=, &edge, body = Bytes(std::move(text))](bool listed) {
           if (!listed)
             return respond(HttpResponse::error({Code::unavailable, "the battle's stage does not answer"}));
-          unless_withdrawn(edge, *battle, layout, respond, [respond, body](Index /*kept_from*/) {
+          const auto fail = [respond](const Error& error) { respond(HttpResponse::error(error)); };
+          unless_withdrawn(edge, *battle, layout, fail, [respond, body](Index /*kept_from*/) {
             respond({.content_type = kPlaylistType, .body = body});
           });
         };
@@ -147,10 +145,11 @@ void stand_still(const SignedCall& call, const Battle& battle, TrackKind kind, c
   last != nullptr ? call.respond(media_playlist(battle, *last, kind)) : call.fail(error);
 }
 
-// Whether or not the segment comes, the request then starts over.
-void await_start(SignedCall call) {
+// A list that begins, with its battle or after a loss, waits until it is long enough. Whether or not the
+// segment comes, the request then starts over.
+void await_start(SignedCall call, Index needed) {
   call.again = call.awaited_start = true;
-  call.edge.fetch(call.rendition, kFirstListed,
+  call.edge.fetch(call.rendition, needed,
                   [call](const Result<Edge::Fetched>& /*fetched*/) { call.look_up(); });
 }
 
@@ -162,12 +161,14 @@ void serve_playlist(const SignedCall& call, const BattlePtr& battle) {
         *battle, call.playlists.extend(call.rendition, *battle, newest, ended, kept_from), kKind));
   };
   if (battle->phase == Phase::ended && battle->newest)
-    return unless_withdrawn(call.edge, *battle, call.rendition.layout, call.respond,
-                            [=](Index kept_from) { extend(*battle->newest, true, kept_from); });
+    return unless_withdrawn(
+        call.edge, *battle, call.rendition.layout, [call](const Error& error) { call.fail(error); },
+        [=](Index kept_from) { extend(*battle->newest, true, kept_from); });
   const auto reply = then<Edge::Fetched>(call.respond, [call, extend](const Edge::Fetched& fetched) {
     const CutHeader header = wire::decode<Segment>(fetched.segment.slice(1)).header;
-    if (header.index < kFirstListed && !header.has(CutHeader::kLast) && !call.awaited_start)
-      return await_start(call);
+    const Index needed = fetched.kept_from + Playlist::kFewest - 1;
+    if (header.index < needed && !header.has(CutHeader::kLast) && !call.awaited_start)
+      return await_start(call, needed);
     extend(header.index, header.has(CutHeader::kLast), fetched.kept_from);
   });
   const auto answer = [call, battle, reply](const Result<Edge::Fetched>& fetched) {
@@ -211,7 +212,10 @@ void fragment(const Call& call) {
   };
   with_rendition(call, [index, reply = then<Edge::Fetched>(call.respond, answer)](
                            const SignedCall& asked, const BattlePtr& /*battle*/) {
-    asked.edge.fetch(asked.rendition, index, reply);
+    asked.edge.fetch(asked.rendition, index, [asked, index, reply](const Result<Edge::Fetched>& fetched) {
+      // Only a segment that is known to exist is worth a long wait.
+      !fetched&& asked.playlists.lists(asked.rendition, index) ? asked.fail(fetched.error()) : reply(fetched);
+    });
   });
 }
 

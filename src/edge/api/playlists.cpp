@@ -74,6 +74,10 @@ const Playlist& Playlists::extend(const Rendition& rendition, const Battle& batt
   const Index unlisted = fresh ? 0 : playlist.newest + 1;
   if (newest >= unlisted) entry->second.changed = node_.now();
   playlist.newest = std::max(playlist.newest, newest);
+  // A player that opens on gaps never starts, and lines that were given out cannot be marked any more. So
+  // what is gone leaves the list, even if that is then as short as a new battle's.
+  if (!playlist.ended && kept_from + Playlist::kFewest <= playlist.newest + 1)
+    playlist.first = std::max(playlist.first, kept_from);
   playlist.ended = playlist.ended || ended;
   // HLS keeps a segment available for a playlist's length after it leaves the list, so that is half the
   // window.
@@ -86,6 +90,12 @@ const Playlist& Playlists::extend(const Rendition& rendition, const Battle& batt
     playlist.gaps.insert(index);
   }
   return playlist;
+}
+
+bool Playlists::lists(const Rendition& rendition, Index index) const {
+  const auto entry = entries_.find(rendition);
+  return entry != entries_.end() && entry->second.playlist.first <= index &&
+         index <= entry->second.playlist.newest;
 }
 
 void Playlists::distrust(const Rendition& rendition) {

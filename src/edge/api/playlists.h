@@ -9,6 +9,9 @@ namespace duelcast::api {
 
 // What an HLS media playlist names.
 struct Playlist {
+  // Chromium's own player fails on a live playlist with fewer segments.
+  static constexpr Index kFewest = 3;
+
   Index first = 0;
   Index newest = 0;
   bool ended = false;
@@ -27,6 +30,7 @@ class Playlists {
   // Indexes before `kept_from` are gone.
   const Playlist& extend(const Rendition& rendition, const Battle& battle, Index newest, bool ended,
                          Index kept_from);
+  bool lists(const Rendition& rendition, Index index) const;
   bool knows(const Rendition& rendition) const { return entries_.contains(rendition); }
   // It is not repeated until it has been extended again, since its battle may have been taken down unheard.
   void distrust(const Rendition& rendition);

@@ -43,8 +43,7 @@ class ChunkStore : public Part {
   // Begins a search unless it is here, sought or lost already.
   Whereabouts seek(LogNumber log, const BattleState& battle, ChunkNumber chunk);
   bool sought(const Digest& digest) const { return searches_.contains(digest); }
-  // Whether a search has found that no member has it.
-  bool lost(const Digest& digest) const { return lost_.contains(digest); }
+  // Whether a search has found that no member has some chunk.
   bool lost_any() const { return !lost_.empty(); }
   // Whether a new search would begin at once.
   bool has_room() const { return !held_up_; }

@@ -276,16 +276,22 @@ Index CutServer::kept_from(const BattleId& id) const {
   if (staged == nullptr || staged->timeline.cuts.empty()) return reels_.at(id).reel.newest + 1;
   const Timeline& timeline = staged->timeline;
   const auto& [oldest, first] = *timeline.cuts.begin();
-  if (first.drawable && !uses_.chunks.lost_any()) return oldest;
-  const auto lost = [&](ChunkNumber chunk) {
+  // Only playlists need to know, so the many synthetic battles are spared the search.
+  const bool has_playlists = staged->battle.spec.media.codec == CodecKind::h264;
+  if (!has_playlists && first.drawable && !uses_.chunks.lost_any()) return oldest;
+  const auto missing = [&](ChunkNumber chunk) {
     const Digest* digest = timeline.digest(chunk);
-    return chunk != 0 && (digest == nullptr || uses_.chunks.lost(*digest));
+    return chunk != 0 &&
+           (digest == nullptr || (uses_.chunks.find(*digest) == nullptr && !uses_.chunks.sought(*digest)));
   };
-  Index from = oldest;
-  for (const auto& [index, kept] : timeline.cuts) {
-    if (!kept.drawable || std::ranges::any_of(kept.chunks, lost)) from = index + 1;
-  }
-  return from;
+  // Cuts are kept by their count and chunks by their age, and a stall parts the two.
+  const WallMs newest_ms = timeline.cuts.rbegin()->second.header.cut_ms;
+  const auto gone = std::find_if(timeline.cuts.rbegin(), timeline.cuts.rend(), [&](const auto& entry) {
+    const KeptCut& kept = entry.second;
+    return !kept.drawable || kept.header.cut_ms + staged->battle.window_ms < newest_ms ||
+           std::ranges::any_of(kept.chunks, missing);
+  });
+  return gone != timeline.cuts.rend() ? gone->first + 1 : oldest;
 }
 
 void CutServer::send(NodeId to, const BattleId& id, uint64_t subscription, Cut cut) {
