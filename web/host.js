@@ -80,6 +80,7 @@ function openShow() {
 
 /** @param {boolean} atOnce */
 function checkLink(atOnce) {
+  link.token = given("token");
   const take = (/** @type {typeof verdict} */ latest) => {
     verdict = latest;
     if (verdict.code === "ended" && !show) openShow();
@@ -196,7 +197,6 @@ function startAfresh() {
 /** While she is off air. */
 function takeLink() {
   stopWatchingLink();
-  link.token = given("token");
   verdict = { code: "ok" };
   if (!addressTrouble()) checkLink(true);
 }

@@ -6,3 +6,5 @@
 - **Fix:** a token for another battle waits until she gets there.
 - **Test:** `tests/web/host-page.test.js`, "her link for the next battle keeps her on air in both".
 - **Cost:** none.
+
+The first fix let the token go on waiting after a stop, so the page checked the new link with the old token. A model-made test found that.

@@ -371,6 +371,15 @@ TEST_F(Rematch, GetsACopyThoughTheHostHasTriedHerCameraThere) {
   EXPECT_TRUE(copies_after(go_live(first), command::Read{}));
 }
 
+TEST_F(Rematch, StopsNoDeviceForALaterOneThatHasGone) {
+  TestHost& host = connect(first, "host0", 0, Grant{{}, "room0", "host0"});
+  sim.run_for(1s);
+  connect(next, "host0").session.reset();
+  stream(host);
+  sim.run_for(3s);
+  EXPECT_FALSE(host.closed);
+}
+
 TEST_F(Rematch, SharesOneDeviceWithTheBattleBeforeIt) {
   const TestHost& oldest = go_live(first);
   const TestHost& newer = go_live(next);

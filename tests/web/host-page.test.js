@@ -13,6 +13,7 @@ let page;
 let errors;
 
 const token = (claims, key) => cluster.token({ role: "host", room: "room0", sub: "host0", ...claims }, key);
+const only = (battle) => token({ room: undefined, battle });
 const feeding = async (id) => (await cluster.call("GET", `battles/${id}`)).feeding.length > 0;
 const sees = (text, on = page) => on.getByText(text).waitFor();
 const visit = (id, given = token(), on = page) => on.goto(`${cluster.edges[0]}/host/#battle=${id}&token=${given}`);
@@ -356,7 +357,6 @@ test("the words on her devices name the one that is missing, and go when it work
 test("her link for the next battle keeps her on air in both, and her viewer's link takes her off", async () => {
   const next = await cluster.create(["Ana", "Bo"], { ...LIGHT, start: "manual" });
   const first = await cluster.create(["Ana", "Bo"], { ...LIGHT, next });
-  const only = (battle) => token({ room: undefined, battle });
   await goLive(first, only(first));
   await visit(next, only(next));
   await cluster.call("POST", `battles/${first}/hosts/host0/mute`);
@@ -384,4 +384,15 @@ test("a renewal and a second tap while the camera opens put her on air once", as
   await tapBoth("live", "live");
   assert.equal(await page.evaluate(() => prompts.map((allow) => allow()).length), 1);
   await sees("You are live");
+});
+
+test("after a stop, her link for the next battle lets her go live there", async () => {
+  const next = await cluster.create(["Anna", "Bo"], { ...LIGHT, start: "manual" });
+  const first = await cluster.create(["Ana", "Bo"], { ...LIGHT, next });
+  await goLive(first, only(first));
+  await visit(next, only(next));
+  await page.tap("#live");
+  await sees("Anna, you are off air");
+  await page.tap("#live");
+  await until("her feed", () => feeding(next));
 });

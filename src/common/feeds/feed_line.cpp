@@ -33,6 +33,10 @@ std::string explain(Code code) {
   }
 }
 
+bool is_fed(const Battle& battle, const Host& host) {
+  return host.seat && (battle.on_air.feeding >> *host.seat & 1U) != 0;
+}
+
 bool is_voting(const Battle& battle) { return battle.phase == Phase::voting && battle.started(); }
 
 }  // namespace
@@ -275,7 +279,7 @@ uint64_t FeedLine::since_at(uint64_t ticket) const {
 // Tickets that are ahead of the clock all but stand still until it has caught up. Even a short wait would
 // then rank a new device below one that has long gone.
 bool FeedLine::may_ignore_wait(const Battle& battle, const Host& host, uint64_t ticket) const {
-  const bool may_be_fed = host.blanked || (host.seat && (battle.on_air.feeding >> *host.seat & 1U) != 0);
+  const bool may_be_fed = host.blanked || is_fed(battle, host);
   return !may_be_fed && std::cmp_less(waited_ms_, kLongestWarmUp / 1ms) &&
          ticket > lines_.node_.world().wall_ms() + kClockSlack / 1ms;
 }
@@ -295,8 +299,8 @@ void FeedLine::admit(const Battle& battle, uint64_t ticket) {
   const Host* host = find_host(battle, grant_.host);
   barred_ = battle.phase == Phase::ended || (host != nullptr && host->removed);
   check_seat(battle, host);
-  // She has gone live in the next battle on another device, so this one leaves the first battle too.
-  if (original_ != nullptr && original_->since() < host->since) {
+  // She is live in the next battle on another device, so this one leaves the first battle too.
+  if (original_ != nullptr && original_->since() < host->since && is_fed(battle, *host)) {
     original_->end({Code::displaced, explain(Code::displaced)});
     throw Refusal(Code::displaced, explain(Code::displaced));
   }

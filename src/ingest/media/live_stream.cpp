@@ -151,7 +151,6 @@ class LiveStream::Reader {
 
   // Her camera may come on at any time.
   void wait_for_camera(Time now) {
-    if (now >= demuxer_.began() + kLongestGroup) stream_.note_picture();
     const std::scoped_lock lock(stream_.mutex_);
     stream_.frame_due_ = now + kLongestGroup;
   }
@@ -284,16 +283,12 @@ void LiveStream::show(av::Ptr<AVFrame> frame, Duration place) {
   const Time oldest{Duration(frame->pkt_pos)};
   const std::shared_ptr<const AVFrame> shared = std::move(frame);
   std::unique_lock lock(mutex_);
-  if (frame_due_ != kNever) video_->posture.learn(*shared);
+  const bool first = !has_picture_.exchange(true);
+  if (first) video_->posture.learn(*shared);
   frame_due_ = kNever;
   for (Playout* playout : playouts_) playout->see({place, shared}, oldest);
   changed_.notify_all();
   lock.unlock();
-  note_picture();
-}
-
-void LiveStream::note_picture() {
-  const bool first = !has_picture_.exchange(true);
   if (first) options_.on_first_picture();
 }
 

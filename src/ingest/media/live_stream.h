@@ -33,7 +33,6 @@ class LiveStream {
   // From any thread. Only the first cause counts.
   void end(const Error& why);
   bool ended() const { return ended_; }
-  // A stream that has had nothing but sound for 12 s counts as having a black one.
   bool has_picture() const { return has_picture_; }
 
  private:
@@ -57,7 +56,6 @@ class LiveStream {
   // Waits until a packet is due. Nothing at the end.
   std::optional<Waiting> next_due();
   bool starves_a_playout(const Waiting& next, Time decoder_began);
-  void note_picture();
   void show(av::Ptr<AVFrame> frame, Duration place);
 
   std::unique_ptr<Demuxer> demuxer_;

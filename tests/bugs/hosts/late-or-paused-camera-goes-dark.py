@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""On one RTMP connection, a host sends sound alone for 14 s before her camera comes on. Then her screen stands still with
+"""On one RTMP connection, a host sends sound alone for 15 s before her camera comes on. Then her screen stands still with
 no sound, and at last she ends the stream and publishes another. She must be on air after each. CONTROL=1 just sends."""
 import time
 import air
@@ -19,9 +19,10 @@ def case(fleet):
     if CONTROL:
         sender.play(tags)
         return on_air(), "she sends steadily"
-    sender.play(
-        [tag for tag in tags if tag[1] < 17000 and (tag[0] == rtmp.SOUND or tag[1] >= 14000 or tag[2][1] == 0)]
-    ).join()
+    sender.play([tag for tag in tags if tag[1] < 15000 and (tag[0] == rtmp.SOUND or tag[2][1] == 0)]).join()
+    if air.feeding(fleet, battle):
+        return False, "her sound alone has taken the seat, which another device may have had"
+    sender.play([tag for tag in tags if 15000 <= tag[1] < 18000]).join()
     if not on_air():
         return False, "she is off air once her camera is on"
     time.sleep(7)
