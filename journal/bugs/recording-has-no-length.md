@@ -6,3 +6,4 @@
 - **Fix:** at a clean end the file is copied into a plain MP4, which then takes its place. Frames are moved onto the ticks of the true rate.
 - **Test:** `ARecording.StatesItsLengthAndHasAnEvenFrameRate`.
 - **Cost:** the copy takes time, and room for a second file. A frame's time moves by up to one frame.
+- **Mistakes on the way,** which a model-made test of the fix found: the copy went by the file's first name, and so replaced another recorder's file if the first had been moved. And a copy that failed ended the command. It now follows the open file, and only warns.

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "base/files.h"
 #include "common/media/h264/cmaf.h"
 #include "ingest/media/demuxer.h"
 
@@ -60,6 +61,18 @@ TEST_F(ARecording, StatesItsLengthAndHasAnEvenFrameRate) {
   EXPECT_EQ(file.format().streams[0]->nb_frames, 300);
   for (int64_t time = 0; const auto packet = file.next(); time += 90'000 / media_.fps)
     ASSERT_EQ(packet->pts, time);
+}
+
+TEST_F(ARecording, ThatWasMovedLeavesItsSuccessorAlone) {
+  add(fragment(0, 100, 7));
+  const std::filesystem::path moved = path_.string() + ".old";
+  rename(path_, moved);
+  replace_file(path_, "another");
+  recording_.finish();
+
+  EXPECT_EQ(read_whole_file(path_), "another");
+  EXPECT_EQ(ingest::Demuxer(moved.string()).format().streams[0]->nb_frames, 7);
+  remove(moved);
 }
 
 TEST_F(ARecording, RefusesASegmentThatIsCutShort) {

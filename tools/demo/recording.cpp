@@ -2,9 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
-
-#include "base/files.h"
 
 namespace duelcast::tools {
 namespace {
@@ -66,6 +65,10 @@ class TrackReader {
   av::Ptr<AVFormatContext> format_;
 };
 
+std::filesystem::path link_to(const OpenFile& file) {
+  return fmt::format("/proc/self/fd/{}", file.descriptor());
+}
+
 }  // namespace
 
 void Recording::Close::operator()(AVFormatContext* file) const {
@@ -74,10 +77,11 @@ void Recording::Close::operator()(AVFormatContext* file) const {
 }
 
 Recording::Recording(const std::filesystem::path& path, Tracks inits)
-    : path_(path), writing_("write " + path.string()), inits_(std::move(inits)) {
+    : writing_("write " + path.string()), inits_(std::move(inits)) {
   av::silence_log();
   if (exists(path)) throw Refusal(Code::malformed, path.string() + " exists already");
   file_ = create(path, "frag_keyframe+empty_moov+default_base_moof");
+  held_ = std::make_unique<OpenFile>(path, O_RDONLY);
 }
 
 Recording::File Recording::create(const std::filesystem::path& path, const char* flags) const {
@@ -140,7 +144,8 @@ void Recording::close(AVFormatContext& file) const {
 
 void Recording::copy_to(const std::filesystem::path& path) const {
   AVFormatContext* opened = nullptr;
-  av::check(avformat_open_input(&opened, file_->url, av_find_input_format("mp4"), nullptr), writing_);
+  av::check(avformat_open_input(&opened, link_to(*held_).c_str(), av_find_input_format("mp4"), nullptr),
+            writing_);
   const av::Ptr<AVFormatContext> fragments(opened);
   const File plain = create(path, "faststart");
   const auto packet = av::own(av_packet_alloc());
@@ -156,14 +161,16 @@ void Recording::copy_to(const std::filesystem::path& path) const {
 
 void Recording::finish() {
   close(*file_);
-  const std::filesystem::path plain = fmt::format("{}.{}.part", path_.string(), getpid());
+  const std::filesystem::path link = link_to(*held_);
+  const std::filesystem::path plain = fmt::format("{}.{}.part", read_symlink(link).string(), getpid());
   try {
     copy_to(plain);
-  } catch (const Refusal& refusal) {
-    remove(plain);
-    throw Refusal(refusal.code(), fmt::format("{}. It is whole, but has no index", refusal.what()));
+    rename(plain, canonical(link));
+  } catch (const std::exception& error) {
+    std::error_code ignored;
+    remove(plain, ignored);
+    spdlog::warn("the recording has no index: {}", error.what());
   }
-  rename(plain, path_);
 }
 
 }  // namespace duelcast::tools

@@ -3,6 +3,7 @@
 #include <array>
 #include <filesystem>
 
+#include "base/files.h"
 #include "base/time.h"
 #include "common/media/h264/ffmpeg.h"
 #include "contracts/model/media.h"
@@ -23,7 +24,8 @@ class Recording {
   Duration length() const { return length_; }
   // Appends the fragments of the segment with that index in its battle.
   void add(const Tracks& fragments, const Media& media, Index index);
-  // Makes it a plain MP4, whose start has its length and an index. If that fails, the fragments stay.
+  // Makes it a plain MP4, whose start has its length and an index. If that fails, it warns and keeps the
+  // fragments.
   void finish();
 
  private:
@@ -38,7 +40,8 @@ class Recording {
   void copy_to(const std::filesystem::path& path) const;
   bool space_evenly(AVPacket& frame, const Media& media) const;
 
-  std::filesystem::path path_;
+  // It finds the file again if that is moved meanwhile.
+  std::unique_ptr<OpenFile> held_;
   std::string writing_;
   Tracks inits_;
   File file_;
