@@ -8,7 +8,7 @@ import { newPage, openPhone, suspend } from "./browser.js";
 
 const LIGHT = { media: { codec: "h264", fps: 4 }, sizes: ["portrait0", "landscape0"], result_s: 0.5 };
 const [JOIN, VOTE, VOTE_ANSWERS, RUN_ENDED, VOTES, TOKEN_ANSWER] = [16, 18, 23, 24, 25, 31];
-const JOIN_REFUSED = 21;
+const [LEAVE, JOIN_REFUSED] = [19, 21];
 const [OUT_OF_WINDOW, ENDED] = [14, 15];
 const SIX = ["Alexandra", "Alexander", "Alexandria Wolfeschlegelstein-Hausen the Third", "Alexa", "Alexei", "Alexis"];
 
@@ -647,4 +647,17 @@ test("a viewer who goes to another page is not counted as unheard", async () => 
   await until("the final", async () => (await read(id)).voters !== null);
   const { voters, unheard_voters } = await read(id);
   assert.deepEqual([voters, unheard_voters], [1, 0]);
+});
+
+test("a page says Leave before it unloads, and goes on if it stays after all", async () => {
+  let left = false;
+  page.on("websocket", (socket) => socket.on("framesent", ({ payload }) => (left ||= payload[0] === LEAVE)));
+  const id = await cluster.create(["Ana", "Bo"], LIGHT);
+  await open(id);
+  await page.evaluate(() => dispatchEvent(new Event("beforeunload")));
+  await until("the Leave", () => left, 10_000);
+  await page.evaluate(() => new Promise(requestAnimationFrame));
+  await vote(0);
+  await sees("Your votes: 1");
+  await takeDown(id);
 });
