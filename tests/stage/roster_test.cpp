@@ -20,7 +20,7 @@ class RosterCount : public testing::Test {
         0ms, late);
   }
   void halve() {
-    std::vector<std::pair<roster::Name, Entry>> idle(Roster::kMostEntries);
+    std::vector<std::pair<roster::Name, Entry>> idle(Roster::kMostEntries + 1 - list.entries.size());
     for (roster::Name name = 0; name < idle.size(); ++name) idle[name].first = name;
     report(99, {}, std::move(idle));
     ASSERT_EQ(list.halvings, 1);
