@@ -7,4 +7,4 @@
 - **Test:** `tests/web/host-page.test.js`, "her link for the next battle keeps her on air in both".
 - **Cost:** none.
 
-The first fix let the token go on waiting after a stop, so the page checked the new link with the old token. A model-made test found that.
+The first fix let the token go on waiting after a stop, so the page checked the new link with the old token. It also waited for ever if her first token lapsed, where she now goes on to the later battle. A model-made test found both.

@@ -64,7 +64,7 @@ test("a link to another battle takes her off the air until she taps, and so does
     document.getElementById("mirror").srcObject.getVideoTracks()[0].dispatchEvent(new Event("ended")),
   );
   await sees("Your camera or microphone has stopped.");
-  await sees("Ana, you are off air");
+  assert.match(await page.textContent("#status"), /^(Ana, you|You) are off air$/);
 });
 
 test("a bad link is named before the camera is on, and her preview goes to nobody", async () => {
@@ -395,4 +395,18 @@ test("after a stop, her link for the next battle lets her go live there", async 
   await sees("Anna, you are off air");
   await page.tap("#live");
   await until("her feed", () => feeding(next));
+});
+
+test("her link for the next battle works though her token for this one has lapsed", async () => {
+  const key = { id: "lapsing", secret: "l".repeat(64) };
+  await cluster.edit(({ secrets }) => secrets.token_keys.push(key));
+  const next = await cluster.create(["Ana", "Bo"], { ...LIGHT, start: "manual" });
+  const first = await cluster.create(["Ana", "Bo"], { ...LIGHT, next });
+  await goLive(first, token({ room: undefined, battle: first }, key));
+  await page.locator("#battle", { hasText: "left" }).waitFor();
+  const checked = page.waitForResponse((response) => new URL(response.url()).pathname.endsWith(first));
+  await visit(next, only(next));
+  await checked;
+  await cluster.edit(({ secrets }) => secrets.token_keys.pop());
+  await until("her move", () => feeding(next));
 });

@@ -36,6 +36,8 @@ export class Host {
   #passed = new Set();
   /** @type {Map<string, string>} By the one battle that each opens. */
   #laterTokens = new Map();
+  /** A later battle's token has taken the place of a refused one. */
+  #lapsed = false;
   #sub;
   #stream;
   #edges;
@@ -54,7 +56,8 @@ export class Host {
     this.#sub = claimsOf(token).sub;
     this.#stream = stream;
     this.#listener = listener;
-    this.#edges = new Edges([edges].flat(), token, listener.token?.bind(listener));
+    const renew = listener.token?.bind(listener);
+    this.#edges = new Edges([edges].flat(), token, renew && (() => this.#renew(renew)));
     this.#feed = new Feed(this.#edges, {
       started: (media) => {
         this.#film(media);
@@ -150,9 +153,24 @@ export class Host {
     setTimeout(() => this.#closed || this.#follow(id, isNext, hasEnded), ASK_AGAIN_MS);
   }
 
-  /** @param {string} code */
+  /** @param {() => Promise<string>} ask */
+  async #renew(ask) {
+    const [later] = this.#laterTokens.values();
+    this.#lapsed = !!later && !this.#lapsed;
+    return this.#lapsed ? later : ask();
+  }
+
+  /**
+   * If her token for this battle has lapsed and she has one for a later battle, she goes on there instead.
+   * @param {string} code
+   * @returns {void}
+   */
   #end(code) {
     if (this.#closed) return;
+    const [later] = this.#laterTokens.keys();
+    const shutOut = code === "unauthorized" || (code === "forbidden" && this.#lapsed);
+    this.#lapsed = false;
+    if (later && shutOut) return void this.#follow(later, true);
     this.close();
     this.#listener.ended?.(code);
   }
