@@ -58,13 +58,14 @@ test("a link to another battle takes her off the air until she taps, and so does
   const [old, fresh] = [await create(), await create()];
   await goLive(old);
   await visit(fresh);
+  await sees("Ana, you are off air");
   await page.getByRole("button", { name: "Go live" }).tap();
   await until("the move", async () => (await feeding(fresh)) && !(await feeding(old)));
   await page.evaluate(() =>
     document.getElementById("mirror").srcObject.getVideoTracks()[0].dispatchEvent(new Event("ended")),
   );
   await sees("Your camera or microphone has stopped.");
-  assert.match(await page.textContent("#status"), /^(Ana, you|You) are off air$/);
+  assert.equal(await page.textContent("#status"), "Ana, you are off air");
 });
 
 test("a bad link is named before the camera is on, and her preview goes to nobody", async () => {

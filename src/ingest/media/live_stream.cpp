@@ -280,7 +280,7 @@ void LiveStream::decode() {
 }
 
 void LiveStream::show(av::Ptr<AVFrame> frame, Duration place) {
-  const Time oldest{Duration(frame->pkt_pos)};
+  const Time oldest = oldest_in(*frame);
   const std::shared_ptr<const AVFrame> shared = std::move(frame);
   std::unique_lock lock(mutex_);
   const bool first = !has_picture_.exchange(true);

@@ -11,6 +11,9 @@ namespace duelcast::ingest {
 
 class Playout;
 
+// When the oldest thing that a live stream's decoded frame may show was sent.
+inline Time oldest_in(const AVFrame& frame) { return Time(Duration(frame.pkt_pos)); }
+
 // One sender's stream, read and decoded on threads of its own for as long as it lasts. So it has a picture at
 // once whenever it goes on air, and nothing that it does holds up another stream.
 class LiveStream {

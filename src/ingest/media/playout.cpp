@@ -178,6 +178,7 @@ std::optional<Take> Playout::take(const Order& order, const std::stop_token& sto
   head_ += used;
   const Duration leeway = time_of(kLongestBacklog * 3 / 4 - backlog_at(*beat));
   const auto frames = pick_frames(end - period, period, order.frames);
+  oldest_taken_ = frames.empty() || !frames[0] ? since_ : oldest_in(*frames[0]);
   if (shown_ && !fitter_) fitter_.emplace(stream_->video_->posture);
   lock.unlock();
 

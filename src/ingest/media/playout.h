@@ -23,6 +23,8 @@ class Playout final : public Source {
 
   // Waits for the beat, and for a sender that has sent nothing for a while.
   std::optional<Take> take(const Order& order, const std::stop_token& stop) override;
+  // For the taker: no picture of the last take was sent before this.
+  Time oldest_taken() const { return oldest_taken_; }
 
  private:
   friend class LiveStream;
@@ -62,6 +64,7 @@ class Playout final : public Source {
   FrameQueue frames_;
   Time first_heard_ = kNever;
 
+  Time oldest_taken_ = kLongAgo;
   bool playing_ = false;
   // The place at which the last take's span ended.
   int64_t head_ = 0;

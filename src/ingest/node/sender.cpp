@@ -10,13 +10,15 @@
 
 namespace duelcast::ingest {
 
-// The thread that makes a sender's chunks for all her battles that have the same media.
+// The thread that makes a sender's chunks for one battle, or for several that have the same media.
 class Sender::Maker : public std::enable_shared_from_this<Maker> {
  public:
   // What one battle's stage asks of the chunks.
   struct Wishes {
     size_t rung = kRungs - 1;
     Duration spare{};
+    // It must get nothing that she sent before this.
+    Time since = kLongAgo;
   };
 
   explicit Maker(Surroundings& surroundings) : surroundings_(surroundings) {}
@@ -36,8 +38,8 @@ class Sender::Maker : public std::enable_shared_from_this<Maker> {
         Chunker chunker(playout, media, troubles);
         while (const auto chunk = chunker.next(feed_size_for(media, rung), stop)) {
           chunker.advise(spare.exchange(0us));
-          post([weak, chunk] {
-            if (const auto self = weak.lock()) self->deliver(*chunk);
+          post([weak, chunk, sent = playout.oldest_taken()] {
+            if (const auto self = weak.lock()) self->deliver(*chunk, sent);
           });
         }
       } catch (const Refusal& refusal) {
@@ -64,8 +66,10 @@ class Sender::Maker : public std::enable_shared_from_this<Maker> {
     std::jthread thread;
   };
 
-  void deliver(const Bytes& chunk) {
-    for (stage::FeedLine* line : std::views::keys(lines)) line->send(0, chunk);
+  void deliver(const Bytes& chunk, Time sent) {
+    for (const auto& [line, wishes] : lines) {
+      if (sent >= wishes.since) line->send(0, chunk);
+    }
   }
 
   Surroundings& surroundings_;
@@ -89,8 +93,9 @@ class Sender::Airing final : stage::FeedLine::Listener {
     if (line.media().codec != CodecKind::h264)
       return line.end({Code::unsupported, "a stream needs a battle whose codec is h264"});
     spdlog::info("host {} is on air in {}", sender_.grant_.host, to_string(line.battle()));
-    maker_ = sender_.maker_for(line.media());
-    maker_->lines[&line] = {};
+    const Time opened = steady_now();
+    maker_ = sender_.maker_for(line);
+    maker_->lines[&line] = {.since = opened};
     maker_->follow_wishes();
   }
 
@@ -158,12 +163,19 @@ void Sender::offer(const BattleId& battle) {
   airing->line.start(battle, since_, (surroundings_.node.now() - connected_) / 1ms);
 }
 
-std::shared_ptr<Sender::Maker> Sender::maker_for(const Media& media) {
+// Any number of lobbies may wait for her, so beyond the first few battles a lobby shares the newest encoder.
+std::shared_ptr<Sender::Maker> Sender::maker_for(const stage::FeedLine& line) {
+  constexpr size_t kOwnEncoders = 3;
+  std::set<const Maker*> makers;
+  std::shared_ptr<Maker> newest;
   for (const auto& airing : airings_) {
-    if (airing->maker_ && airing->line.media() == media) return airing->maker_;
+    if (!airing->maker_) continue;
+    makers.insert(airing->maker_.get());
+    if (airing->line.media() == line.media()) newest = airing->maker_;
   }
+  if (newest && makers.size() >= kOwnEncoders && !line.opened_while_voting()) return newest;
   auto maker = std::make_shared<Maker>(surroundings_);
-  maker->start(stream_, media);
+  maker->start(stream_, line.media());
   return maker;
 }
 

@@ -51,8 +51,7 @@ class Sender : public std::enable_shared_from_this<Sender> {
   class Airing;
   class Maker;
 
-  // The one that her battles with this media share.
-  std::shared_ptr<Maker> maker_for(const Media& media);
+  std::shared_ptr<Maker> maker_for(const stage::FeedLine& line);
   void on_feed_ended(const stage::FeedLine& line, const Error& why);
 
   Surroundings& surroundings_;
