@@ -10,4 +10,4 @@
 - **Tests:** `Legibility.RestlessHostsLeaveTheScoreSharp`, `ThinRungs.KeepTheFiguresSharp`, `ThinRungs.NeverShowPartOfANumber` and `Geometry.NoHostSharesAMacroblockWithThePanelAndEachKeepsAPicture`.
 - **Cost:** on hard pictures the hosts are coarser. x264 cannot take a segment back, so with that test card its 288x512 chain had 9 repeated frames of 60, against none. The topmost tiles lose up to 14 lines. A lean chain holds one more frame.
 
-At 100 kbit/s the largest size can still lack room for six hosts' figures, and then has only the bars. The names on the tiles' strips are as coarse as the hosts.
+At 100 kbit/s the largest size can still lack room for six hosts' figures, and then has only the bars (`ThinRungs.KeepTheFiguresAtTheLargestSizeOfTheThinnest`, expected to fail). The names on the tiles' strips are as coarse as the hosts.

@@ -6,6 +6,7 @@
 #include "common/media/h264/backdrop.h"
 #include "common/media/h264/chunk.h"
 #include "common/media/h264/scaler.h"
+#include "support/known_bug.h"
 #include "video.h"
 
 namespace duelcast::h264 {
@@ -92,6 +93,17 @@ TEST(ThinRungs, KeepTheFiguresSharp) {
     cut.media.rung_bits_per_s.fill(bits_per_s);
     EXPECT_GE(worst_decibels(cut, {kGridFocus, size}), kLegibleDecibels) << +size << " at " << bits_per_s;
   }
+}
+
+TEST(ThinRungs, KeepTheFiguresAtTheLargestSizeOfTheThinnest) {
+  Cut cut = restless_cut(Effort::lean);
+  cut.media.rung_bits_per_s.fill(100'000);
+  cut.bars.assign(kSeats, 128);
+  cut.header.counts.assign(kSeats, 987'654'321'000);
+  const Bytes before = video_of(mix_afresh(cut, {kGridFocus, 7}));
+  for (uint64_t& count : cut.header.counts) ++count;
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(video_of(mix_afresh(cut, {kGridFocus, 7})) != before) << "no figures",
+                   "no figures");
 }
 
 TEST(ThinRungs, NeverShowPartOfANumber) {
