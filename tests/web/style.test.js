@@ -54,4 +54,9 @@ test("the picture has the style, fills a phone, and has its tiles where taps loo
   await cluster.call("POST", `battles/${battle}/close`);
   await sees(0.42, 0.168, [255, 0, 128]);
   await sees(0.68, 0.168, [0, 48, 64]);
+
+  // On a shorter phone, the picture gives way only to the row of vote buttons.
+  await page.setViewportSize({ width: 390, height: 720 });
+  await page.waitForFunction(() => innerHeight === 720);
+  assert.ok((await page.locator("#stage").boundingBox()).width >= 376);
 });
