@@ -1,6 +1,6 @@
 # A VM that is reverted with its memory voted with an old log
 
-**Fixed as far as a node can know.** The rest is the assumption on reverts in the guarantees.
+**Fixed as far as a node can know.** The rest is a known issue.
 
 - **Found by** a model-made review of the log's membership rules, by reading.
 - **Showed:** in the simulator, a member confirms an entry, goes back to before it, and elects a third that lacks it once the leader has died.
@@ -42,3 +42,10 @@ With `[vm] generation_file`, a member reads the generation ID, and takes a new n
 
 No hypervisor was at hand, so neither that path nor the cost of reading it was tried. The generation belongs to `Disk` and not to `World`, since only the log asks for it.
 `Reverted.ItsHypervisorTellsItIfNobodyWhoHasHeardItSinceIsLeft` was seen to fail without the check.
+
+## On by default
+
+A model-made review of the defaults noted that the guard was off, and that 0.9.0 had made an assumption of the bug. Members now read QEMU's file whenever they can, and the package's service makes it readable.
+`tests/bugs/storage/vm-guard-is-off.py` was seen to fail before. An ordinary file stands in for QEMU's there, so the real file and the cost of reading it are still untried.
+
+The proof above was read again, and holds wherever no such file exists. `Reverted.ItLosesNothingThoughNoHypervisorTellsIt` plays its second history, and is expected to fail.

@@ -1,9 +1,18 @@
 #include "app/member_disk.h"
 
+#include <unistd.h>
+
 namespace duelcast {
 namespace {
 
 constexpr Duration kLookAtFolderEvery = 250ms;
+constexpr const char* kQemuGeneration = "/sys/firmware/qemu_fw_cfg/by_name/etc/vmgenid_guid/raw";
+
+// Most machines have no generation ID, so only a file that the operator has named must exist.
+std::filesystem::path generation_file_for(const FleetFile& file) {
+  const bool by_default = file.vm_generation_file.empty() && access(kQemuGeneration, R_OK) == 0;
+  return by_default ? kQemuGeneration : file.vm_generation_file;
+}
 
 }  // namespace
 
@@ -14,8 +23,9 @@ MemberDisk::MemberDisk(Node& node, const FleetFile& file, const std::filesystem:
 }
 
 void MemberDisk::configure(const FleetFile& file) {
-  if (file.vm_generation_file != generation_file_) read_generation_from(file.vm_generation_file);
-  generation_file_ = file.vm_generation_file;
+  const std::filesystem::path wanted = generation_file_for(file);
+  if (wanted != generation_file_) read_generation_from(wanted);
+  generation_file_ = wanted;
 }
 
 void MemberDisk::look() {

@@ -410,6 +410,12 @@ TEST_F(Reverted, ItsHypervisorTellsItIfNobodyWhoHasHeardItSinceIsLeft) {
   expect_recovery("second");
 }
 
+TEST_F(Reverted, ItLosesNothingThoughNoHypervisorTellsIt) {
+  confirm_and_forget(false);
+  rig_.sim.run_for(20ms);
+  EXPECT_KNOWN_BUG(expect_no_commit(), "rig_.leader()");
+}
+
 // Without a hypervisor's word, the two hold the same bytes as after the revert above.
 TEST_F(Reverted, APausedMemberElectsWithOneThatWasCutOff) {
   rig_.sim.pause(b_, true);
