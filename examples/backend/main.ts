@@ -53,17 +53,20 @@ async function plan(number: number, battle: string): Promise<Round> {
 /** It names the next battle before that exists, so a late webhook strands nobody. Viewers wait for it. */
 async function start({ number, battle, gift, next }: Round) {
   const settings = { voting_s: votingS, result_s: resultS, reference: `round-${number}` };
-  await duelcast.call("PUT", `battles/${battle}`, { hosts: HOSTS, next, ...settings });
+  await duelcast.call("PUT", `battles/${battle}`, { hosts: HOSTS, next, await_sign_off: true, ...settings });
   const vote = { id: gift, host: "ana", points: 100 * number };
   const { verdict } = await duelcast.call<{ verdict: string }>("POST", `battles/${battle}/votes`, vote);
   console.log(`Round ${number} is battle ${battle}. Ana's gift: ${verdict}`);
+  // That was its only gift. A real back end signs off once it has stopped selling, and every gift has its verdict.
+  await duelcast.call("POST", `battles/${battle}/sign-off`, {});
 }
 
 async function follow(round: Round, { hosts, outcome, winners, unheard_voters }: Battle) {
   const points = hosts.map((host) => `${host.name} ${host.free_points} free + ${host.gift_points} gift`).join(", ");
   // The points of a capped or forced result are final too.
   console.log(`Round ${round.number}: ${outcome === "lost" ? "no result" : `${points} (${outcome})`}`);
-  for (const { name } of hosts.filter(({ id }) => winners.includes(id))) console.log(`${name} wins`);
+  const claim = outcome === "exact" ? "wins" : "leads on the votes that counted";
+  for (const { name } of hosts.filter(({ id }) => winners.includes(id))) console.log(`${name} ${claim}`);
   if (unheard_voters) console.log(`${unheard_voters} of its voters were not heard to the end`);
   const next = await persist(() => plan(round.number + 1, round.next));
   await persist(() => duelcast.untilEnded(round.battle));

@@ -46,3 +46,10 @@ A further model-made review only read these rules. It noted that one token whose
 **Test.** `TokenClock.OneMachinesWrongClockMovesNoOtherAndIsOutvotedIfItIsAhead`.
 
 **Cost.** Links changed. If both of two machines start slow, an edge whose clock is put right takes expired tokens until the other's is too.
+
+**A known issue again.** 0.9.0 made an assumption of what is left, and a model-made review of the promises listed it as a bug. Two more ways were thought through, and each fails on a pair of histories:
+
+- Taking a token's `iat` for the time, where the platform sends none. A lone machine at 12:00 sees a token that was issued at 10:00 for ten minutes. It is fresh if the clock is two hours ahead, and a replay if the clock is right. So no token would ever expire in a quiet fleet.
+- Letting the platform keep its say after an `iat` that is ahead of it. Its timestamps say 10:00, and a token was issued at 10:02. Either the signer is 2 minutes fast, or the timestamps are two hours slow and the token is old. The machine sees the same in both.
+
+`ALoneFastClock.RefusesNoValidToken` is expected to fail.

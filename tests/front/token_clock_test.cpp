@@ -4,6 +4,7 @@
 
 #include "base/crypto.h"
 #include "front/door.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -78,6 +79,15 @@ TEST_F(Door, OnlyThePlatformsTimestampCorrectsAClockThatIsAhead) {
   EXPECT_EQ(call("GET", battle + "/edges", viewer).result_int(), 200);
   sim.run_for(610s);
   EXPECT_EQ(call("GET", battle + "/edges", viewer).result_int(), 401);
+}
+
+using ALoneFastClock = SlowPlatform;
+
+TEST_F(ALoneFastClock, RefusesNoValidToken) {
+  isolate();
+  const int64_t now = now_s();
+  sim.step_wall_clock(node_id("edge0"), 2h);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(status_with(now + 600, std::to_string(now)), 200), "401");
 }
 
 }  // namespace

@@ -328,7 +328,8 @@ json::object battle_to_json(const Battle& battle, bool for_platform) {
                              [&](size_t host) { return std::string_view(battle.hosts[host].spec.id); });
   out["seats_used"] = list_bits(battle.seats_used, kSeats, [](size_t seat) { return seat; });
   write_settings(battle.spec, out);
-  if (battle.spec.await_sign_off) out["signed_off"] = battle.signed_off;
+  // Without it, a result may lack gifts that were bought in time. Older results stay as they were published.
+  if (battle.spec.await_sign_off || battle.created_in >= 10) out["signed_off"] = battle.signed_off;
   add_voter_count(battle.voter_count, out);
   if (for_platform) {
     add_on_air(battle, out);
