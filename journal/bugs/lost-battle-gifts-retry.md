@@ -5,5 +5,5 @@
 - **Cause:** [an earlier fix](edge-keeps-dropped-battle.md) answered `retry` whenever an expired gift's lookup met a voting battle. It took that for a new battle under a dropped one's ID.
 - **Fix:** that doubt holds only if the edge cast the gift by an old battle's ballot. If its copy was voting, or the bulk socket had a route, the answer is `expired`.
 - **Test:** `tests/bugs/operator/lost-battle-gifts-retry.py`.
-- **Cost:** one more lookup in memory for a vote over HTTP. A bulk batch that also names an old or unknown battle still gets `retry` for these gifts.
+- **Cost:** one more lookup in memory for a vote over HTTP. A bulk batch that also names an old or unknown battle still got `retry` for these gifts, until [a later fix](mixed-batch-gifts-retry.md).
 - **Not taken:** looking at the edge's copy when the lane has answered. The news of a new battle can arrive just in between.

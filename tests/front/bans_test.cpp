@@ -147,5 +147,23 @@ TEST_F(Bans, BadOnesAreRefusedByNameAndChangeNothing) {
   EXPECT_EQ(ok("PUT", at(id) + "/bans/7").at("banned_viewers"), 1000);
 }
 
+TEST_F(Bans, OneEndsARunWhoseSocketHasSinceShownATokenForAnotherRoom) {
+  const std::string battle = create();
+  Peer opener = watch(battle, token_of("troll"));
+  Peer guest = watch(battle, token({.room = "ana"}));
+  next<protocol::Joined>(opener);
+  next<protocol::Joined>(guest);
+  guest.send(client_frame(protocol::encode(protocol::NewToken{token_of("troll")})));
+  next<protocol::TokenAnswer>(guest);
+  for (Peer* peer : {&opener, &guest}) {
+    peer->send(client_frame(protocol::encode(protocol::NewToken{token({.room = "elsewhere"})})));
+    next<protocol::TokenAnswer>(*peer);
+  }
+  ok("PUT", battle + "/bans/troll");
+  ok("POST", battle + "/end");
+  sim.run_for(130s);
+  for (Peer* peer : {&opener, &guest}) EXPECT_EQ(next<protocol::Goodbye>(*peer).code, Code::forbidden);
+}
+
 }  // namespace
 }  // namespace duelcast::test

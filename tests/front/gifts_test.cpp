@@ -2,6 +2,7 @@
 
 #include "contracts/protocol/messages.h"
 #include "front/door.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -78,6 +79,60 @@ TEST_F(Door, AGiftAndAFreeVoteWithOneIdAreTwoVotes) {
   EXPECT_EQ(result.at_pointer("/hosts/0/gift_points"), 200);
   EXPECT_EQ(result.at_pointer("/hosts/1/free_points"), 3);
   EXPECT_EQ(ok("GET", battle + "/gifts").at("gifts").as_array().size(), 2);
+}
+
+std::string gift_for(const std::string& host) {
+  return fmt::format(R"({{"id": "{}", "host": "{}", "points": 5}})", to_string(VoteId{1, 0}), host);
+}
+
+TEST_F(Door, AGiftForAHostWhoCanNeverBeSeatedIsRefusedAtOnce) {
+  const std::string battle = create();
+  const auto expect_refusal = [&](const std::string& host) {
+    EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift_for(host)),
+                testing::StartsWith("404 unknown_host"));
+  };
+  expect_refusal("");
+  expect_refusal(std::string(129, 'a'));
+  for (size_t number = 2; number < kMaxHosts; ++number) {
+    ok("PUT", fmt::format("{}/hosts/{}", battle, number), kKey, "{}");
+    ok("POST", fmt::format("{}/hosts/{}/remove", battle, number));
+  }
+  expect_refusal("anna");
+}
+
+TEST_F(Door, AGiftForAMistypedHostIsRefusedBeforeTheClose) {
+  EXPECT_KNOWN_BUG(
+      EXPECT_THAT(refusal("POST", create() + "/votes", kKey, gift_for("anna")), testing::StartsWith("404")),
+      "503 unavailable");
+}
+
+TEST_F(Door, EveryResultSaysWhetherThePlatformHasVouchedForItsGifts) {
+  const std::string silent = create(R"("voting_s": 2)");
+  const std::string vouched = create(R"("voting_s": 2)");
+  ok("POST", vouched + "/sign-off", kKey, "{}");
+  sim.run_for(10s);
+  for (const std::string& battle : {silent, vouched}) {
+    const boost::json::value result = ok("GET", battle);
+    EXPECT_EQ(result.at("outcome"), "exact");
+    EXPECT_EQ(result.at("signed_off"), battle == vouched);
+  }
+}
+
+TEST_F(Door, AGiftThatItsBackEndHoldsUpCountsWithoutAwaitSignOff) {
+  const std::string battle = create(R"("voting_s": 2)");
+  sim.run_for(10s);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(ok("POST", battle + "/votes", kKey, gift_for("bo")).at("verdict"), "counted"),
+                   "closed");
+}
+
+TEST_F(Door, AFreeVotesRetryLearnsItsFateLongAfterTheFinal) {
+  const std::string battle = create();
+  const std::string vote = fmt::format(R"({{"id": "{}", "host": "bo"}})", to_string(VoteId{1, 0}));
+  ok("POST", battle + "/votes", kKey, vote);
+  ok("POST", battle + "/end");
+  sim.run_for(130s);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(ok("POST", battle + "/votes", kKey, vote).at("verdict"), "already_counted"),
+                   "expired");
 }
 
 }  // namespace

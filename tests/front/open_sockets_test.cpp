@@ -212,5 +212,30 @@ TEST_F(OpenSockets, PartOfAChunkEarnsAReceipt) {
   EXPECT_EQ(host.message().payload.at(0), protocol::Receipt::kType);
 }
 
+TEST_F(OpenSockets, ASocketCountsAgainstItsNewTokenAndTheOneByWhichItWatches) {
+  const size_t most = Settings().viewer_sockets;
+  const std::string ticket = token({id});
+  std::deque<Peer> sockets;
+  for (size_t count = 0; count < most + 2; ++count) {
+    const std::string guests = token({.room = std::to_string(count)});
+    Peer& peer = sockets.emplace_back(open_socket("/v1/watch", guests));
+    EXPECT_EQ(show(peer, ticket), Code::ok);
+    send(peer, protocol::Join{1, id});
+    next<protocol::Joined>(peer);
+    if (count % 2 == 0) show(peer, guests);
+  }
+  ASSERT_EQ(sim.node(node_id("edge0")).metrics().value("viewer_sockets_superseded_total"), 2);
+  EXPECT_EQ(next<protocol::Goodbye>(sockets[0]).code, Code::superseded);
+  EXPECT_EQ(next<protocol::Goodbye>(sockets[1]).code, Code::superseded);
+}
+
+TEST_F(OpenSockets, ARenewalFreesTheOldTokensSocket) {
+  const std::string guests = token({id});
+  std::deque<Peer> sockets;
+  for (size_t count = 0; count <= Settings().viewer_sockets; ++count)
+    show(sockets.emplace_back(watch(guests)), token({.room = count % 2 == 0 ? "ana" : "bo"}));
+  EXPECT_EQ(sim.node(node_id("edge0")).metrics().value("viewer_sockets_superseded_total"), 0);
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -96,5 +96,41 @@ TEST_F(Door, AnEdgeThatCannotAskTheStageLetsNoHostIn) {
   ok("GET", battle, token({id_of(battle)}));
 }
 
+TEST_F(Door, ARemovalEndsTheRunOfAHostWhoSentNewTokenRightBehindHerJoin) {
+  const std::string battle = create();
+  Peer watching = open_socket("/v1/watch", token({id_of(battle), "", "bo"}));
+  watching.send(client_frame(protocol::encode(protocol::Join{1, id_of(battle)})) +
+                client_frame(protocol::encode(protocol::NewToken{token({.room = "elsewhere"})})));
+  next<protocol::Joined>(watching);
+  ok("POST", battle + "/hosts/bo/remove");
+  ok("POST", battle + "/end");
+  EXPECT_EQ(next<protocol::RunEnded>(watching).code, Code::forbidden);
+}
+
+TEST_F(Door, NobodyGetsASegmentThatWasAskedForBeforeARemovalOrABanAndCutAfterIt) {
+  const std::string battle = create(R"("media": {"codec": "h264", "segment_ms": 500})");
+  const std::string hosts = token({id_of(battle), "", "bo"});
+  // The signer writes `host` as the `sub`.
+  const std::string trolls = sign_token(
+      kTokenKey,
+      {TokenRole::viewer, {id_of(battle), "", "troll"}, static_cast<int64_t>(sim.wall_ms() / 1000 + 600)});
+  const std::string entry = call("GET", battle + "/hls/grid.portrait0.m3u8", hosts).body();
+  const size_t line = entry.rfind('\n', entry.size() - 2) + 1;
+  const std::string folder = entry.substr(line, entry.rfind('/') - line);
+  sim.run_for(1s);
+  const auto ahead = ok("GET", battle).at("newest_index").to_number<Index>() + 4;
+  const std::string segment = fmt::format("{}/segments/grid.portrait0/{}", battle, ahead);
+  std::deque<Peer> askers;
+  for (const std::string& request :
+       {request_text("GET", segment, token({id_of(battle), "", "ana"})), request_text("GET", segment, hosts),
+        request_text("GET", segment, trolls),
+        request_text("GET", fmt::format("{}/hls/{}/{}.m4s", battle, folder, ahead))})
+    askers.emplace_back(loop, door->endpoint()).send(request);
+  loop.until([&] { return sim.node(node_id("edge0")).metrics().value("segment_fetches") == 4; });
+  ok("POST", battle + "/hosts/bo/remove");
+  ok("PUT", battle + "/bans/troll");
+  for (Peer& asker : askers) EXPECT_EQ(asker.response().result_int(), &asker == &askers.front() ? 200 : 403);
+}
+
 }  // namespace
 }  // namespace duelcast::test

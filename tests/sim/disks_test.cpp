@@ -244,6 +244,8 @@ TEST_P(Disks, ARetryExpiresOnceItsTallyCellIsRemovedButNotWhileAnEdgeHasYetToLea
   EXPECT_EQ(retry_without_the_cell(), Verdict::already_counted);
   cluster->run_for(10s);
   EXPECT_EQ(retry_without_the_cell(), Verdict::expired);
+  shape.settings.keep_vote_ids = 24h;
+  EXPECT_EQ(retry_without_the_cell(), Verdict::expired) << "a raised setting is only for new battles";
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, Disks, story_seeds(), testing::PrintToStringParamName());

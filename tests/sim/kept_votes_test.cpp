@@ -79,5 +79,55 @@ TEST_F(AKeptVote, DoesNotCountIfItsVoterWasBannedMeanwhile) {
   EXPECT_EQ(points(1), 1);
 }
 
+// Its edge has never had the battle.
+class AFirstVote : public AKeptVote {
+ protected:
+  AFirstVote() {
+    battle = cluster.create(thin_battle(2, 45s));
+    cluster.run_for(Battles::kKeep + 2s);
+  }
+  void pause_stage(bool paused) {
+    for (const NodeId id : cluster.with_role(Role::stage)) cluster.sim().pause(id, paused);
+    cluster.run_for(paused ? 1s : 6s);
+  }
+  // More than an edge has room for.
+  void flood(const BattleId& id) {
+    const Grant greedy{.room = "host0", .token = 666, .person = 666};
+    for (uint64_t round = 0; round < 5; ++round) {
+      cluster.sim().after(1ms, edge, [&] {
+        for (uint64_t number = 0; number < 20'000; ++number)
+          cluster.edge(edge)->edge.keep_vote(id, {number, round}, "host0", greedy);
+      });
+      cluster.run_for(10ms);
+    }
+  }
+  Verdict gift() {
+    std::optional<Verdict> verdict;
+    cluster.sim().after(1ms, edge, [&] {
+      cluster.edge(edge)->edge.vote(battle, {{1, 1}, 0, 100},
+                                    [&](VoteAnswer answer) { verdict = answer.verdict; });
+    });
+    cluster.await("an answer", [&] { return verdict.has_value(); });
+    return verdict.value();
+  }
+
+  const NodeId edge = node_id("edge0");
+};
+
+TEST_F(AFirstVote, CountsAfterAFloodForALogThatTheStageLacks) {
+  BattleId stray = battle;
+  stray.shard.log = 200;
+  flood(stray);
+  EXPECT_EQ(gift(), Verdict::counted);
+}
+
+TEST_F(AFirstVote, IsKeptThoughAnotherViewerFloodsItsEdgeInAnOutage) {
+  pause_stage(true);
+  flood({battle.shard, battle.nonce + 1});
+  EXPECT_EQ(vote("edge0", 1), Verdict::retry);
+  pause_stage(false);
+  EXPECT_EQ(points(0), 1);
+}
+
 }  // namespace
 }  // namespace duelcast::test

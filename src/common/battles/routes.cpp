@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/battles/unlisted.h"
 #include "contracts/model/deadlines.h"
 
 namespace duelcast::stage {
@@ -11,10 +12,7 @@ Routes::Routes(Node& node, Leaders& leaders, Pick pick, Resend resend, Needs nee
   leaders.listen([this](CellNumber cell) { review(cell); });
 }
 
-bool Routes::exists(const LogId& shard) const {
-  const Cell* cell = node_.fleet().find_cell(shard.cell);
-  return cell != nullptr && cell->role == Role::stage && shard.log < cell->logs;
-}
+bool Routes::exists(const LogId& shard) const { return is_listed(node_.fleet(), shard); }
 
 NodeId Routes::leader(const LogId& shard) {
   if (!exists(shard)) return NodeId::none;

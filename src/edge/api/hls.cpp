@@ -212,10 +212,12 @@ void fragment(const Call& call) {
   };
   with_rendition(call, [index, reply = then<Edge::Fetched>(call.respond, answer)](
                            const SignedCall& asked, const BattlePtr& /*battle*/) {
-    asked.edge.fetch(asked.rendition, index, [asked, index, reply](const Result<Edge::Fetched>& fetched) {
-      // Only a segment that is known to exist is worth a long wait.
-      !fetched&& asked.playlists.lists(asked.rendition, index) ? asked.fail(fetched.error()) : reply(fetched);
-    });
+    asked.edge.fetch_for(
+        asked.grant, asked.rendition, index, [asked, index, reply](const Result<Edge::Fetched>& fetched) {
+          // Only a segment that is known to exist is worth a long wait.
+          !fetched&& asked.playlists.lists(asked.rendition, index) ? asked.fail(fetched.error())
+                                                                   : reply(fetched);
+        });
   });
 }
 

@@ -30,15 +30,15 @@ void segment(const Call& call) {
   if (!mixer) {
     if (rendition.layout.chained())
       throw Refusal(Code::unknown_layout, "over HTTP, only ?mixer= gives a chain");
-    const auto fetch = [&edge = call.edge, rendition, index, reply] { edge.fetch(rendition, index, reply); };
-    if (call.from_platform()) return fetch();
+    if (call.from_platform()) return call.edge.fetch(rendition, index, reply);
     // The segment shows a countdown, so its viewer may tap.
-    return call.with_battle(
-        [&edge = call.edge, viewer = call.claims->as_viewer(), fetch, reply](const BattlePtr& battle) {
-          edge.note_use(battle->id, viewer, HttpUse::watch, [fetch, reply](bool saved) {
-            saved ? fetch() : reply(Error{Code::unavailable, "the battle's stage does not answer"});
-          });
-        });
+    return call.with_battle([&edge = call.edge, viewer = call.claims->as_viewer(), rendition, index,
+                             reply](const BattlePtr& battle) {
+      edge.note_use(battle->id, viewer, HttpUse::watch, [=, &edge](bool saved) {
+        saved ? edge.fetch_for(viewer, rendition, index, reply)
+              : reply(Error{Code::unavailable, "the battle's stage does not answer"});
+      });
+    });
   }
   if (!call.from_platform()) throw Refusal(Code::forbidden, "only the platform may choose a mixer");
   if (!index) throw Refusal(Code::malformed, "choosing a mixer needs an index, not newest");

@@ -13,7 +13,10 @@ void watch(const Call& call) {
   const Grant grant = call.claims->as_viewer();
   upgrade(call, http::Pings::no,
           [&edge = call.edge, &limits = call.limits, &keys = call.keyring, grant](Socket& socket) {
-            return limits.count_socket(grant.token, socket, edge.open_viewer(socket, grant, &keys));
+            const auto recount = [&limits, &socket](uint64_t present, uint64_t watching) {
+              limits.recount(socket, {present, watching});
+            };
+            return limits.count_socket(grant.token, socket, edge.open_viewer(socket, grant, &keys, recount));
           });
 }
 

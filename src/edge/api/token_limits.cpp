@@ -7,19 +7,12 @@ namespace duelcast::api {
 
 class TokenLimits::Counted final : public WrappedSession {
  public:
-  Counted(TokenLimits& limits, uint64_t key, Socket& socket, std::unique_ptr<Session> session)
-      : WrappedSession(std::move(session)), limits_(limits), key_(key), socket_(socket) {}
-  ~Counted() override {
-    const auto entry = limits_.sockets_.find(key_);
-    if (entry == limits_.sockets_.end()) return;
-    auto& sockets = entry->second;
-    sockets.erase(std::ranges::remove(sockets, &socket_).begin(), sockets.end());
-    if (sockets.empty()) limits_.sockets_.erase(entry);
-  }
+  Counted(TokenLimits& limits, Socket& socket, std::unique_ptr<Session> session)
+      : WrappedSession(std::move(session)), limits_(limits), socket_(socket) {}
+  ~Counted() override { limits_.recount(socket_, {}); }
 
  private:
   TokenLimits& limits_;
-  uint64_t key_;
   Socket& socket_;
 };
 
@@ -30,7 +23,28 @@ TokenLimits::TokenLimits(Node& node)
 
 std::unique_ptr<Session> TokenLimits::count_socket(uint64_t token, Socket& socket,
                                                    std::unique_ptr<Session> session) {
+  recount(socket, {token});
+  return std::make_unique<Counted>(*this, socket, std::move(session));
+}
+
+void TokenLimits::recount(Socket& socket, const Tokens& tokens) {
+  const Tokens before = std::exchange(tokens_[&socket], tokens);
+  if (tokens.empty()) tokens_.erase(&socket);
+  for (const uint64_t token : before) {
+    if (std::ranges::count(tokens, token) == 0) remove(token, socket);
+  }
+  for (const uint64_t token : tokens) add(token, socket);
+}
+
+void TokenLimits::remove(uint64_t token, Socket& socket) {
   auto& sockets = sockets_[token];
+  sockets.erase(std::ranges::remove(sockets, &socket).begin(), sockets.end());
+  if (sockets.empty()) sockets_.erase(token);
+}
+
+void TokenLimits::add(uint64_t token, Socket& socket) {
+  auto& sockets = sockets_[token];
+  if (std::ranges::count(sockets, &socket) > 0) return;
   sockets.push_back(&socket);
   for (; sockets.size() > node_.settings().viewer_sockets; sockets.erase(sockets.begin())) {
     sockets.front()->send(
@@ -38,7 +52,6 @@ std::unique_ptr<Session> TokenLimits::count_socket(uint64_t token, Socket& socke
     sockets.front()->close();
     ++superseded_;
   }
-  return std::make_unique<Counted>(*this, token, socket, std::move(session));
 }
 
 }  // namespace duelcast::api

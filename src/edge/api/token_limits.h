@@ -10,16 +10,24 @@ namespace duelcast::api {
 // Holds each token to a few WebSockets. Its votes are limited by the edge's VoteAllowance.
 class TokenLimits {
  public:
+  using Tokens = absl::InlinedVector<uint64_t, 2>;
+
   explicit TokenLimits(Node& node);
 
   // Counts the socket against a checked token for as long as the returned session lives. Past the limit it
   // closes the token's oldest, so that sockets whose network has gone never lock their viewer out.
   std::unique_ptr<Session> count_socket(uint64_t token, Socket& socket, std::unique_ptr<Session> session);
+  // From now on the socket counts against these tokens and no others.
+  void recount(Socket& socket, const Tokens& tokens);
 
  private:
   class Counted;
 
+  void add(uint64_t token, Socket& socket);
+  void remove(uint64_t token, Socket& socket);
+
   Node& node_;
+  absl::flat_hash_map<Socket*, Tokens> tokens_;
   // The oldest first.
   absl::flat_hash_map<uint64_t, absl::InlinedVector<Socket*, 2>> sockets_;
   uint64_t& superseded_;

@@ -51,6 +51,11 @@ HttpResponse response_to(VoteAnswer answer, const Battle& battle, const Vote& vo
   return HttpResponse::json(std::move(body));
 }
 
+bool may_yet_seat(const Battle& battle, const std::string& host) {
+  return battle.phase == Phase::voting && battle.hosts.size() < kMaxHosts && !host.empty() &&
+         host.size() <= stage::kMaxIdBytes;
+}
+
 void cast(const Call& call) {
   if (call.claims && call.claims->grant.only_watches)
     throw Refusal(Code::forbidden, "a spectator's token may only watch");
@@ -69,7 +74,7 @@ void cast(const Call& call) {
                      claims = call.claims](const BattlePtr& battle) {
     const Host* host = stage::find_host(*battle, id);
     // She may yet be seated, and an earlier attempt then count. So nothing may invite a refund.
-    if (host == nullptr && vote.gift != 0 && battle->phase == Phase::voting) {
+    if (host == nullptr && vote.gift != 0 && may_yet_seat(*battle, id)) {
       throw Refusal(Code::unavailable,
                     "no host of this battle has this ID so far: seat her, and send the gift again");
     }

@@ -58,10 +58,14 @@ void Voters::note(const BattleId& id, const Grant& grant, HttpUse use, RosterRep
   await(*voter, std::move(saved));
 }
 
-// The battle may come here only for this vote, so it is noted again with its answer.
-Voters::Answered Voters::note_vote(const BattleId& id, const Grant& grant, Answered answered) {
+void Voters::note_vote(const BattleId& id, const Grant& grant) {
   if (const std::optional<Voter> voter = admit(id, grant))
     find(id)->note(voter->name, grant.visit, HttpUse::vote);
+}
+
+// The battle may come here only for this vote, so it is noted again with its answer.
+Voters::Answered Voters::note_vote(const BattleId& id, const Grant& grant, Answered answered) {
+  note_vote(id, grant);
   return [this, id, grant, answered = std::move(answered)](VoteAnswer answer) {
     if (!answer.saved()) return answered(answer);
     note(id, grant, HttpUse::vote,

@@ -29,6 +29,7 @@ class Voters : public Part {
   void note(const BattleId& id, const Grant& grant, HttpUse use, RosterReporter::Saved saved);
   using Answered = std::function<void(VoteAnswer)>;
   Answered note_vote(const BattleId& id, const Grant& grant, Answered answered);
+  void note_vote(const BattleId& id, const Grant& grant);
   void note_poll(const BattleId& id);
   // From any viewer's socket.
   void note_message(Time now) { last_message_ = now; }

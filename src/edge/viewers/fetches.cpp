@@ -4,6 +4,7 @@
 
 #include "contracts/placement/homes.h"
 #include "contracts/protocol/frame.h"
+#include "edge/viewers/segment_version.h"
 
 namespace duelcast {
 namespace {
@@ -111,6 +112,22 @@ void Fetches::fetch(const Rendition& rendition, std::optional<Index> index, Repl
     if (!lease) (lease = std::make_unique<Lease>(*this))->open(streams_, rendition, demand);
     lease->expiry.set_in(kLease);
   });
+}
+
+// If this edge's copy is older than the segment, the stage judges a host's grant. A viewer's goes by the
+// copy, since waiting would risk a stall at every change.
+void Fetches::fetch_for(const Grant& grant, const Rendition& rendition, std::optional<Index> index,
+                        Reply<Edge::Fetched> reply) {
+  auto check = [this, grant, id = rendition.battle,
+                reply = std::move(reply)](const Result<Edge::Fetched>& fetched) {
+    const Battle* copy = battles_.find(id);
+    if (!fetched || (copy != nullptr && copy->version >= version_of(fetched->segment) && grant.opens(*copy)))
+      return reply(fetched);
+    battles_.get(id, &grant, {}, [reply, fetched](const Result<Battles::Held>& opened) {
+      opened ? reply(fetched) : reply(opened.error());
+    });
+  };
+  fetch(rendition, index, std::move(check), Edge::kFetchWait);
 }
 
 void Fetches::audit(const Rendition& rendition, Index index, size_t mixer_rank, Reply<Edge::Fetched> reply) {

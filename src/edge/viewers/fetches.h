@@ -12,9 +12,11 @@ class Fetches {
   Fetches(Node& node, Battles& battles, delivery::Streams& streams);
   ~Fetches();
 
-  // See Edge::fetch and Edge::audit.
+  // See Edge's functions of these names.
   void fetch(const Rendition& rendition, std::optional<Index> index, Reply<Edge::Fetched> reply,
              Duration wait);
+  void fetch_for(const Grant& grant, const Rendition& rendition, std::optional<Index> index,
+                 Reply<Edge::Fetched> reply);
   void audit(const Rendition& rendition, Index index, size_t mixer_rank, Reply<Edge::Fetched> reply);
 
  private:

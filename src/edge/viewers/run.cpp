@@ -1,6 +1,7 @@
 #include "edge/viewers/run.h"
 
 #include "common/battles/rules.h"
+#include "edge/viewers/segment_version.h"
 
 namespace duelcast {
 namespace {
@@ -34,11 +35,6 @@ bool is_foreign(const Node& node, const BattleId& battle) {
 bool is_beyond_relays(const Node& node, const BattleId& battle) {
   return is_foreign(node, battle) && std::ranges::all_of(node.fleet().own_relays(node.id()),
                                                          [&](NodeId relay) { return node.healthy(relay); });
-}
-
-uint64_t version_of(const delivery::Stored& segment) {
-  const Bytes payload = protocol::frame_payload(segment.frame.bytes);
-  return std::get<CutHeader>(wire::Reader(payload).get<std::tuple<uint8_t, Layout, CutHeader>>()).version;
 }
 
 bool is_chained(const delivery::Stored& segment) {
@@ -95,7 +91,7 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
   log_ = RunLog::open(audience_.node(), join_.battle, grant, next_.has_value());
   if (!battle) return end(battle.error().code);
   battle_ = *battle;
-  if (!grant.host.empty()) host_ = std::make_unique<const std::string>(grant.host);
+  offer_to(grant);
   Layout layout = choose(Occasion::join, join_.layout);
   if (layout.focus == protocol::kOwnRoomFocus)
     layout.focus = default_focus(this->battle(), grant, layout.size);
@@ -109,6 +105,16 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
          can_shrink(layout, is_auto(join_.layout)) ? Need::enlarging : need_to_go_on());
   if (join_.last_segment_age_ms != protocol::kNoLastSegment)
     outlet_.pacer().resume(joined_at_, joined_at_ - join_.last_segment_age_ms * 1ms);
+}
+
+void Run::give_to(const Grant& grant) {
+  token_ = grant.token;
+  person_ = grant.person;
+  host_ = grant.host.empty() ? nullptr : std::make_unique<const std::string>(grant.host);
+}
+
+void Run::offer_to(const Grant& grant) {
+  if (battle_ && grant.opens(battle())) give_to(grant);
 }
 
 void Run::withhold(bool withheld) {
@@ -538,7 +544,7 @@ Time Run::try_bridge(Time now, Index index) {
 // Sends the segment and returns `now`, or returns when to try again.
 Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed& from, Time due) {
   // The change that this edge has missed may be the host's removal.
-  if (host_ && version_of(segment) > battle().version) {
+  if (host_ && version_of(protocol::frame_payload(segment.frame.bytes)) > battle().version) {
     awaits_news_since_ = std::min(awaits_news_since_, now);
     return now + Beat::kTick;
   }

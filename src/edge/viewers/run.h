@@ -27,6 +27,9 @@ class Run {
 
   // The stage's answer about the battle.
   void open(const Result<Battles::Held>& battle, const Grant& grant);
+  // A run belongs to the token that joined, and then to each later one that opens its battle.
+  void give_to(const Grant& grant);
+  void offer_to(const Grant& grant);
   // While that holds, no first segment is sent.
   void withhold(bool withheld);
   void tap(const protocol::Switch& request);
@@ -44,7 +47,11 @@ class Run {
   void end(Code code, bool by_viewer = false);
 
   const BattleId& battle_id() const { return join_.battle; }
-  bool bans(const Grant& grant) const { return battle_ && grant.banned_in(battle()); }
+  uint64_t token() const { return token_; }
+  // Whether its battle bans that grant's viewer, or the one to whom the run belongs.
+  bool bans(const Grant& grant) const {
+    return battle_ && (grant.banned_in(battle()) || (!host_ && battle().bans(person_)));
+  }
   bool has_tap() const { return tap_.has_value(); }
   bool over() const { return over_; }
   // Its viewer seemed gone, and others have taken its place.
@@ -136,7 +143,9 @@ class Run {
   Time joined_at_;
   Battles::Held battle_;
   std::unique_ptr<RunLog> log_;
-  // Whose token has opened it, or null. That host may not even be in the battle yet.
+  // Of the token to which it belongs. `host_` is null for a viewer's, and may not be in the battle yet.
+  uint64_t token_ = 0;
+  uint64_t person_ = 0;
   std::unique_ptr<const std::string> host_;
   // The layout of an open tap, or of a step of the automatic size.
   Feed target_{*this};

@@ -26,7 +26,8 @@ constexpr double kRidesFromBusyShare = 1.0 / 3;
 
 }  // namespace
 
-Viewer::Viewer(Audience& audience, Socket& socket, Grant grant, const TokenChecker* keys)
+Viewer::Viewer(Audience& audience, Socket& socket, Grant grant, const TokenChecker* keys,
+               Edge::UsesTokens uses_tokens)
     : audience_(audience),
       number_(audience.add(*this)),
       wake_(
@@ -35,7 +36,8 @@ Viewer::Viewer(Audience& audience, Socket& socket, Grant grant, const TokenCheck
       last_heard_(audience.node().now()),
       idle_at_(grant.battle && !grant.only_watches ? last_heard_ + deadline::kVoteRetry : kNever),
       grant_(std::move(grant)),
-      keys_(keys) {
+      keys_(keys),
+      uses_tokens_(std::move(uses_tokens)) {
   wake_.set(std::min(last_heard_ + kIdleLimit, idle_at_));
   audience.welcome(number_, socket);
 }
@@ -138,6 +140,8 @@ void Viewer::join(const protocol::Join& request) {
   reconnect_to_renew_from_ = request.reports ? kNever : Time();
   if (request.reports) outlet_.transit().expect_reports();
   run_.emplace(audience_, outlet_, wake_, request, watched_);
+  run_->give_to(grant_);
+  tell_tokens();
   const bool dated = request.last_segment_age_ms != protocol::kNoLastSegment;
   pictured_.reset();
   if (request.next_index) pictured_ = last_heard_ - (dated ? request.last_segment_age_ms * 1ms : 0ms);
@@ -193,13 +197,12 @@ void Viewer::vote(const protocol::CastVote& request, bool doubled) {
   const bool rides =
       run_ && audience_.voting.in_rush() && audience_.pressure().busy_share() > kRidesFromBusyShare;
   const Time due = rides ? last_heard_ + kAnswerRide - outlet_.transit().round_trip() : last_heard_;
-  auto answered = [&audience = audience_, number = number_, request, doubled, due,
-                   seated = find_seat(request.battle) != nullptr](std::span<const VoteAnswer> answers) {
+  const bool seated = find_seat(request.battle) != nullptr;
+  auto answered = [&audience = audience_, number = number_, request,
+                   due](std::span<const VoteAnswer> answers) {
     Viewer* viewer = audience.find(number);
     prefetch(viewer, sizeof(Viewer));
     if (viewer == nullptr || viewer->closed_) return;
-    // The battle may have come here only for this vote.
-    if (!seated) viewer->seat_for_vote(request.battle, doubled);
     const Seat* seat = viewer->find_seat(request.battle);
     if (seat == nullptr || seat->saved || !answers[0].saved())
       return viewer->take_answer(request, answers[0], due);
@@ -208,7 +211,8 @@ void Viewer::vote(const protocol::CastVote& request, bool doubled) {
     });
   };
   const VoteRouter::Asker asker{uint64_t{1} << 48U | uint64_t{number_} << 16U | request.tag};
-  audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered, asker);
+  audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered, asker,
+                        seated ? Voting::Enrol() : enrolment(request.battle, doubled));
 }
 
 void Viewer::take_answer(const protocol::CastVote& request, VoteAnswer answer, Time due) {
@@ -224,6 +228,8 @@ void Viewer::take_token(const std::string& token) {
   if (!may_tap()) return outlet_.queue(protocol::TokenAnswer{Code::rate_limited});
   try {
     grant_ = keys_->check_viewer(token);
+    if (run_) run_->offer_to(grant_);
+    tell_tokens();
     retake_seats();
     ++new_tokens_;
   } catch (const Refusal& refusal) {
@@ -236,6 +242,10 @@ void Viewer::accept_tokens() {
   const Seat* seat = run_ ? find_seat(run_->battle_id()) : nullptr;
   if (run_ && (joining_ || (seat != nullptr && !seat->saved))) return;
   for (; new_tokens_ > 0; --new_tokens_) outlet_.queue(protocol::TokenAnswer{Code::ok});
+}
+
+void Viewer::tell_tokens() const {
+  if (uses_tokens_) uses_tokens_(grant_.token, run_ ? run_->token() : grant_.token);
 }
 
 bool Viewer::token_lapsed() const {
@@ -299,6 +309,18 @@ void Viewer::seat_for_vote(const BattleId& id, bool doubled) {
   if (const Seat* seat = find_seat(id); seat != nullptr && seat->way != idle) return;
   const bool resuming = run_ && run_->battle_id() == id && pictured_;
   take_seat(id, resuming ? resume : doubled ? second : Crowd::Way::vote);
+}
+
+// The battle may come here only for a vote, and only once its socket has ended. The voter is then entered
+// like one who voted over HTTP, where a visit loses its lowest bit.
+Voting::Enrol Viewer::enrolment(const BattleId& id, bool doubled) const {
+  Grant voter = grant_;
+  voter.visit = visit_ << 1U;
+  return [&audience = audience_, number = number_, id, doubled, voter] {
+    Viewer* viewer = audience.find(number);
+    if (viewer != nullptr && !viewer->closed_) viewer->seat_for_vote(id, doubled);
+    if (viewer == nullptr || viewer->find_seat(id) == nullptr) audience.voters.note_vote(id, voter);
+  };
 }
 
 // A fresh run gets its first segment only once the roster has it.

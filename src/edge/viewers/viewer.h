@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "edge/edge.h"
 #include "edge/load/allowance.h"
 #include "edge/viewers/run.h"
 
@@ -11,7 +12,8 @@ namespace duelcast {
 class Viewer : public Session, private Prefetching {
  public:
   // Without `keys`, its token cannot be replaced or revoked.
-  Viewer(Audience& audience, Socket& socket, Grant grant, const TokenChecker* keys);
+  Viewer(Audience& audience, Socket& socket, Grant grant, const TokenChecker* keys,
+         Edge::UsesTokens uses_tokens);
   ~Viewer() override;
 
   void expect_message(int step) const override;
@@ -64,12 +66,14 @@ class Viewer : public Session, private Prefetching {
   void take_answer(const protocol::CastVote& request, VoteAnswer answer, Time due = kLongAgo);
   void take_token(const std::string& token);
   void accept_tokens();
+  void tell_tokens() const;
   bool token_lapsed() const;
   void leave();
   Seat* find_seat(const BattleId& id);
   // Null if it may not vote in the battle, or that is not here and voting.
   Seat* take_seat(const BattleId& id, Crowd::Way way);
   void seat_for_vote(const BattleId& id, bool doubled);
+  Voting::Enrol enrolment(const BattleId& id, bool doubled) const;
   void seat_for_run();
   void await_sign_in();
   // Calls then(viewer, saved) if the viewer is still here.
@@ -117,6 +121,7 @@ class Viewer : public Session, private Prefetching {
   Time idle_at_;
   Grant grant_;
   const TokenChecker* keys_;
+  Edge::UsesTokens uses_tokens_;
   Time ask_for_token_from_;
   Time opened_ = last_heard_;
   Time last_pong_ = kLongAgo;

@@ -23,16 +23,16 @@ struct LateGifts::Lookup {
   size_t open_reads = 0;
 };
 
-void LateGifts::note(const BattleId& battle, std::span<const Vote> votes) {
+void LateGifts::note(const BattleId& battle, std::span<const Vote> votes, bool current) {
   for (const Vote& vote : votes) {
-    if (vote.gift != 0) gifts_.push_back({battle, vote, votes_});
+    if (vote.gift != 0) gifts_.push_back({battle, vote, votes_, current});
     ++votes_;
   }
 }
 
-LateGifts::Answered LateGifts::before(StageClient& stage, bool current, Answered answered) && {
+LateGifts::Answered LateGifts::before(StageClient& stage, Answered answered) && {
   if (gifts_.empty()) return answered;
-  return [&stage, current, gifts = std::move(gifts_),
+  return [&stage, gifts = std::move(gifts_),
           answered = std::move(answered)](std::span<const VoteAnswer> answers) {
     std::map<BattleId, std::vector<std::vector<Noted>>> late;
     for (const Noted& gift : gifts) {
@@ -48,12 +48,11 @@ LateGifts::Answered LateGifts::before(StageClient& stage, bool current, Answered
         stage::GiftQuery query;
         for (const Noted& gift : some) query.ids.push_back(gift.vote.id);
         ++lookup->open_reads;
-        stage.read_gifts(battle, std::move(query),
-                         [lookup, current, some = std::move(some)](const auto& read) {
-                           for (const Noted& gift : some)
-                             lookup->answers[gift.place] = answer_from(read, gift.vote, current);
-                           if (--lookup->open_reads == 0) lookup->answered(lookup->answers);
-                         });
+        stage.read_gifts(battle, std::move(query), [lookup, some = std::move(some)](const auto& read) {
+          for (const Noted& gift : some)
+            lookup->answers[gift.place] = answer_from(read, gift.vote, gift.current);
+          if (--lookup->open_reads == 0) lookup->answered(lookup->answers);
+        });
       }
     }
   };

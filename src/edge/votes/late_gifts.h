@@ -10,18 +10,18 @@ class LateGifts {
  public:
   using Answered = std::function<void(std::span<const VoteAnswer>)>;
 
-  // The votes of the cast, in order.
-  void note(const BattleId& battle, std::span<const Vote> votes);
+  // The votes of the cast, in order. `current` says that their battle cannot have been dropped.
+  void note(const BattleId& battle, std::span<const Vote> votes, bool current);
   size_t votes() const { return votes_; }
   // What takes the lanes' answers in place of `answered`. Without gifts, that is `answered` itself.
-  // `current` says that no battle of the cast can have been dropped.
-  Answered before(StageClient& stage, bool current, Answered answered) &&;
+  Answered before(StageClient& stage, Answered answered) &&;
 
  private:
   struct Noted {
     BattleId battle;
     Vote vote;
     size_t place = 0;
+    bool current = false;
   };
   struct Lookup;
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "common/battles/rules.h"
+#include "common/battles/unlisted.h"
 #include "common/votes/vote_names.h"
 #include "contracts/model/deadlines.h"
 #include "edge/votes/late_gifts.h"
@@ -54,6 +55,8 @@ bool hears_tally(Node& node, const Battle& battle) {
 // In a battle that limits free votes, each person has IDs of her own.
 VoteId key_of(const Vote& vote, const Grant& grant) { return {vote.id.low ^ grant.person, vote.id.high}; }
 
+uint64_t viewer_of(const Grant& grant) { return grant.person != 0 ? grant.person : grant.token; }
+
 // Puts together answers that come in pieces.
 class Gathering {
  public:
@@ -91,29 +94,45 @@ Voting::Voting(Node& node, Leaders& leaders, Battles& battles)
 }
 
 void Voting::cast(const BattleId& id, const Grant* grant, std::span<const Vote> votes,
-                  VoteRouter::Answered answered, VoteRouter::Asker asker) {
+                  VoteRouter::Answered answered, VoteRouter::Asker asker, Enrol enrol) {
   const Battle* battle = battles_.find(id);
   const uint64_t person = grant != nullptr ? grant->person : 0;
   if (battle != nullptr && (grant == nullptr || grant->opens(*battle)) && can_route(*battle, votes)) {
     if (asker == VoteRouter::Asker::other || !may_lack_ban(*battle, *grant))
       return cast_in(*battle, person, votes, std::move(answered), asker);
-    const bool waits = keep_unchecked(id, {votes.front(), *grant, node_.now()});
+    const bool waits = keep_unchecked(id, {votes.front(), *grant, node_.now(), {}});
     return waits ? answer_all(1, Verdict::retry, answered)
                  : cast_in(*battle, person, votes, std::move(answered), asker);
   }
-  if (!router_.reserve(votes.size())) return answer_all(votes.size(), Verdict::retry, answered);
-  const auto kept = std::make_shared<const std::vector<Vote>>(votes.begin(), votes.end());
   std::optional<Unchecked> viewers;
-  if (asker != VoteRouter::Asker::other) viewers = {votes.front(), *grant, node_.now()};
+  if (asker != VoteRouter::Asker::other) viewers = {votes.front(), *grant, node_.now(), std::move(enrol)};
+  if (!router_.reserve(votes.size())) {
+    if (viewers) keep_unchecked(id, *viewers);
+    look_up(id, grant);
+    return answer_all(votes.size(), Verdict::retry, answered);
+  }
+  const auto kept = std::make_shared<const std::vector<Vote>>(votes.begin(), votes.end());
   battles_.get(
       id, grant, [kept](const Battle& copy) { return can_route(copy, *kept); },
       [this, id, person, kept, asker, viewers,
        answered = std::move(answered)](const Result<Battles::Held>& copy) {
         router_.release(kept->size());
+        if (copy && viewers && viewers->enrol) viewers->enrol();
         if (copy) return cast_in(*(*copy)->battle, person, *kept, answered, asker);
         if (viewers && copy.error().code == Code::unavailable) keep_unchecked(id, *viewers);
         answer_all(kept->size(), verdict_for(copy.error().code), answered);
       });
+}
+
+// A vote that finds no room to wait for its battle still fetches that, so that its retry needs none.
+void Voting::look_up(const BattleId& id, const Grant* grant) {
+  if (battles_.find(id) == nullptr && battles_.watched_since(id) == kNever)
+    battles_.get(id, grant, {}, [](const Result<Battles::Held>& /*copy*/) {});
+}
+
+bool Voting::is_current(const BattleId& id) {
+  const Battle* copy = battles_.find(id);
+  return copy != nullptr && copy->phase == Phase::voting;
 }
 
 // If all groups have a route they make one call to the router. Otherwise each goes by itself.
@@ -134,13 +153,17 @@ void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, Vo
   }
   const bool routed = runs.size() == groups.size();
   LateGifts late;
-  for (const Group& group : groups) late.note(group.battle, votes.subspan(late.votes(), group.votes));
-  answered = std::move(late).before(battles_.stage(), routed, std::move(answered));
+  for (const Group& group : groups)
+    late.note(group.battle, votes.subspan(late.votes(), group.votes), routed || is_current(group.battle));
+  answered = std::move(late).before(battles_.stage(), std::move(answered));
   if (routed) return router_.cast(runs, votes, std::move(answered));
 
   // Its answers take an eighth of a vote's room each.
   const size_t room = votes.size() / 8;
-  if (!router_.reserve(room)) return answer_all(votes.size(), Verdict::retry, answered);
+  if (!router_.reserve(room)) {
+    for (const Group& group : groups) look_up(group.battle, nullptr);
+    return answer_all(votes.size(), Verdict::retry, answered);
+  }
   const auto gathering = std::make_shared<Gathering>(
       votes.size(), [this, room, answered = std::move(answered)](std::span<const VoteAnswer> answers) {
         router_.release(room);
@@ -190,16 +213,28 @@ bool Voting::came_after_start(const Battle& battle, const Unchecked& unchecked) 
          node_.world().wall_ms() - waited / 1ms >= std::max(battle.created_ms, battle.started_ms);
 }
 
-// No answer ever comes from a cell that the fleet lacks.
+// No answer ever comes from a shard that the fleet lacks.
 bool Voting::keep_unchecked(const BattleId& id, Unchecked unchecked) {
   const Battle* battle = battles_.find(id);
   // Its retry may be answered `unknown_host`, and nothing would tell whether she was seated only afterwards.
   if (battle != nullptr && !unchecked.vote_in(*battle)) return false;
   unchecked.in_lobby = battle != nullptr && battle->in_lobby();
-  if (node_.fleet().find_cell(id.shard.cell) == nullptr || !router_.reserve(1)) return false;
-  if (!unchecked_[id].emplace(key_of(unchecked.vote, unchecked.grant), unchecked).second) router_.release(1);
+  if (!stage::is_listed(node_.fleet(), id.shard) || unchecked_votes_ == kMostUnchecked) return false;
+  size_t& own = unchecked_by_viewer_[viewer_of(unchecked.grant)];
+  if (own > (kMostUnchecked - unchecked_votes_) / kShares) return false;
+  if (unchecked_[id].emplace(key_of(unchecked.vote, unchecked.grant), unchecked).second) {
+    ++own;
+    ++unchecked_votes_;
+  }
   if (!review_kept_.pending()) review_kept_.set_in(deadline::kVoteRetry);
   return true;
+}
+
+void Voting::release(const Unchecked& unchecked) {
+  const auto own = unchecked_by_viewer_.find(viewer_of(unchecked.grant));
+  --unchecked_votes_;
+  --own->second;
+  if (own->second == 0) unchecked_by_viewer_.erase(own);
 }
 
 // A battle with kept votes stays watched, so that its close waits for this edge.
@@ -223,7 +258,7 @@ void Voting::check(const BattleId& id) {
       id, battles_.find(id) == nullptr ? &asking.grant : nullptr,
       [](const Battle& /*copy*/) { return false; },
       [this, id, first = first, asked = node_.now()](const Result<Battles::Held>& copy) {
-        const bool listed = node_.fleet().find_cell(id.shard.cell) != nullptr;
+        const bool listed = stage::is_listed(node_.fleet(), id.shard);
         if (!copy && verdict_for(copy.error().code) == Verdict::retry && listed) return;
         const bool only_first = !copy && copy.error().code == Code::forbidden;
         std::vector<Unchecked> due;
@@ -234,9 +269,10 @@ void Voting::check(const BattleId& id) {
         });
         if (unchecked_[id].empty()) unchecked_.erase(id);
         for (const Unchecked& unchecked : due) {
-          router_.release(1);
+          release(unchecked);
           if (!copy || !unchecked.grant.opens(*(*copy)->battle)) continue;
           const Battle& battle = *(*copy)->battle;
+          if (unchecked.enrol) unchecked.enrol();
           if (const auto vote = unchecked.vote_in(battle); vote && came_after_start(battle, unchecked))
             cast_in(
                 battle, unchecked.grant.person, {&*vote, 1}, [](auto /*answers*/) {}, new_asker());
@@ -272,14 +308,14 @@ void Voting::forget_routes() {
 }
 
 bool Voting::outlived_its_ids(const Battle& battle) const {
-  return battle.outcome != Outcome::pending &&
-         node_.world().wall_ms() >
-             battle.closed_ms + std::max<uint64_t>(battle.keep_ids_ms, node_.settings().keep_vote_ids / 1ms);
+  const uint64_t kept_ms =
+      battle.keep_ids_ms != 0 ? battle.keep_ids_ms : node_.settings().keep_vote_ids / 1ms;
+  return battle.outcome != Outcome::pending && node_.world().wall_ms() > battle.closed_ms + kept_ms;
 }
 
-// A cell that the fleet file lacks may also be new, so the battle must be too old to have its IDs.
-bool Voting::outlived_its_tally(const Battle& battle) const {
-  return outlived_its_ids(battle) && std::ranges::any_of(battle.ballot.lanes, [this](const LogId& lane) {
+bool Voting::is_final_without_tally(const Battle& battle) const {
+  return battle.outcome != Outcome::pending &&
+         std::ranges::any_of(battle.ballot.lanes, [this](const LogId& lane) {
            return node_.fleet().find_cell(lane.cell) == nullptr;
          });
 }
@@ -294,7 +330,9 @@ const Voting::Route* Voting::route_for(const BattleId& id, std::span<const Vote>
   if (found != routes_.end() && all_hosts_below(found->second.hosts, votes))
     return unless_limited(found->second);
   const Battle* battle = battles_.find(id);
-  if (battle == nullptr || outlived_its_ids(*battle) || !can_route(*battle, votes)) return nullptr;
+  if (battle == nullptr || outlived_its_ids(*battle) || is_final_without_tally(*battle) ||
+      !can_route(*battle, votes))
+    return nullptr;
   return unless_limited(routes_[id] = {battle->ballot, static_cast<uint32_t>(battle->hosts.size()),
                                        battle->spec.free_votes_per_viewer.has_value()});
 }
@@ -302,7 +340,9 @@ const Voting::Route* Voting::route_for(const BattleId& id, std::span<const Vote>
 // If a vote names a host that `battle` lacks, the stage has confirmed that.
 void Voting::cast_in(const Battle& battle, uint64_t person, std::span<const Vote> votes,
                      VoteRouter::Answered answered, VoteRouter::Asker asker) {
-  if (outlived_its_tally(battle)) return answer_all(votes.size(), Verdict::expired, answered);
+  // A cell that the fleet file lacks may also be new, and still have the IDs. Gifts are in the ledger anyway.
+  if (is_final_without_tally(battle) && (outlived_its_ids(battle) || all_gifts(votes)))
+    return answer_all(votes.size(), Verdict::expired, answered);
   if (awaits_final(battle)) return answer_all(votes.size(), Verdict::retry, answered);
   if (battle.in_lobby()) return answered(answers_in_lobby(votes));
   if (asker != VoteRouter::Asker::other) keep(battle);

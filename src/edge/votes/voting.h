@@ -15,11 +15,14 @@ class Voting {
     BattleId battle;
     size_t votes;
   };
+  // Enters a vote's voter in its battle's roster, which can be done only once the battle is here.
+  using Enrol = std::function<void()>;
   // A viewer's vote that was told to retry before this edge could check it against its battle.
   struct Unchecked {
     Vote vote;
     Grant grant;
     Time arrived;
+    Enrol enrol;
     // In place of the vote's host number.
     std::optional<std::string> host_id{};
     // By this edge's copy when it came.
@@ -31,9 +34,11 @@ class Voting {
 
   Voting(Node& node, Leaders& leaders, Battles& battles);
 
-  // `grant` is null for the platform. `answered` may be called before this returns.
+  // `grant` is null for the platform. `answered` may be called before this returns. `enrol` is empty if the
+  // voter is in the roster already.
   void cast(const BattleId& id, const Grant* grant, std::span<const Vote> votes,
-            VoteRouter::Answered answered, VoteRouter::Asker asker = VoteRouter::Asker::other);
+            VoteRouter::Answered answered, VoteRouter::Asker asker = VoteRouter::Asker::other,
+            Enrol enrol = {});
   // The platform's votes for many battles. `answered` may be called before this returns.
   void cast(std::span<const Group> groups, std::span<const Vote> votes, VoteRouter::Answered answered);
   // For a viewer's vote that no resend shares an answer with. Sockets' askers have lower numbers.
@@ -42,12 +47,18 @@ class Voting {
   bool keep_unchecked(const BattleId& id, Unchecked unchecked);
   // So many votes come one by one that a packet for each answer matters.
   bool in_rush() const { return router_.casts() >= kRushCasts; }
+  // Whether votes go by the ballot of a battle that is too recent to have been dropped.
+  bool is_current(const BattleId& id);
   // It also keeps the battle watched.
   VoteRouter::Progress progress(const BattleId& id);
 
  private:
   // Under way at about 1,000 a second.
   static constexpr size_t kRushCasts = 64;
+  // Unchecked votes have room of their own, since they stay for as long as their stage is down.
+  static constexpr size_t kMostUnchecked = 80'000;
+  // One viewer may hold one part in so many of what is left of that room.
+  static constexpr size_t kShares = 16;
 
   // All that votes need of a battle. A ballot's first lanes never change, and a roster only grows.
   struct Route {
@@ -59,15 +70,17 @@ class Voting {
     size_t operator()(const BattleId& id) const { return mix64(std::bit_cast<uint64_t>(id.shard), id.nonce); }
   };
 
+  void look_up(const BattleId& id, const Grant* grant);
   void keep(const Battle& battle);
   void review_kept();
   bool may_lack_ban(const Battle& battle, const Grant& grant) const;
   bool came_after_start(const Battle& battle, const Unchecked& unchecked) const;
   void check(const BattleId& id);
+  void release(const Unchecked& unchecked);
   void renew_routes();
   void forget_routes();
   bool outlived_its_ids(const Battle& battle) const;
-  bool outlived_its_tally(const Battle& battle) const;
+  bool is_final_without_tally(const Battle& battle) const;
   const Route* route_for(const BattleId& id, std::span<const Vote> votes);
   // `person` is 0 for the platform, and for a token that names none.
   void cast_in(const Battle& battle, uint64_t person, std::span<const Vote> votes,
@@ -84,6 +97,8 @@ class Voting {
   // The battles whose viewers' votes the router may hold.
   absl::btree_map<BattleId, Poll> kept_;
   absl::btree_map<BattleId, absl::btree_map<VoteId, Unchecked>> unchecked_;
+  size_t unchecked_votes_ = 0;
+  absl::flat_hash_map<uint64_t, size_t> unchecked_by_viewer_;
   uint64_t askers_ = 0;
   Timer review_kept_{node_, [this] { review_kept(); }};
 };
