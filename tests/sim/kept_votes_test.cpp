@@ -50,6 +50,29 @@ TEST_F(AKeptVote, FromTheLobbyDoesNotCountAfterTheStart) {
   EXPECT_EQ(points(1), 1);
 }
 
+// The pause holds the vote's arrival back, as it does a socket's bytes.
+TEST_F(AKeptVote, ThatLayUnreadAtAPausedEdgeDoesNotCountAfterTheStart) {
+  create(true);
+  const NodeId paused = node_id("edge0");
+  const Grant grant{.battle = battle, .token = 1};
+  cluster.sim().pause(paused, true);
+  cluster.run_for(1s);
+  std::optional<Verdict> late;
+  cluster.sim().after(1ms, paused, [&] {
+    cluster.edge(paused)->edge.vote(
+        battle, {{1, 1}, 0}, [&](VoteAnswer answer) { late = answer.verdict; }, &grant);
+  });
+  EXPECT_EQ(vote("edge1", 1), Verdict::forbidden);
+  ASSERT_TRUE(cluster.command(battle, command::Start{}));
+  cluster.run_for(2s);
+  ASSERT_FALSE(late);
+  cluster.sim().pause(paused, false);
+  cluster.run_for(4s);
+  EXPECT_EQ(late, Verdict::retry);
+  EXPECT_EQ(vote("edge0", 2, 1), Verdict::counted);
+  EXPECT_EQ(points(0), 0);
+}
+
 TEST_F(AKeptVote, ForAGuestDoesNotCountOnceSheIsSeated) {
   create(false);
   cut_off(true);

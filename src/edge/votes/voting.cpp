@@ -97,7 +97,9 @@ void Voting::cast(const BattleId& id, const Grant* grant, std::span<const Vote> 
                   VoteRouter::Answered answered, VoteRouter::Asker asker, Enrol enrol) {
   const Battle* battle = battles_.find(id);
   const uint64_t person = grant != nullptr ? grant->person : 0;
+  const Duration unread = asker != VoteRouter::Asker::other ? stalls_.unread() : 0us;
   if (battle != nullptr && (grant == nullptr || grant->opens(*battle)) && can_route(*battle, votes)) {
+    if (may_predate(*battle, unread)) return answer_all(1, Verdict::retry, answered);
     if (asker == VoteRouter::Asker::other || !may_lack_ban(*battle, *grant))
       return cast_in(*battle, person, votes, std::move(answered), asker);
     const bool waits = keep_unchecked(id, {votes.front(), *grant, node_.now(), {}});
@@ -105,7 +107,12 @@ void Voting::cast(const BattleId& id, const Grant* grant, std::span<const Vote> 
                  : cast_in(*battle, person, votes, std::move(answered), asker);
   }
   std::optional<Unchecked> viewers;
-  if (asker != VoteRouter::Asker::other) viewers = {votes.front(), *grant, node_.now(), std::move(enrol)};
+  if (asker != VoteRouter::Asker::other)
+    viewers = Unchecked{.vote = votes.front(),
+                        .grant = *grant,
+                        .arrived = node_.now(),
+                        .enrol = std::move(enrol),
+                        .unread = unread};
   if (!router_.reserve(votes.size())) {
     if (viewers) keep_unchecked(id, *viewers);
     look_up(id, grant);
@@ -118,6 +125,8 @@ void Voting::cast(const BattleId& id, const Grant* grant, std::span<const Vote> 
        answered = std::move(answered)](const Result<Battles::Held>& copy) {
         router_.release(kept->size());
         if (copy && viewers && viewers->enrol) viewers->enrol();
+        if (copy && viewers && may_predate(*(*copy)->battle, viewers->waited(node_.now())))
+          return answer_all(1, Verdict::retry, answered);
         if (copy) return cast_in(*(*copy)->battle, person, *kept, answered, asker);
         if (viewers && copy.error().code == Code::unavailable) keep_unchecked(id, *viewers);
         answer_all(kept->size(), verdict_for(copy.error().code), answered);
@@ -205,12 +214,17 @@ bool Voting::may_lack_ban(const Battle& battle, const Grant& grant) const {
 
 // Another edge may have refused the retry of a vote that came before the start, or before the creation. The
 // countdown tells without any wall clock, but it leaves out the time in which it stood still.
-bool Voting::came_after_start(const Battle& battle, const Unchecked& unchecked) const {
-  const Duration waited = node_.now() - unchecked.arrived;
+bool Voting::came_after_start(const Battle& battle, Duration waited, bool in_lobby) const {
   const Duration left = battle.spec.media.segment() * static_cast<int64_t>(battle.on_air.countdown);
   if (waited <= 1ms * (battle.spec.voting_ms + battle.added_ms()) - left) return true;
-  return !unchecked.in_lobby &&
+  return !in_lobby &&
          node_.world().wall_ms() - waited / 1ms >= std::max(battle.created_ms, battle.started_ms);
+}
+
+// Such a vote is told to retry, and so counts only if its client still has it open.
+bool Voting::may_predate(const Battle& battle, Duration waited) const {
+  return waited > 0us && battle.phase == Phase::voting && !battle.in_lobby() &&
+         !came_after_start(battle, waited, false);
 }
 
 // No answer ever comes from a shard that the fleet lacks.
@@ -273,7 +287,8 @@ void Voting::check(const BattleId& id) {
           if (!copy || !unchecked.grant.opens(*(*copy)->battle)) continue;
           const Battle& battle = *(*copy)->battle;
           if (unchecked.enrol) unchecked.enrol();
-          if (const auto vote = unchecked.vote_in(battle); vote && came_after_start(battle, unchecked))
+          if (const auto vote = unchecked.vote_in(battle);
+              vote && came_after_start(battle, unchecked.waited(node_.now()), unchecked.in_lobby))
             cast_in(
                 battle, unchecked.grant.person, {&*vote, 1}, [](auto /*answers*/) {}, new_asker());
         }

@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "common/battles/battles.h"
+#include "edge/votes/stalls.h"
 #include "edge/votes/vote_router.h"
 #include "runtime/http/session.h"
 
@@ -27,7 +28,10 @@ class Voting {
     std::optional<std::string> host_id{};
     // By this edge's copy when it came.
     bool in_lobby = false;
+    // It may have come so much earlier.
+    Duration unread{};
 
+    Duration waited(Time now) const { return now - arrived + unread; }
     // Nothing if the battle lacks its host.
     std::optional<Vote> vote_in(const Battle& battle) const;
   };
@@ -74,7 +78,8 @@ class Voting {
   void keep(const Battle& battle);
   void review_kept();
   bool may_lack_ban(const Battle& battle, const Grant& grant) const;
-  bool came_after_start(const Battle& battle, const Unchecked& unchecked) const;
+  bool came_after_start(const Battle& battle, Duration waited, bool in_lobby) const;
+  bool may_predate(const Battle& battle, Duration waited) const;
   void check(const BattleId& id);
   void release(const Unchecked& unchecked);
   void renew_routes();
@@ -89,6 +94,7 @@ class Voting {
   Node& node_;
   Battles& battles_;
   VoteRouter router_;
+  Stalls stalls_{node_};
   // Going through `battles_` for each of thousands of battles would miss the cache several times a vote.
   // Emptied every few seconds, so that Battles sees which ones are in use.
   boost::unordered_flat_map<BattleId, Route, BattleHash> routes_;

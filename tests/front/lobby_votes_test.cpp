@@ -1,0 +1,26 @@
+// Votes that are tapped in a lobby.
+#include <fmt/format.h>
+
+#include "front/door.h"
+#include "support/known_bug.h"
+
+namespace duelcast::test {
+namespace {
+
+// Nothing in a vote says when it was tapped.
+TEST_F(Door, ALobbyVoteThatWasRefusedDoesNotCountByACopyThatItsLinkHeldUp) {
+  const std::string battle = create(R"("start": "manual")");
+  const std::string viewer = token({id_of(battle)});
+  const std::string vote = fmt::format(R"({{"id": "{}", "host": "bo"}})", to_string(VoteId{1, 1}));
+  const std::string request = request_text("POST", battle + "/votes", viewer, vote);
+  Peer slow(loop, door->endpoint());
+  slow.send(request.substr(0, 10));
+  EXPECT_EQ(call("POST", battle + "/votes", viewer, vote).result_int(), 403);
+  ok("POST", battle + "/start");
+  sim.run_for(1s);
+  EXPECT_KNOWN_BUG(EXPECT_THAT(slow.call(request.substr(10)).body(), testing::HasSubstr("forbidden")),
+                   "counted");
+}
+
+}  // namespace
+}  // namespace duelcast::test
