@@ -3,6 +3,7 @@
 
 #include "contracts/protocol/messages.h"
 #include "front/door.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -93,6 +94,26 @@ TEST_F(OpenSockets, ASignInIsAnsweredOnlyOnceTheStageHasTheVoter) {
   sim.after(800ms, [&] { sim.pause(stage, false); });
   EXPECT_EQ(show(viewer, token({.room = "bo"})), Code::ok);
   EXPECT_GE(sim.now(), thaw);
+}
+
+// They fall silent here, as if they had moved. Their next edge would take them for spectators.
+TEST_F(OpenSockets, ACloseDoesNotAwaitVotersWhoHaveSignedOut) {
+  const std::string brief = create(R"("voting_s": 8, "result_s": 60)");
+  const Time close = sim.now() + 13s;
+  std::vector<Peer> viewers;
+  for (uint64_t visit = 1; visit <= 5; ++visit) {
+    const auto expires_s = static_cast<int64_t>(sim.wall_ms() / 1000 + 100 * visit);
+    Peer& viewer = viewers.emplace_back(
+        open_socket("/v1/watch", sign_token(kTokenKey, {.grant = {id_of(brief)}, .expires_s = expires_s})));
+    protocol::Join join{1, id_of(brief)};
+    join.visit = visit;
+    send(viewer, join);
+    next<Segment>(viewer);
+    EXPECT_EQ(show(viewer, token({.battle = id_of(brief), .only_watches = true})), Code::ok);
+  }
+  sim.run_for(close + 1s - sim.now());
+  ASSERT_EQ(ok("GET", brief).at("outcome"), "exact");
+  EXPECT_KNOWN_BUG(EXPECT_EQ(ok("GET", brief).at("unheard_voters"), 0), "unheard_voters");
 }
 
 TEST_F(OpenSockets, AVoterWhoRenewsItsTokenInTheGraceIsHeard) {

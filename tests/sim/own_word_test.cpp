@@ -1,5 +1,7 @@
 // Only a voter's own word clears it, and a result says what its close could not know.
 #include "sim/contest.h"
+#include "support/fleet_draft.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -18,6 +20,17 @@ class OwnWord : public testing::Test {
     }
     cluster.run_for(1s);
     return viewers;
+  }
+  // It lasts for 12 s from just before zero. With `ending`, their edges see the sockets end.
+  void vote_in_an_outage(const std::vector<SimViewer*>& viewers, std::optional<Socket::Ending> ending = {}) {
+    contest.run_to(kZero - 500ms);
+    for (SimViewer* viewer : viewers) {
+      viewer->line().offline = true;
+      if (ending) viewer->line().reset_at_edges(*ending);
+      viewer->vote(0);
+    }
+    cluster.run_for(12s);
+    for (SimViewer* viewer : viewers) viewer->go_offline(false);
   }
   // In a new battle of 5 s.
   void allow_overtime() {
@@ -47,15 +60,63 @@ TEST_F(OwnWord, IsNotAProxysCloseCode) {
 }
 
 TEST_F(OwnWord, IsNotAGatewaysPong) {
-  const auto viewers = join(6, [](Line& line) { line.gateway = line.proxied = true; });
-  contest.run_to(kZero - 500ms);
-  for (SimViewer* viewer : viewers) {
-    viewer->line().offline = true;
-    viewer->vote(0);
-  }
-  cluster.run_for(12s);
-  for (SimViewer* viewer : viewers) viewer->go_offline(false);
+  vote_in_an_outage(join(6, [](Line& line) { line.gateway = line.proxied = true; }));
   EXPECT_EQ(final()->points.at(0).total(), 6);
+}
+
+TEST_F(OwnWord, OfAClientWithoutAVisitIsNotAGatewaysPong) {
+  vote_in_an_outage(join(6, [](Line& line) {
+    line.gateway = line.proxied = true;
+    line.shows_visit = false;
+  }));
+  const BattlePtr result = final();
+  const uint64_t missing = 6 - result->points.at(0).total();
+  EXPECT_KNOWN_BUG(EXPECT_GE(result->voter_count.value().unheard, missing), "missing");
+}
+
+class BehindAProxy : public OwnWord {
+ protected:
+  BehindAProxy() {
+    cluster.sim().change_fleet(edited(cluster.sim().fleet(), [](Draft& draft) {
+      for (Member& member : draft.members) member.proxied = true;
+    }));
+  }
+
+  std::vector<SimViewer*> join_without_visits(size_t count) {
+    return join(count, [](Line& line) { line.shows_visit = false; });
+  }
+  // From a second after zero. Gives how late the close is.
+  Duration close_tabs(std::span<SimViewer* const> viewers) {
+    contest.run_to(kZero + 1s);
+    for (SimViewer* viewer : viewers) {
+      viewer->line().offline = true;
+      viewer->line().reset_at_edges(Socket::Ending::going_away);
+      cluster.run_for(300ms);
+    }
+    const BattlePtr result = final();
+    return 1ms * static_cast<int64_t>(result->closed_ms - result->created_ms) - kZero - deadline::kGrace;
+  }
+};
+
+TEST_F(BehindAProxy, ACloseFrameWithoutLeaveIsAnOutage) {
+  vote_in_an_outage(join(6), Socket::Ending::close_frame);
+  EXPECT_EQ(final()->points.at(0).total(), 6);
+}
+
+TEST_F(BehindAProxy, ClientsWithoutVisitsAreAwaitedIfItStops) {
+  vote_in_an_outage(join_without_visits(6), Socket::Ending::going_away);
+  EXPECT_EQ(final()->points.at(0).total(), 6);
+}
+
+TEST_F(BehindAProxy, ClosedTabsWithoutVisitsAreNotAwaitedIfOthersStay) {
+  const auto viewers = join_without_visits(10);
+  EXPECT_LE(close_tabs(std::span(viewers).first(6)) / 1ms, 1000);
+  EXPECT_EQ(final()->voter_count, (VoterCount{10, 6, 6}));
+}
+
+TEST_F(BehindAProxy, ClosedTabsWithoutVisitsAreNotAwaitedIfNobodyStays) {
+  const Duration late = close_tabs(join_without_visits(6));
+  EXPECT_KNOWN_BUG(EXPECT_LE(late / 1ms, 1000), "late");
 }
 
 TEST_F(OwnWord, OfAClientWithoutAVisitHoldsOnlyForItsConnection) {
@@ -83,6 +144,31 @@ TEST_F(OwnWord, IsMissingFromASpectatorWhoMayHaveSignedInAtASilentEdge) {
   spectator.line().offline = true;
   cluster.cut(node_id("edge2"));
   EXPECT_EQ(final()->voter_count, (VoterCount{3, 1, 1}));
+}
+
+// No other node knows that this edge has a voter of the battle.
+TEST_F(OwnWord, IsMissingFromOneWhoseFirstVoteReachesOnlyASilentEdge) {
+  join(3);
+  contest.run_to(kZero - 6s);
+  const NodeId silent = node_id("edge2");
+  cluster.cut(silent);
+  cluster.run_for(2s);
+  const Grant voter{.battle = battle, .token = 1};
+  cluster.edge(silent)->edge.vote(
+      battle, {{1, 1}, 1}, [](VoteAnswer) {}, &voter);
+  cluster.run_for(14s);
+  cluster.cut(silent, false);
+  const BattlePtr result = final();
+  EXPECT_KNOWN_BUG(EXPECT_GE(result->points.at(1).total() + result->voter_count.value().unheard, 1),
+                   "unheard");
+}
+
+TEST_F(OwnWord, OnASocketAlsoEndsAFetchWithItsToken) {
+  const Grant voter{.battle = battle, .token = 1};
+  cluster.add_viewer(0, voter).join(battle, {});
+  cluster.run_for(1s);
+  cluster.edge(node_id("edge0"))->edge.note_use(battle, voter, HttpUse::watch, [](bool) {});
+  EXPECT_KNOWN_BUG(EXPECT_EQ(final()->voter_count.value().unheard, 0), "unheard");
 }
 
 TEST_F(OwnWord, IsMissedAsRecentAfterALongOutage) {

@@ -6,6 +6,7 @@
 #include "contracts/placement/homes.h"
 #include "sim/cluster.h"
 #include "support/fleet_draft.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -54,6 +55,18 @@ class Regions : public testing::TestWithParam<uint64_t> {
     for (size_t i = 0; i < viewers.size(); ++i)
       viewers[i] = &join(battle, edge_of(battle, region, i % kMachines));
     return viewers;
+  }
+
+  BattlePtr final_after_a_spectators_region_dies(bool moves) {
+    cluster.clients_go_abroad = true;
+    const BattleId battle = create(kHome, 20s);
+    const std::vector<SimViewer*> near = audience(battle, kHome);
+    SimViewer& spectator = cluster.add_viewer(kMachines, {.battle = battle, .only_watches = true});
+    spectator.join(battle, {});
+    cluster.run_for(2s);
+    if (!moves) spectator.go_offline(true);
+    cluster.power_off_region(kAbroad);
+    return final_of(battle, *near[0]);
   }
 
   Duration time_of(const std::function<void()>& action) {
@@ -365,6 +378,19 @@ TEST_P(Regions, ACloseDoesNotAwaitADeadOneThatAllHaveLeft) {
   const BattlePtr final = final_of(battle, *viewers[0]);
   EXPECT_LE(final->closed_ms - final->created_ms, 26'400);
   EXPECT_EQ(final->voter_count, (VoterCount{8, 0, 0}));
+}
+
+TEST_P(Regions, ACloseDoesNotAwaitADeadOneWhoseSpectatorHasMoved) {
+  const BattlePtr final = final_after_a_spectators_region_dies(true);
+  EXPECT_LE(final->closed_ms - final->created_ms, 26'400);
+  EXPECT_EQ(final->voter_count.value().unheard, 0);
+}
+
+// It might have signed in and voted there, had the region only been cut off.
+TEST_P(Regions, ACloseDoesNotAwaitADeadOneWhoseSpectatorHasGone) {
+  const BattlePtr final = final_after_a_spectators_region_dies(false);
+  EXPECT_EQ(final->voter_count.value().unheard, 1);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(final->outcome, Outcome::exact), "Outcome::exact");
 }
 
 TEST_P(Regions, ACloseAwaitsAnIsolatedOneThatHadNoVoterOnASocket) {

@@ -1,5 +1,6 @@
 #include "edge/close/crowd.h"
 
+#include "contracts/messages/spectators.h"
 #include "edge/viewers/viewer.h"
 
 namespace duelcast {
@@ -12,6 +13,8 @@ using roster::Name;
 constexpr Duration kLeisure = 500ms;
 // One who has answered the last ping and could not be cleared is pinged again after this.
 constexpr Duration kPingAgain = 500ms;
+// A proxy that stops has ended all its sockets within this time.
+constexpr Duration kProxyStop = 500ms;
 // Rounds for single seats are so far apart at least.
 constexpr Duration kRoundGap = 100ms;
 // After a use of HTTP, the edge counts as serving it for this long. A crowd lasts long enough to report the
@@ -131,7 +134,8 @@ void Crowd::unseat(Name name, Viewer& viewer, Parting parting) {
   if (seat == voter.seats.end()) return;
   Run* const run = voter.find_run(seat->run);
   voter.heard = std::max({voter.heard, seat->heard, viewer.last_heard()});
-  if (parting != Parting::dropped) voter.goodbye = now;
+  if (parting >= Parting::closed) voter.goodbye = now;
+  if (parting == Parting::went_away) went_away_.emplace(now, name);
   voter.seats.erase(seat);
   --seats_;
   restate(name, voter, now);
@@ -157,6 +161,24 @@ void Crowd::hear(Name name, Viewer& viewer, Time ping, bool sent_all) {
     if (seat.through) clear(voter, {now, name, seat.run, State::signed_off});
   }
   restate(name, voter, now);
+  note_working_proxy(viewer.opened(), ping - kProxyStop);
+}
+
+// A socket has outlasted those that went away in this time, so their pages ended them.
+void Crowd::note_working_proxy(Time from, Time to) {
+  for (auto at = went_away_.upper_bound(from); at != went_away_.end() && at->first <= to;
+       at = went_away_.erase(at)) {
+    const auto [when, name] = *at;
+    const auto found = voters_.find(name);
+    if (found == voters_.end()) continue;
+    found->second.goodbye = std::max(found->second.goodbye, when);
+    restate(name, found->second, when);
+  }
+}
+
+void Crowd::note_token(Name name) {
+  if (const auto found = voters_.find(name); found != voters_.end())
+    restate(name, found->second, node_.now());
 }
 
 // A socket that lingers unanswered does not hide a goodbye on a later one.
@@ -166,10 +188,16 @@ void Crowd::restate(Name name, Voter& voter, Time missed) {
     if (!seat.silent && state != Entry::State::answered)
       state = seat.answered ? Entry::State::answered : Entry::State::here;
   }
+  // Its run stays open, but the close does not wait for it, since no other edge would take it for a voter.
+  const bool signed_out = !voter.seats.empty() && std::ranges::all_of(voter.seats, [this](const Seat& seat) {
+    return seat.viewer->has_signed_out(battle_);
+  });
+  if (signed_out) state = Entry::State::left;
   Entry& entry = voter.entry;
   if (std::exchange(entry.state, state) == state) return;
   if (!entry.connected()) {
-    entry.heard.set(reporter.stamp_of(std::max(voter.goodbye, std::min(voter.heard, missed))));
+    entry.heard.set(
+        reporter.stamp_of(signed_out ? missed : std::max(voter.goodbye, std::min(voter.heard, missed))));
     entry.missed.set(reporter.stamp_of(missed));
   }
   reporter.note(name, entry, haste());
@@ -244,10 +272,27 @@ void Crowd::note_poll() {
   if (closing()) reporter.note(deadline::kCallEvery);
 }
 
-Crowd::Spectator Crowd::add_spectator() {
+Crowd::Spectator Crowd::add_spectator(uint64_t visit) {
   used_ = node_.now();
   if (spectators_.use_count() == 1) reporter.note(0us);
-  return spectators_;
+  auto spectator = std::make_shared<std::pair<Spectator, uint64_t>>(spectators_, visit);
+  if (by_visits_ && visit != 0)
+    spectators_visits_.emplace_back(std::shared_ptr<const uint64_t>(spectator, &spectator->second));
+  restate_spectators();
+  return spectator;
+}
+
+// The count and the list change together, so that a report lists only those whom it counts.
+void Crowd::restate_spectators() {
+  summary_.spectators = spectators_.use_count() - 1;
+  std::erase_if(spectators_visits_, [](const auto& visit) { return visit.expired(); });
+  if (spectators_visits_.size() > Entry::kMostVisits) spectators_visits_.erase(spectators_visits_.begin());
+  std::vector<roster::Visit>& listed = spectators_entry_.visits;
+  const auto id_of = [](const auto& visit) { return *visit.lock(); };
+  if (std::ranges::equal(spectators_visits_, listed, {}, id_of, &roster::Visit::id)) return;
+  listed.clear();
+  for (const auto& visit : spectators_visits_) listed.push_back({id_of(visit)});
+  reporter.note(roster::kSpectators, spectators_entry_, haste());
 }
 
 void Crowd::await(Name name, RosterReporter::Saved saved) {
@@ -322,6 +367,8 @@ Time Crowd::tend(Name name, Voter& voter, Seat& seat, Duration quiet) {
 void Crowd::go_round(Duration quiet, Hearing& hearing) {
   Time next = kNever;
   if (spectators_.use_count() > 1) used_ = node_.now();
+  restate_spectators();
+  went_away_.erase(went_away_.begin(), went_away_.lower_bound(node_.now() - roster::kRecent));
   last_round_.begin(voters_.size());
   for (auto at = voters_.begin(); at != voters_.end();) {
     auto& [name, voter] = *at;
@@ -369,7 +416,7 @@ roster::Summary Crowd::summarize() const {
   };
   roster::Summary summary = summary_;
   summary.busy = !clearings_.empty() || (seats_ > 0 && (!closing() || std::ranges::any_of(voters_, busy)));
-  summary.spectators = draining_ ? 0 : spectators_.use_count() - 1;
+  if (draining_) summary.spectators = 0;
   summary.serves_http = !draining_ && serves_http();
   summary.past_taps = node_.now() >= hear_from_;
   summary.busy |= !summary.past_taps && (summary.spectators > 0 || summary.serves_http);

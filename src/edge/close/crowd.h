@@ -21,7 +21,8 @@ class Crowd {
   enum class Way : uint8_t { idle, second, resume, join, vote, renewal };
   // Only a viewer that has `left` clears its run, since a mover or a proxy also `closed` its socket in good
   // order. An `unserved` one has `closed` before anything was answered, and a `renewed` one takes a new seat.
-  enum class Parting : uint8_t { dropped, closed, unserved, renewed, left };
+  // One that `went_away` is `closed` if its page did that, and `dropped` if its proxy did.
+  enum class Parting : uint8_t { dropped, went_away, closed, unserved, renewed, left };
   struct Hearing {
     size_t answering = 0;
     // When each silent socket was missed.
@@ -33,6 +34,8 @@ class Crowd {
   // A socket that has its seat may take it again in a later way. `pictured` is for one that has moved.
   void seat(roster::Name name, Viewer& viewer, Way way, Time pictured);
   void unseat(roster::Name name, Viewer& viewer, Parting parting);
+  // A socket of that name has another token.
+  void note_token(roster::Name name);
   // The socket has answered the ping of that time. With `sent_all`, its client holds no vote back.
   void hear(roster::Name name, Viewer& viewer, Time ping, bool sent_all);
   // `visit` is 0 if the request has none.
@@ -40,7 +43,7 @@ class Crowd {
   void note_poll();
   // A socket that watches and may not vote holds one.
   using Spectator = std::shared_ptr<const void>;
-  Spectator add_spectator();
+  Spectator add_spectator(uint64_t visit);
   // Until the log has the name's runs at this edge.
   void await(roster::Name name, RosterReporter::Saved saved);
 
@@ -124,6 +127,8 @@ class Crowd {
   // Keeps the counts and the entry in step with the run.
   void set(roster::Name name, Voter& voter, Run& run, State state, bool counted);
   void restate(roster::Name name, Voter& voter, Time missed);
+  void note_working_proxy(Time from, Time to);
+  void restate_spectators();
   // Returns when to look at the seat again, if before the next round.
   Time tend(roster::Name name, Voter& voter, Seat& seat, Duration quiet);
   void clear(Voter& voter, Clearing clearing);
@@ -141,6 +146,11 @@ class Crowd {
   size_t seats_ = 0;
   uint64_t last_own_id_ = kOwnIds;
   Spectator spectators_ = std::make_shared<char>();
+  // The visits of the newest of them, and as they were last reported.
+  std::vector<std::weak_ptr<const uint64_t>> spectators_visits_;
+  roster::Entry spectators_entry_;
+  // Those who have lately parted in that way, and count as dropped so far.
+  std::multimap<Time, roster::Name> went_away_;
   roster::Summary summary_;
   bool draining_ = false;
   Time voted_ = kLongAgo;

@@ -37,8 +37,8 @@ std::optional<Voters::Voter> Voters::admit(const BattleId& id, const Grant& gran
   return Voter{id, mix64(subject != 0 ? subject : grant.token, battle->ballot.key)};
 }
 
-Crowd::Spectator Voters::add_spectator(const BattleId& id) {
-  return open(id) != nullptr ? find(id)->add_spectator() : nullptr;
+Crowd::Spectator Voters::add_spectator(const BattleId& id, uint64_t visit) {
+  return open(id) != nullptr ? find(id)->add_spectator(visit) : nullptr;
 }
 
 Crowd* Voters::find(const BattleId& id) {

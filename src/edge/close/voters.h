@@ -18,7 +18,7 @@ class Voters : public Part {
   // Nothing unless the battle is here and voting, and the grant may vote in it.
   std::optional<Voter> admit(const BattleId& id, const Grant& grant);
   // Null unless the battle is here and voting.
-  Crowd::Spectator add_spectator(const BattleId& id);
+  Crowd::Spectator add_spectator(const BattleId& id, uint64_t visit);
   // Null once its voting is over, or if the battle has no voters here.
   Crowd* find(const BattleId& id);
   // See Crowd::await. `saved` may run at once.

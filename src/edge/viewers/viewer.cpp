@@ -45,9 +45,15 @@ Viewer::Viewer(Audience& audience, Socket& socket, Grant grant, const TokenCheck
 Viewer::~Viewer() {
   using enum Socket::Ending;
   const Socket::Ending ending = outlet_.socket().ending();
-  // A proxy that fails ends its streams in good order, and one that stops says that it is going away.
-  sent_on_ |= ending == broken || (ending != close_frame && audience_.node().self().proxied);
-  for (const Seat& seat : seats_) lose_seat(seat);
+  auto parting = Crowd::Parting::closed;
+  // A proxy that fails or stops ends its streams in good order, with any code. A client with a visit would
+  // have said Leave.
+  if (audience_.node().self().proxied) {
+    if (ending != close_frame || (visit_ != 0 && !closed_)) parting = Crowd::Parting::dropped;
+    if (ending == going_away && visit_ == 0) parting = Crowd::Parting::went_away;
+  }
+  if (sent_on_ || ending == broken) parting = Crowd::Parting::dropped;
+  for (const Seat& seat : seats_) lose_seat(seat, parting);
   audience_.remove(number_);
 }
 
@@ -323,10 +329,15 @@ Voting::Enrol Viewer::enrolment(const BattleId& id, bool doubled) const {
   };
 }
 
+void Viewer::count_if_spectator() {
+  spectator_.reset();
+  if (grant_.only_watches && grant_.host.empty() && !run_->over())
+    spectator_ = audience_.voters.add_spectator(run_->battle_id(), visit_);
+}
+
 // A fresh run gets its first segment only once the roster has it.
 void Viewer::seat_for_run() {
-  if (grant_.only_watches && grant_.host.empty() && !run_->over())
-    spectator_ = audience_.voters.add_spectator(run_->battle_id());
+  count_if_spectator();
   if (pictured_) {
     take_seat(run_->battle_id(), Crowd::Way::resume);
     if (new_tokens_ > 0) await_sign_in();
@@ -362,13 +373,17 @@ void Viewer::retake_seats() {
     // A token that may not vote ends no run, as its client may hold a vote from before.
     if (!voter || voter->name == seat.name) {
       seats_.push_back(seat);
+      if (Crowd* crowd = audience_.voters.find(seat.battle)) crowd->note_token(seat.name);
     } else {
       give_up_seat(seat, Crowd::Parting::renewed);
       take_seat(seat.battle, seat.way < resume ? seat.way : renewal);
     }
   }
   // The last token may have been a spectator's, which takes none.
-  if (run_ && !joining_) take_seat(run_->battle_id(), Crowd::Way::vote);
+  if (run_ && !joining_) {
+    take_seat(run_->battle_id(), Crowd::Way::vote);
+    count_if_spectator();
+  }
   if (new_tokens_ == 0) await_sign_in();
 }
 
@@ -389,13 +404,14 @@ void Viewer::leave_seat(const Seat& seat) {
   give_up_seat(seat, has_refused_votes(seat.battle) ? Crowd::Parting::closed : Crowd::Parting::left);
 }
 
-void Viewer::lose_seat(const Seat& seat) {
+void Viewer::lose_seat(const Seat& seat, Crowd::Parting parting) {
   using enum Crowd::Parting;
   const bool watched = watched_ || (run_ && run_->started());
   if (seat.way == Crowd::Way::join && !watched && !voted_) return give_up_seat(seat, unserved);
+  if (has_signed_out(seat.battle)) return give_up_seat(seat, closed);
   // A client also closes a connection that it has only tried.
   const bool tried = seat.way == Crowd::Way::second || (seat.way == Crowd::Way::resume && !watched);
-  give_up_seat(seat, sent_on_ || tried ? dropped : closed);
+  give_up_seat(seat, tried ? dropped : parting);
 }
 
 void Viewer::give_up_seat(const Seat& seat, Crowd::Parting parting) {

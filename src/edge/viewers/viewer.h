@@ -43,6 +43,10 @@ class Viewer : public Session, private Prefetching {
   // Whether its screen, if it has one of that battle, has been sent that index.
   bool has_been_sent(const BattleId& id, Index index) const;
   bool has_refused_votes(const BattleId& id) const;
+  // Its token may only watch, and all its votes have lasting answers.
+  bool has_signed_out(const BattleId& id) const {
+    return grant_.only_watches && tags_.empty() && !has_refused_votes(id);
+  }
   // A socket that it opens later has another token, and so another name.
   Time keeps_name_until() const;
   // Whether its client would name that battle on a new socket, by a Join or by its token.
@@ -74,6 +78,7 @@ class Viewer : public Session, private Prefetching {
   Seat* take_seat(const BattleId& id, Crowd::Way way);
   void seat_for_vote(const BattleId& id, bool doubled);
   Voting::Enrol enrolment(const BattleId& id, bool doubled) const;
+  void count_if_spectator();
   void seat_for_run();
   void await_sign_in();
   // Calls then(viewer, saved) if the viewer is still here.
@@ -84,7 +89,7 @@ class Viewer : public Session, private Prefetching {
   // Its client has said that it has left the battle.
   void leave_seat(const Seat& seat);
   // Its connection has ended without that.
-  void lose_seat(const Seat& seat);
+  void lose_seat(const Seat& seat, Crowd::Parting parting);
   void give_up_seat(const Seat& seat, Crowd::Parting parting);
   // So many votes also go through another edge.
   void share_answers(const BattleId& id, size_t votes);

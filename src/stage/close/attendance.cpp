@@ -8,6 +8,7 @@
 
 #include "contracts/model/deadlines.h"
 #include "contracts/placement/homes.h"
+#include "stage/state/spectators.h"
 
 namespace duelcast::stage {
 namespace {
@@ -291,10 +292,11 @@ std::optional<Stamp> Attendance::stranded(const Roster& roster, const Audience& 
 }
 
 // The edges of a region that is silent as a whole may well be running, and hold votes. So it is awaited,
-// unless all whom those edges served are voters who have left or are heard elsewhere.
+// unless all whom those edges served on sockets have left or are heard elsewhere.
 std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& audience, const Fleet& fleet,
                                         const Moment& moment) {
   const Homes& homes = fleet.homes();
+  const Spectators spectators(roster);
   absl::btree_map<RegionNumber, const Roster::Life*> regions;
   for (const auto& [number, life] : roster.lives) {
     if (moment.now <= life.lapses() || !homes.is_abroad(life.edge, moment.cell)) continue;
@@ -303,8 +305,8 @@ std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& au
     const bool has_nameless =
         roster.halvings > 0 && summary.began - summary.left - summary.signed_off >
                                    (named != audience.open_runs.end() ? named->second : 0);
-    const bool served =
-        audience.stranding.contains(&life) || has_nameless || summary.spectators > 0 || summary.serves_http;
+    const bool served = audience.stranding.contains(&life) || has_nameless ||
+                        spectators.stranded(number) > 0 || summary.serves_http;
     if (!served || is_back(roster, life)) continue;
     sought_.insert(life.edge);
     const Roster::Life*& last = regions[homes.region_of(life.edge)];

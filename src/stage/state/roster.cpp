@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "stage/state/spectators.h"
+
 namespace duelcast::stage {
 namespace {
 
@@ -145,9 +147,10 @@ class Census {
       roster::Stamp& told = last_told.try_emplace(life.edge, *life.told).first->second;
       told = std::max(told, *life.told);
     }
-    for (const Roster::Life& life : std::views::values(roster_.lives)) {
+    const Spectators spectators(roster_);
+    for (const auto& [number, life] : roster_.lives) {
       if (life.late || life.summary.past_taps || *life.told < last_told[life.edge]) continue;
-      add_unheard(life.summary.spectators, *life.told);
+      add_unheard(spectators.stranded(number), *life.told);
       if (count_.unheard == 0 && life.summary.serves_http) add_unheard(1, *life.told);
     }
   }
