@@ -8,7 +8,7 @@
   A battle is created only on lanes that have answered, and above their serials. Followers ask too, so a later leader needs no tally.
 - **And another,** found by reading and shown in the simulator: a battle was only above the serials of its own lanes. Another lane's holdings then made it `lost`, as a spill to that lane would have. It is now above those of every lane that has answered (`RewoundWithOneLaneEach.*`, seen to fail).
 - **A third,** found by reading and shown in the simulator: a lane that had not answered by then still made it `lost`. Waiting for every lane of the fleet would let one tally cell's outage stop all creation.
-  A lane's holdings now lose only the battles that use it, and those from before the last election by all, which may have ended in the time that was given up. `Rewound.ALaneThatWasSilentAtABattlesCreationDoesNotMakeItLost` was seen to fail.
+  A lane's holdings now lose only the battles that use it, and those from before the last election by all, which may have ended in the time that was given up. `RewoundBesideASilentLane.*` was seen to fail.
   With that alone, the battle was still `lost` once it spilled to that lane (`RewoundRoom.*`, seen to fail so). A lane's answer now also says what it has forgotten of each shard, and a battle spills only to a cell that has answered and can take its serial.
   The first version waited for all the cell's lanes, so one without a leader held up every spill to it, and no other cell was tried. A model-made test of the fix found that.
   A spill now awaits only the lanes that can be asked, and goes only to those that have answered (`tests/bugs/operator/spill-awaits-unused-lane.py`).

@@ -46,7 +46,7 @@ class Leader {
       request.way.push_back(from);
       cutter_.take(request);
     } else if constexpr (std::is_same_v<Request, Used>) {
-      usage_.take(request);
+      usage_.take(from, std::move(request));
     } else {
       watchers_.take(from, request);
     }
@@ -76,7 +76,7 @@ class Leader {
   Announcer announcer_{term_, {services_.notifier, services_.archive}};
   FeedAnnouncer feed_announcer_{term_, {services_.notifier, services_.announces_feeds}};
   SeatAnnouncer seat_announcer_{term_.node};
-  UsageMeter usage_{term_};
+  UsageMeter usage_{term_, services_.usage};
   Desk desk_{term_,
              {services_.replica, services_.settings, services_.archive, services_.chunks, services_.choice,
               services_.serials, services_.clients, services_.feeds},

@@ -10,6 +10,10 @@ constexpr Duration kAskEvery = 100ms;
 }  // namespace
 
 void Briefing::hold(const LogId& shard, NodeId from, const tally::Votes& votes) {
+  if (silent_.contains(shard)) {
+    remind(shard, votes.batch);
+    return refuse(from, votes);
+  }
   if (waiting_.empty()) timer_.set_soon();
   waiting_[shard].push_back({from, votes, node_.now()});
 }
@@ -20,6 +24,7 @@ std::deque<Briefing::Waiting> Briefing::finish(const LogId& shard, const std::ve
     std::erase_if(briefed_->try_emplace(shard, unspilled).first->second,
                   [&](uint64_t serial) { return std::ranges::count(unspilled, serial) == 0; });
   }
+  silent_.erase(shard);
   auto entry = waiting_.extract(shard);
   return entry ? std::move(entry.mapped()) : std::deque<Waiting>();
 }
@@ -37,9 +42,15 @@ void Briefing::remind(const LogId& shard, const Bytes& batch) {
 
 void Briefing::give_up() {
   reminders_.clear();
+  silent_.clear();
   for (const auto& [shard, batches] : std::exchange(waiting_, {})) {
     for (const Waiting& batch : batches) node_.send(batch.from, tally::Answers{batch.votes.request});
   }
+}
+
+void Briefing::refuse(NodeId from, const tally::Votes& votes) {
+  const size_t count = summarize(votes.batch.view()).votes;
+  node_.send(from, tally::Answers{votes.request, std::vector(count, VoteAnswer{Verdict::retry})});
 }
 
 void Briefing::look() {
@@ -47,11 +58,9 @@ void Briefing::look() {
   const Time overdue = node_.now() + kAskEvery - HeldAnswers::kLongestHold;
   for (auto& [shard, batches] : waiting_) {
     ask_(batches.front().votes.batch);
-    for (; !batches.empty() && batches.front().since < overdue; batches.pop_front()) {
-      const auto& [from, votes, since] = batches.front();
-      node_.send(from, tally::Answers{votes.request, std::vector(summarize(votes.batch.view()).votes,
-                                                                 VoteAnswer{Verdict::retry})});
-    }
+    if (batches.front().since >= overdue) continue;
+    silent_.insert(shard);
+    for (const Waiting& batch : std::exchange(batches, {})) refuse(batch.from, batch.votes);
   }
   std::erase_if(waiting_, [](const auto& entry) { return entry.second.empty(); });
   if (!waiting_.empty()) timer_.set_in(kAskEvery);

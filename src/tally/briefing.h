@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "contracts/messages/tally.h"
 #include "runtime/node/node.h"
@@ -11,6 +12,9 @@ namespace duelcast {
 // A lane's log may have gone back to before a bar or a spill, which its counts do not show. So after an
 // election by all, a shard's votes wait here until that shard has said that the lane lacks no order. If it
 // lacks only spills that cannot be given yet, just those battles' votes are told to retry.
+//
+// Votes also wait here while their shard is out of touch. It may have restarted and closed their battle, and
+// would then take all that the lane has, since it cannot tell what it had confirmed.
 class Briefing {
  public:
   struct Waiting {
@@ -24,8 +28,10 @@ class Briefing {
   Briefing(Node& node, Ask ask) : node_(node), ask_(std::move(ask)) {}
 
   void doubt() { briefed_.emplace(); }
-  bool awaits(const LogId& shard) const { return briefed_ && !briefed_->contains(shard); }
-  // It is answered `retry` if the shard stays silent.
+  bool awaits(const LogId& shard) const {
+    return (briefed_ && !briefed_->contains(shard)) || waiting_.contains(shard);
+  }
+  // It is answered `retry` if the shard stays silent, and at once if an earlier batch has waited in vain.
   void hold(const LogId& shard, NodeId from, const tally::Votes& votes);
   // The shard has said so, but for these battles. Gives its votes that have waited.
   std::deque<Waiting> finish(const LogId& shard, const std::vector<uint64_t>& unspilled);
@@ -38,6 +44,7 @@ class Briefing {
 
  private:
   void look();
+  void refuse(NodeId from, const tally::Votes& votes);
 
   Node& node_;
   Ask ask_;
@@ -45,6 +52,8 @@ class Briefing {
   std::optional<std::map<LogId, std::vector<uint64_t>>> briefed_;
   std::map<LogId, Bytes> reminders_;
   std::map<LogId, std::deque<Waiting>> waiting_;
+  // The shards for which a batch has waited in vain, until they speak.
+  std::set<LogId> silent_;
   Timer timer_{node_, [this] { look(); }};
 };
 

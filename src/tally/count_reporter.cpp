@@ -98,6 +98,10 @@ std::vector<NodeId> CountReporter::watchers_of(const tally::Pair& pair) const {
   return nodes;
 }
 
+bool CountReporter::watched(const tally::Pair& pair) const {
+  return std::ranges::any_of(watchers_of(pair), [this](NodeId node) { return node_.healthy(node); });
+}
+
 void CountReporter::watch(NodeId from, tally::Watch watch) {
   std::ranges::sort(watch.pairs);
   Watcher& watcher = watchers_[from];

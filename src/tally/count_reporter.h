@@ -27,6 +27,9 @@ class CountReporter : public Part {
   // Each of many battles that end together may ask for that, so it is done once in a heartbeat at most.
   void report_all_soon(const Lane& lane, const LogId& shard);
 
+  // Whether a stage node that is in reach watches the pair.
+  bool watched(const tally::Pair& pair) const;
+
   void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override { watchers_.erase(peer); }
 

@@ -18,6 +18,8 @@ class Headroom {
 
   // The IDs that one battle may now hold.
   size_t battle_room() const;
+  // New battles should then go to another region, unless another cell of this one has room.
+  bool nearly_full() const { return free() < room() / 10; }
   tally::Pause pause_for(const Lane& lane);
   // For a battle whose count has changed. `share` is battle_room().
   std::optional<tally::Outgrown> judge(const Lane& lane, const Poll& poll, size_t share);

@@ -52,7 +52,7 @@ void Lane::take(NodeId from, const tally::Votes& votes) {
     shed_ += count;
     return reply(std::vector(count, VoteAnswer{Verdict::retry}));
   }
-  if (briefing_.awaits(shard) && !state_.all_closed(votes.batch.view()))
+  if ((briefing_.awaits(shard) || !in_touch_with(shard)) && !state_.all_closed(votes.batch.view()))
     return briefing_.hold(shard, from, votes);
   auto parts = state_.split(votes.batch.view(), {id(), votes.round}, briefing_.unspilled(shard));
   if (parts.contains(LaneState::kNowhere)) briefing_.remind(shard, votes.batch);
@@ -118,12 +118,20 @@ void Lane::pass_on(NodeId from, const Bytes& message) {
 }
 
 void Lane::take(const tally::Confirm::Item& item) {
+  confirmed_at_[item.reach.pair.shard] = node_.now();
   const bool ordered = state_.sift(item.orders, orders_);
   if (ordered) tally_.gathered(0);
   held_.confirm(item.reach, ordered ? std::optional(next_proposal_) : std::nullopt);
   if (!item.unspilled) return;
   for (const Briefing::Waiting& batch : briefing_.finish(item.reach.pair.shard, *item.unspilled))
     take(batch.from, batch.votes);
+}
+
+// A stage that has no link to this member confirms through the others.
+bool Lane::in_touch_with(const LogId& shard) const {
+  const auto last = confirmed_at_.find(shard);
+  return (last != confirmed_at_.end() && node_.now() < last->second + World::kLinkSilence) ||
+         reporter_.watched({shard, id()});
 }
 
 // A bar of nobody makes an entry, for which followers recount if the stage cannot hear this member. It also

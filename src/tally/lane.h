@@ -82,6 +82,7 @@ class Lane : public Machine {
   void forward(const LogId& shard, std::map<LaneState::Place, LaneState::Part> parts, size_t votes,
                const tally::Votes& message, HeldAnswers::Reply reply);
   void answer(Proposal& proposal);
+  bool in_touch_with(const LogId& shard) const;
   void ask_for_briefing(const Bytes& batch);
 
   Node& node_;
@@ -91,6 +92,8 @@ class Lane : public Machine {
   LaneState state_;
   HeldAnswers held_;
   Briefing briefing_{node_, [this](const Bytes& batch) { ask_for_briefing(batch); }};
+  // When each shard last confirmed counts.
+  std::map<LogId, Time> confirmed_at_;
   bool founded_ = false;
   bool leads_ = false;
   uint32_t reign_ = 0;

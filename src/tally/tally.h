@@ -33,6 +33,7 @@ class Tally : public Part {
   template <class Message>
   void route_to_lanes();
   void propose();
+  void tell_room();
   size_t sum(size_t (*measure)(const Lane&)) const;
 
   Leaders leaders_{node_};
@@ -51,6 +52,7 @@ class Tally : public Part {
   Duration commit_time_{};
   Time proposed_at_;
   Timer propose_timer_{node_, [this] { propose(); }};
+  Timer room_timer_{node_, [this] { tell_room(); }};
 };
 
 }  // namespace duelcast

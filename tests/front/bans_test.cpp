@@ -134,6 +134,19 @@ TEST_F(Bans, ACallThatCannotPassThemOnChangesNothing) {
   EXPECT_FALSE(keeps_out(other, "troll"));
 }
 
+TEST_F(Bans, InheritedOnesLeaveABattleItsOwnThousand) {
+  const std::string first = mint();
+  const std::string second = mint();
+  const std::string third = mint();
+  create_at(first, second);
+  for (int sub = 0; sub < 1000; ++sub) ok("PUT", fmt::format("{}/bans/{}", at(first), sub));
+  create_at(second, third);
+  EXPECT_EQ(ok("PUT", at(second) + "/bans/troll").at("banned_viewers"), 1001);
+  create_at(third);
+  EXPECT_TRUE(keeps_out(third, "troll"));
+  EXPECT_TRUE(keeps_out(third, "0"));
+}
+
 TEST_F(Bans, BadOnesAreRefusedByNameAndChangeNothing) {
   const std::string id = mint();
   EXPECT_THAT(refusal("PUT", at(id) + "/bans/troll"), StartsWith("404 unknown_battle"));

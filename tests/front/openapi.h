@@ -25,9 +25,11 @@ class OpenApi {
   // is too. Gives the operation's ID, or nothing if no operation has that address.
   std::string check(std::string_view method, std::string_view target, std::string_view body,
                     const Response& response) const;
+  const boost::json::value& document() const { return document_; }
+  // Follows a `$ref`, if the value is one.
+  const boost::json::value& resolve(const boost::json::value& value) const;
 
  private:
-  const boost::json::value& resolve(const boost::json::value& value) const;
   void validate(const boost::json::value& schema, std::string_view text) const;
 
   boost::json::value document_;

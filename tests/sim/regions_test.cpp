@@ -520,6 +520,53 @@ TEST_P(Regions, ABattleAndItsLanesAreWhereThePlatformSaysOrNearItsCall) {
   EXPECT_EQ(list(kHome, kHome)->battles.size(), 0);
 }
 
+TEST_P(Regions, NewBattlesAvoidOneWhoseTallyIsDownWhileAnotherWorks) {
+  const auto pause_tally = [&](RegionNumber region, bool paused) {
+    for (const NodeId member : cluster.in_region(region, Role::tally)) cluster.pause(member, paused);
+    cluster.run_for(6s);
+  };
+  pause_tally(kHome, true);
+  EXPECT_NE(cluster.region_of(*mint(kHome, {}, "")), kHome);
+  EXPECT_EQ(cluster.region_of(*mint(kHome, {}, homes().regions()[kHome].name)), kHome);
+  pause_tally(kAbroad, true);
+  EXPECT_EQ(cluster.region_of(*mint(kHome, {}, "")), kThird);
+  pause_tally(kThird, true);
+  EXPECT_EQ(cluster.region_of(*mint(kHome, {}, "")), kHome);
+  pause_tally(kAbroad, false);
+  pause_tally(kHome, false);
+  EXPECT_EQ(cluster.region_of(*mint(kHome, {}, "")), kHome);
+}
+
+TEST(FullRegion, GetsNoNewBattleUntilItHasRoomAgain) {
+  Cluster cluster({.edges = 1,
+                   .relays = 1,
+                   .mixers = 1,
+                   .stage_cells = 1,
+                   .tally_cells = 1,
+                   .settings = {.tally_vote_ids = 200, .keep_vote_ids = 5s},
+                   .machines = 3,
+                   .regions = 2});
+  cluster.run_for(3s);
+  const auto region_of_new = [&] {
+    std::optional<Result<BattleId>> id;
+    cluster.edge(cluster.in_region(0, Role::edge)[0])
+        ->edge.mint(
+            {}, [&](const Result<BattleId>& minted) { id = minted; }, "");
+    cluster.await("an ID", [&] { return id.has_value(); });
+    return cluster.region_of(**id);
+  };
+  const std::array battles = {cluster.create(), cluster.create()};
+  EXPECT_EQ(region_of_new(), 0);
+  for (const BattleId& battle : battles) {
+    for (int gift = 0; gift < 200; ++gift, cluster.run_for(10ms)) cluster.gift(battle, 0, 1);
+  }
+  cluster.run_for(5s);
+  EXPECT_EQ(region_of_new(), 1);
+  for (const BattleId& battle : battles) cluster.end(battle);
+  cluster.run_for(15s);
+  EXPECT_EQ(region_of_new(), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, Regions, testing::Values(1, 2), testing::PrintToStringParamName());
 
 }  // namespace

@@ -31,5 +31,75 @@ TEST(Usage, CountsEveryPictureAndEachViewerOnceThoughSomeMove) {
   EXPECT_LE(result->usage.bytes, (segments + 4) * result->spec.media.segment_budget(0));
 }
 
+class UsageUnderFaults : public testing::Test {
+ protected:
+  UsageUnderFaults() {
+    while (viewers_.size() < 20) viewers_.push_back(&cluster.join(battle, {}, viewers_.size() % 3));
+    cluster.run_for(12s);
+  }
+
+  static Shape shape() {
+    Shape shape = kSmallCluster;
+    shape.settings.cut_window = Settings::kShortestCutWindow;
+    return shape;
+  }
+  // A picture may have been on its way to a connection that failed.
+  void expect_all_after_the_end(uint64_t most_undelivered = 0) {
+    cluster.run_for(1min);
+    const BattlePtr result = *cluster.command(battle, command::Read{});
+    uint64_t pictures = 0;
+    for (const SimViewer* viewer : viewers_)
+      pictures += std::ranges::count_if(viewer->segments,
+                                        [](const Segment& each) { return !each.layout.is_bridge(); });
+    EXPECT_EQ(result->usage.peak_viewers, viewers_.size());
+    EXPECT_THAT(result->usage.viewer_ms / result->spec.media.segment_ms,
+                testing::AllOf(testing::Ge(pictures), testing::Le(pictures + most_undelivered)));
+  }
+
+  Cluster cluster{shape()};
+  const BattleId battle = cluster.create();
+
+ private:
+  std::vector<SimViewer*> viewers_;
+};
+
+TEST_F(UsageUnderFaults, LateReportsSwellNoPeak) {
+  for (int hiccup = 0; hiccup < 12; ++hiccup) {
+    cluster.lag(250ms);
+    cluster.run_for(5s);
+    cluster.lag(0ms);
+    cluster.run_for(5100ms);
+  }
+  for (const NodeId edge : cluster.with_role(Role::edge)) {
+    cluster.pause(edge);
+    cluster.run_for(1500ms);
+    cluster.pause(edge, false);
+    cluster.run_for(7700ms);
+  }
+  cluster.end(battle);
+  expect_all_after_the_end(200);
+}
+
+TEST_F(UsageUnderFaults, LeadersThatFailLoseNoneAndCountNoneTwice) {
+  for (int failure = 0; failure < 12; ++failure) {
+    const NodeId leader = cluster.stage_leader(battle);
+    cluster.crash(leader, Crash::power);
+    cluster.run_for(2s);
+    cluster.restart(leader);
+    cluster.run_for(8400ms);
+  }
+  cluster.end(battle);
+  expect_all_after_the_end();
+}
+
+TEST_F(UsageUnderFaults, TheLastReportsOutlastAnOutageOfTheStage) {
+  cluster.end(battle);
+  cluster.run_for(600ms);
+  for (const NodeId member : cluster.with_role(Role::stage)) cluster.pause(member);
+  cluster.run_for(40s);
+  for (const NodeId member : cluster.with_role(Role::stage)) cluster.pause(member, false);
+  expect_all_after_the_end();
+}
+
 }  // namespace
 }  // namespace duelcast::test

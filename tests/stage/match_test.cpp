@@ -1,7 +1,10 @@
 // A battle's lobby, added time, forfeit and teams.
+#include "common/battles/rules.h"
 #include "contracts/protocol/battle_json.h"
 #include "stage/rig.h"
 #include "stage/state/bar_lengths.h"
+#include "stage/state/shard_state.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -214,15 +217,65 @@ TEST_F(Match, ItsHistoryHasEachChangeOnceAndIsStoredWithTheResult) {
   must(id, command::Close{.forfeit = "a"});
   sim.run_for(5min);
   EXPECT_TRUE(stores.at(leader(id)).find(id));
-  const History history = must(id, command::Read{.with_history = true}).history.value();
-  std::vector<History::Kind> kinds(history.events.size());
-  std::ranges::transform(history.events, kinds.begin(), &History::Event::kind);
-  EXPECT_THAT(kinds, testing::ElementsAre(extended, started, clock_stopped, clock_resumed, clock_stopped,
-                                          clock_resumed, muted, closed));
-  EXPECT_EQ(history.events.back().subject, "a");
-  EXPECT_THAT(history.scores.size(), testing::AllOf(testing::Gt(32), testing::Le(64)));
-  EXPECT_LE(history.scores.front().counts[0], 4);
-  EXPECT_THAT(history.scores.back().counts, testing::ElementsAre(200, 0));
+  const History kept = history(id);
+  EXPECT_THAT(events(id), testing::ElementsAre(extended, started, clock_stopped, clock_resumed, clock_stopped,
+                                               clock_resumed, muted, closed));
+  EXPECT_EQ(kept.events.back().subject, "a");
+  EXPECT_THAT(kept.scores.size(), testing::AllOf(testing::Gt(32), testing::Le(64)));
+  EXPECT_LE(kept.scores.front().counts[0], 4);
+  EXPECT_THAT(kept.scores.back().counts, testing::ElementsAre(200, 0));
+}
+
+TEST_F(Match, ItsHistoryHasAnEndAfterTheCloseAndNoBanThatFailed) {
+  using enum History::Kind;
+  play(kDuel);
+  must(id, command::Ban{.people = {7}, .here_only = true});
+  EXPECT_THAT(events(id), testing::IsEmpty());
+  must(id, command::Ban{{7}});
+  must(id, command::Close{});
+  for (int repeat = 0; repeat < 2; ++repeat) must(id, command::End{});
+  EXPECT_THAT(events(id), testing::ElementsAre(banned, closed, end));
+}
+
+TEST_F(Match, AFullHistoryStillGetsTheClose) {
+  id = create();
+  for (int call = 0; call < 4100; ++call) must(id, command::MuteHost{"host0", call % 2 == 0});
+  must(id, command::Close{});
+  EXPECT_EQ(events(id).back(), History::Kind::closed);
+  EXPECT_EQ(history(id).omitted, 4);
+}
+
+TEST(Chronicle, AStopForMissedCutsIsListedAtTheCutBeforeThem) {
+  using namespace stage;
+  using enum History::Kind;
+  ShardState state;
+  const BattleId id{{1, 1, 0}, 1};
+  const auto apply = [&](WallMs now, const Step& step) {
+    state.apply(Bytes(wire::encode(kFormat, now, step)), {}, {});
+  };
+  const auto cut = [&](uint64_t age_ms) { apply(1 + age_ms, step::MakeCut{.serial = 1, .age_ms = age_ms}); };
+  apply(1, step::RunCommand{.battle = id, .command = command::Create{small_spec()}, .window = 4});
+  cut(500);
+  apply(4001, step::RunCommand{.battle = id, .command = command::MuteHost{"host0"}});
+  cut(4500);
+  std::vector<std::tuple<History::Kind, uint64_t, Index>> listed;
+  for (const History::Event& event : state.find(id)->chronicle.history.events)
+    listed.emplace_back(event.kind, event.when.after_ms, event.when.index);
+  EXPECT_EQ(listed, (decltype(listed){{clock_stopped, 500, 1}, {muted, 4000, 1}, {clock_resumed, 4500, 2}}));
+}
+
+TEST_F(Match, TheBarsGoByTheSidesThatStillPlay) {
+  const std::string three = R"("hosts": [{"id": "a"}, {"id": "b"}, {"id": "c"}], "media": {"codec": "h264"})";
+  for (const char* teams : {"", R"(, "teams": [{"id": "x", "hosts": ["a"]}, {"id": "y", "hosts": ["b"]},
+                                              {"id": "z", "hosts": ["c"]}])"}) {
+    play(three, teams);
+    vote(id, 0, 1, 100'000);
+    must(id, command::UnseatHost{"a", true});
+    vote(id, 1, 1, 400);
+    vote(id, 2, 1, 100);
+    timed_final();
+    EXPECT_THAT(newest(id).bars, testing::ElementsAre(235, 235, 58));
+  }
 }
 
 TEST_F(Match, ABannerShowsForItsTimeAndARepeatDoesNotLengthenThat) {
@@ -258,7 +311,9 @@ TEST(BarLengths, ShowAThreefoldLeadAtAnyScaleAndNeverShrinkOrMislead) {
   for (const uint64_t scale : {1, 1000, 1'000'000'000}) {
     std::vector<uint8_t> bars;
     for (uint64_t elapsed = 0; elapsed <= 255; ++elapsed)
-      stage::grow_bars(bars, std::array{35 * scale * elapsed / 255, 12 * scale * elapsed / 255}, {}, elapsed);
+      stage::grow_bars(
+          bars, rank_sides(std::array{35 * scale * elapsed / 255, 12 * scale * elapsed / 255}, {}, 0b11, 0),
+          elapsed);
     EXPECT_GT(bars[0], 2.8 * bars[1]);
   }
   std::mt19937_64 random(1);
@@ -267,13 +322,21 @@ TEST(BarLengths, ShowAThreefoldLeadAtAnyScaleAndNeverShrinkOrMislead) {
   for (int elapsed = 0; elapsed <= 255; ++elapsed) {
     counts[random() % 3] += random() % (uint64_t{2} << (elapsed / 8));
     const std::vector<uint8_t> before = bars;
-    stage::grow_bars(bars, counts, {}, elapsed);
+    stage::grow_bars(bars, rank_sides(counts, {}, 0b111, 0), elapsed);
     for (size_t host = 0; host < 3; ++host) {
       EXPECT_GE(bars[host], before[host]);
       for (size_t other = 0; other < 3; ++other)
         EXPECT_TRUE(counts[host] < counts[other] || bars[host] >= bars[other]);
     }
   }
+}
+
+TEST(ChainOfBattles, CanAlwaysBanOneMore) {
+  Battle battle = stage::new_battle({}, small_spec(), 1);
+  battle.created_in = kFormat;
+  while (battle.banned.size() < 20'000) battle.banned.push_back(battle.banned.size());
+  EXPECT_KNOWN_BUG(EXPECT_NO_THROW(stage::amend(battle, command::Ban{{UINT64_MAX}}, 1)),
+                   "a battle can ban 20000 viewers");
 }
 
 TEST_F(Match, BadTeamsAreRefusedByName) {

@@ -84,6 +84,37 @@ TEST_F(OldFiles, ABattleThatOldFoldersReopenAfterItsIdsHaveExpiredIsNotExact) {
   }
 }
 
+// Only the stage's own files say so.
+TEST_F(OldFiles, ADrainingStageCellTakesNoNewBattleAndServesItsOldOnes) {
+  const BattleId old = create();
+  const BattleId stored = mint();
+  sim.change_fleet(edited(sim.fleet(),
+                          [](Draft& draft) {
+                            for (Cell& cell : draft.cells) cell.draining = cell.number == kStageCell;
+                          }),
+                   {node_id("edge0")});
+  EXPECT_EQ(run(stored, command::Create{small_spec()}).error().code, Code::conflict);
+  EXPECT_FALSE(run(stored, command::Read{}));
+  must(old, command::Create{small_spec()});
+  vote(old, 0, 3);
+  EXPECT_THAT(final_of(old).points, ElementsAre(Points{3, 0}, Points{}));
+  EXPECT_FALSE(try_mint());
+}
+
+TEST_F(OldFiles, ALobbyWhoseTallyWasFoundedAnewCannotStart) {
+  BattleSpec spec = small_spec();
+  spec.manual_start = true;
+  const BattleId id = create(spec);
+  for (const NodeId member : sim.fleet().with_role(Role::tally)) {
+    sim.crash(member);
+    disks[member] = SimDisk();
+  }
+  boot_cell<Tally>(sim, kTallyCell, disks);
+  sim.run_for(1s);
+  EXPECT_EQ(run(id, command::Start{}).error().code, Code::conflict);
+  EXPECT_THAT(events(id), ElementsAre(History::Kind::lobby_closed));
+}
+
 class Restored : public OldFiles {
  protected:
   void pause_tally(bool paused) {
@@ -157,6 +188,72 @@ TEST_F(Restored, ATakeDownKeepsItsTimeIfTheLanesHaveNoMore) {
   const Battle final = final_once_the_tally_is_back();
   expect_exact(final, 30);
   EXPECT_EQ(final.closed_ms, closed_ms);
+}
+
+// The second edge has not heard of the take-down. No disk goes back, but the stage cannot know that.
+TEST_F(Restored, AGiftThatIsFirstSentAfterATakeDownDoesNotCount) {
+  const auto part = [&](bool parted) {
+    for (const NodeId tally : tallies_) {
+      for (const NodeId member : sim.fleet().with_role(Role::stage)) {
+        sim.block(tally, member, parted);
+        sim.block(member, tally, parted);
+      }
+    }
+  };
+  for (const bool tally_restarts : {false, true}) {
+    const BattleId id = must(mint(), command::Create{small_spec()}).id;
+    vote(id, 0, 40);
+    part(true);
+    restart_stage([](NodeId /*member*/) {});
+    const Battle down = must(id, command::TakeDown{});
+    Verdict verdict = Verdict::retry;
+    const std::array gift = {Vote{{1, 1}, 1, 1000}};
+    std::function<void()> cast = [&] {
+      edges[1]->votes.cast(down.ballot, gift, [&](std::span<const VoteAnswer> answers) {
+        verdict = answers[0].verdict;
+        if (verdict == Verdict::retry) sim.after(100ms, node_id("edge1"), cast);
+      });
+    };
+    cast();
+    sim.run_for(2s);
+    for (const NodeId tally : tally_restarts ? tallies_ : std::vector<NodeId>()) {
+      sim.crash(tally);
+      sim.start<Tally>(tally, disks[tally]);
+    }
+    sim.run_for(2s);
+    part(false);
+    wait_for([&] { return verdict != Verdict::retry; });
+    EXPECT_EQ(verdict, Verdict::closed);
+    const Battle final = final_of(id);
+    expect_exact(final, 40);
+    EXPECT_EQ(final.closed_ms, down.closed_ms);
+  }
+}
+
+TEST_F(Restored, ACloseThatIsLearntFromTheLanesClaimsNoReasonAndNoCountOfVoters) {
+  back_up_before_50_of_80_votes();
+  must(id_, command::Close{.forfeit = "host0"});
+  sim.run_for(1s);
+  restore();
+  sim.run_for(1s);
+  const Battle final = must(id_, command::Read{});
+  EXPECT_EQ(final.winners(), 0b10);
+  EXPECT_FALSE(final.voter_count);
+  EXPECT_THAT(events(id_), testing::AllOf(testing::Contains(History::Kind::close_recovered),
+                                          testing::Not(testing::Contains(History::Kind::timed_close))));
+}
+
+TEST_F(OldFiles, AStartThatIsLearntFromTheLanesIsListed) {
+  BattleSpec spec = small_spec();
+  spec.manual_start = true;
+  const BattleId id = must(mint(), command::Create{spec}).id;
+  sim.run_for(1s);
+  const SimDisks old = disks;
+  must(id, command::Start{});
+  vote(id, 0, 5);
+  restart_stage([&](NodeId member) { disks[member] = old.at(member); });
+  sim.run_for(3s);
+  EXPECT_THAT(events(id), testing::Contains(History::Kind::started));
 }
 
 TEST_F(Restored, AForcedCloseHasEveryAcknowledgedVote) {

@@ -244,7 +244,7 @@ TEST_F(Results, OneThatWaitsForTheWebhookKeepsNoLaterOne) {
   EXPECT_THAT(must(waiting, command::Read{}).points, ElementsAre(Points{4, 0}, Points{}));
 }
 
-TEST(Webhooks, TheOldestIsGivenUpByNameWhenTooManyWait) {
+TEST(Webhooks, InFormat9TheOldestIsGivenUpByNameWhenTooManyWait) {
   using namespace stage;
   struct : Observer {
     void on_given_up(const BattleId& battle) override { battles.push_back(battle.nonce); }
@@ -253,16 +253,46 @@ TEST(Webhooks, TheOldestIsGivenUpByNameWhenTooManyWait) {
   Observer* const observer = &given_up;
   ShardState state;
   for (uint64_t serial = 1; serial <= ShardState::kMaxUnnotified + 2; ++serial) {
-    const std::string entry = wire::encode(kFormat, WallMs{1},
-                                           Step(step::RunCommand{.battle = {{1, 1, 0}, serial},
-                                                                 .command = command::Create{small_spec()},
-                                                                 .searched = serial,
-                                                                 .window = 4}),
-                                           Step(step::Finalize{.serial = serial, .notify = true}),
-                                           Step(step::Settle{serial}), Step(step::Retire{serial}));
+    const std::string entry = wire::encode_in(9, Format{9}, WallMs{1},
+                                              Step(step::RunCommand{.battle = {{1, 1, 0}, serial},
+                                                                    .command = command::Create{small_spec()},
+                                                                    .searched = serial,
+                                                                    .window = 4}),
+                                              Step(step::Finalize{.serial = serial, .notify = true}),
+                                              Step(step::Settle{serial}), Step(step::Retire{serial}));
     state.apply(Bytes(entry), {}, {&observer, 1});
   }
   EXPECT_THAT(given_up.battles, ElementsAre(1, 2));
+}
+
+using WebhookBacklog = StageTest;
+
+TEST_F(WebhookBacklog, StopsNewBattlesAndGivesNoFinalUp) {
+  using namespace stage;
+  webhook = [](auto& /*battle*/, auto /*done*/) {};
+  const BattleId running = create();
+  // The window of posts stays shut behind these.
+  for (uint64_t nonce = 1; nonce <= 16; ++nonce)
+    must(must({running.shard, nonce}, command::Create{small_spec()}).id, command::Close{});
+  sim.run_for(1s);
+  step::PostAgain more;
+  while (more.finals.size() + 16 < ShardState::kMaxUnnotified)
+    more.finals.push_back({{running.shard, 100 + more.finals.size()}, 0});
+  replica_of(sim, leader(running))
+      .propose(running.shard.log, Bytes(wire::encode(kFormat, sim.wall_ms(), Step(more))));
+  sim.run_for(1s);
+  must(running, command::Close{});
+  wait_for_final(running);
+  EXPECT_EQ(sim.node(leader(running)).metrics().value("stage_webhooks_waiting"),
+            ShardState::kMaxUnnotified + 1);
+  EXPECT_THAT(sim.node(leader(running)).parts(),
+              testing::Contains(testing::Property(&Part::fault, testing::HasSubstr("webhook"))));
+  std::optional<Result<BattlePtr>> created;
+  edges[0]->client.run({running.shard, 17}, command::Create{small_spec()},
+                       [&](const auto& result) { created = result; });
+  wait_for([&] { return created.has_value(); });
+  EXPECT_EQ(created->error().code, Code::overloaded);
+  for (int more_ids = 0; more_ids < 8; ++more_ids) EXPECT_NE(mint().shard, running.shard);
 }
 
 TEST(Webhooks, AForgottenFinalSharesItsNumberWithNoOtherBattle) {

@@ -254,8 +254,11 @@ TEST_F(RewoundWithOneLaneEach, ANewBattleIsAboveTheSerialsOfLanesThatItDoesNotUs
   }
 }
 
+// The parameter says whether the whole stage restarts once more.
+class RewoundBesideASilentLane : public Rewound, public testing::WithParamInterface<bool> {};
+
 // The tally cell of the forgotten battle is paused, so the new one goes to another.
-TEST_F(Rewound, ALaneThatWasSilentAtABattlesCreationDoesNotMakeItLost) {
+TEST_P(RewoundBesideASilentLane, ANewBattleIsNotLost) {
   sim.change_fleet(make_fleet(
       {.edges = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 2, .settings = sim.fleet().settings()}));
   boot_cell<Tally>(sim, kTallyCell + 1, disks);
@@ -267,10 +270,19 @@ TEST_F(Rewound, ALaneThatWasSilentAtABattlesCreationDoesNotMakeItLost) {
   restore(members_.size());
   const BattleId id = start(7);
   ASSERT_NE(must(id, command::Read{}).ballot.lanes.at(0).cell, silent);
+  if (GetParam()) {
+    back_up();
+    restore();
+  }
   for (const NodeId member : tallies) sim.pause(member, false);
   sim.run_for(10s);
+  // A lane shows its holdings to a shard that uses it.
+  for (int later = 0; later < 4; ++later) start(1);
+  sim.run_for(5s);
   expect_final(finish(id), 7);
 }
+
+INSTANTIATE_TEST_SUITE_P(Rewound, RewoundBesideASilentLane, testing::Bool());
 
 TEST_F(Rewound, OnceTheLanesAreHeardAnyLeaderCreatesBattlesWithoutThem) {
   back_up();

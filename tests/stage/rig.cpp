@@ -160,6 +160,12 @@ Battle StageTest::wait_for_final(const BattleId& id) {
   return must(id, command::Read{});
 }
 
+std::vector<History::Kind> StageTest::events(const BattleId& id) {
+  std::vector<History::Kind> kinds;
+  std::ranges::transform(history(id).events, std::back_inserter(kinds), &History::Event::kind);
+  return kinds;
+}
+
 TestHost& StageTest::connect(const BattleId& id, const std::string& host, size_t edge,
                              std::optional<Grant> grant, uint64_t since, uint64_t waited_s) {
   TestHost& made = hosts.emplace_back();

@@ -112,6 +112,10 @@ class StageTest : public testing::Test {
   // Casts that many new votes, each until it is counted.
   void vote(const BattleId& id, HostNumber host, size_t count, uint32_t gift = 0);
   Battle wait_for_final(const BattleId& id);
+  History history(const BattleId& id) {
+    return must(id, command::Read{.with_history = true}).history.value();
+  }
+  std::vector<History::Kind> events(const BattleId& id);
 
   // Returns once the feed is started or refused.
   TestHost& connect(const BattleId& id, const std::string& host, size_t edge = 0,

@@ -46,6 +46,8 @@ TEST(Counts, NoVoteIsAcknowledgedWhileTheStageIsFrozenAndNoneWaitsLong) {
   EXPECT_FALSE(rig.sim.run_until([&] { return rig.acknowledged > rig.bar(); }, 1s));
   // Four ticks of votes, as many as wait at times without any fault.
   EXPECT_FALSE(rig.sim.run_until([&] { return rig.unanswered > 20; }, 3s));
+  // The lane has logged no vote while the stage was out of touch.
+  EXPECT_EQ(rig.vote(1, 0), (VoteAnswer{Verdict::counted, 0}));
   EXPECT_EQ(rig.vote(1, 1), (VoteAnswer{Verdict::already_counted, 0}));
 }
 

@@ -27,8 +27,8 @@ bool serves(const Battle& battle, const Grant* grant, const Battles::Test& test)
 }  // namespace
 
 Battles::Entry::Entry(Battles& battles, const BattleId& id)
-    : since(battles.node_.now()),
-      metered_from(since),
+    : Copy{.meter = battles.usage_.meter_for(id)},
+      since(battles.node_.now()),
       ask(battles.node_, [&battles, id] { battles.ask(id); }) {}
 
 Battles::Battles(Node& node, Leaders& leaders, Listener* listener)
@@ -157,6 +157,7 @@ void Battles::on_watched(const BattleId& id, const Result<BattlePtr>& battle) {
   if (battle) return learn(entry, battle, 0);
   // The stage has lost the battle. Those who hold it keep what they have.
   entries_.erase(found);
+  usage_.forget(id);
   learn(entry, battle, entry->questions + 1);
 }
 
@@ -190,28 +191,18 @@ void Battles::learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint
   }
 }
 
-// All at once, so that they share messages.
-void Battles::report_usage() {
-  const Time now = node_.now();
-  if (now < usage_due_) return;
-  usage_due_ = now + stage::Used::kEvery;
-  std::vector<stage::Used> reports;
-  for (const auto& [id, entry] : entries_) {
-    const uint64_t span_ms = (now - std::exchange(entry->metered_from, now)) / 1ms;
-    if (entry->used.bytes > 0) reports.push_back({id, span_ms, std::exchange(entry->used, {})});
-  }
-  std::ranges::sort(reports, {}, &stage::Used::battle);
-  for (const stage::Used& used : reports) tell(used);
-}
-
 void Battles::sweep() {
-  report_usage();
+  usage_.report_all([this](const BattleId& id) {
+    const BattlePtr& battle = entries_.at(id)->battle;
+    return battle && battle->phase == Phase::ended;
+  });
   const Time now = node_.now();
   guesses_.clear();
   std::vector<BattleId> due;
   std::vector<BattleId> changed;
   for (const auto& [id, entry] : entries_) {
-    const bool idle = entry.use_count() == 1 && now - entry->last_used > (entry->battle ? kKeep : kTapAtEdge);
+    const bool idle = entry.use_count() == 1 &&
+                      now - entry->last_used > (entry->battle ? kKeep : kTapAtEdge) && !usage_.owes(id);
     if (idle || !entry->waiting.empty()) due.push_back(id);
     if (entry->reported != viewers_here(id)) changed.push_back(id);
   }
@@ -224,6 +215,7 @@ void Battles::sweep() {
     if (waiting.empty()) {
       source_.unwatch(id);
       entries_.erase(id);
+      usage_.forget(id);
       continue;
     }
     const auto patient =

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/battles/battle_source.h"
+#include "common/battles/usage_reporter.h"
 #include "contracts/model/grant.h"
 
 namespace duelcast {
@@ -17,7 +17,7 @@ class Battles : private BattleSource::Listener {
     // On all edges together, roughly. It may stay 0 while one edge is enough for them.
     uint32_t viewers = 0;
     // Holders add what they send, and it is reported to the stage.
-    mutable Usage used{};
+    std::shared_ptr<UsageReporter::Meter> meter{};
   };
   using Listener = BattleSource::Listener;
   // Its battle follows the stage for as long as it is held. Each holder counts as a viewer.
@@ -52,7 +52,7 @@ class Battles : private BattleSource::Listener {
   // These pass it towards the stage, if the battle is watched here.
   void spend(const stage::Spent& spent) { source_.tell(spent); }
   void tell(const roster::Report& report) { source_.tell(report); }
-  void tell(const stage::Used& used) { source_.tell(used); }
+  void pass_on(NodeId from, const stage::Used& used) { usage_.pass_on(from, used); }
   // It is told what the stage says of tokens.
   void hear_overdrawn(Overdrawn overdrawn) { overdrawn_ = std::move(overdrawn); }
 
@@ -84,8 +84,6 @@ class Battles : private BattleSource::Listener {
 
     Time since;
     Time last_used;
-    // Of `used`.
-    Time metered_from;
     std::vector<Waiter> waiting;
     // `viewers_here`, as the source was last told.
     uint32_t reported = 0;
@@ -104,7 +102,6 @@ class Battles : private BattleSource::Listener {
   void on_overdrawn(const stage::Overdrawn& news) override { overdrawn_(news); }
   void on_unserved(const BattleId& id) override;
   void learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint64_t answered_question);
-  void report_usage();
   void sweep();
 
   Node& node_;
@@ -112,12 +109,12 @@ class Battles : private BattleSource::Listener {
   Overdrawn overdrawn_ = [](const stage::Overdrawn& /*news*/) {};
   std::function<void(const Battle&)> changed_ = [](const Battle& /*copy*/) {};
   BattleSource source_;
+  UsageReporter usage_{node_, source_};
   absl::flat_hash_map<BattleId, EntryPtr> entries_;
   absl::flat_hash_map<BattleId, int64_t> added_;
   // By room: the battles that its tokens have named since the last sweep, and that are not known to exist.
   absl::flat_hash_map<std::string, int> guesses_;
   size_t waiting_ = 0;
-  Time usage_due_ = kLongAgo;
   uint64_t& confirmations_;
   Timer sweep_;
 };

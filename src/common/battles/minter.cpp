@@ -16,12 +16,12 @@ Minter::Minter(Node& node, Leaders& leaders, Duration patience)
   });
 }
 
-void Minter::mint(uint64_t nonce, size_t region, Reply<BattleId> reply) {
-  orders_.push_back({nonce, region, node_.now() + patience_, std::move(reply)});
+void Minter::mint(uint64_t nonce, size_t region, LogRoom least, Reply<BattleId> reply) {
+  orders_.push_back({nonce, region, least, node_.now() + patience_, std::move(reply)});
   serve_.set_soon();
 }
 
-std::optional<Result<BattleId>> Minter::try_mint(uint64_t nonce, size_t region) {
+std::optional<Result<BattleId>> Minter::try_mint(uint64_t nonce, size_t region, LogRoom least) {
   const Homes& homes = node_.fleet().homes();
   // The fleet has changed since the order.
   if (region >= homes.regions().size()) return no_shard();
@@ -36,7 +36,8 @@ std::optional<Result<BattleId>> Minter::try_mint(uint64_t nonce, size_t region) 
       const auto log =
           step == 0 ? first.log : static_cast<LogNumber>((nonce % cell.logs + step - 1) % cell.logs);
       const LogId shard{leaders_.epoch(number), number, log};
-      if (leaders_.has_room(shard)) return BattleId{shard, nonce};
+      const LogRoom room = leaders_.room(shard);
+      if (room == LogRoom::plenty || room == least) return BattleId{shard, nonce};
       if (leaders_.awaits_news(number)) return std::nullopt;
       met_full |= leaders_.leader(shard) != NodeId::none;
     }
@@ -47,7 +48,8 @@ std::optional<Result<BattleId>> Minter::try_mint(uint64_t nonce, size_t region) 
 
 void Minter::serve() {
   for (Order& order : std::exchange(orders_, {})) {
-    if (const auto result = try_mint(order.nonce, order.region); result || node_.now() >= order.deadline) {
+    if (const auto result = try_mint(order.nonce, order.region, order.least);
+        result || node_.now() >= order.deadline) {
       order.reply(result.value_or(no_shard()));
     } else {
       orders_.push_back(std::move(order));

@@ -11,18 +11,19 @@ class Minter {
  public:
   Minter(Node& node, Leaders& leaders, Duration patience);
 
-  void mint(uint64_t nonce, size_t region, Reply<BattleId> reply);
+  void mint(uint64_t nonce, size_t region, LogRoom least, Reply<BattleId> reply);
 
  private:
   struct Order {
     uint64_t nonce = 0;
     size_t region = 0;
+    LogRoom least = LogRoom::plenty;
     Time deadline;
     Reply<BattleId> reply;
   };
 
   // Empty while it waits for a cell's first news.
-  std::optional<Result<BattleId>> try_mint(uint64_t nonce, size_t region);
+  std::optional<Result<BattleId>> try_mint(uint64_t nonce, size_t region, LogRoom least);
   void serve();
 
   Node& node_;

@@ -14,7 +14,8 @@ namespace {
 constexpr size_t kMaxNameBytes = 128;
 constexpr size_t kMaxReferenceBytes = 256;
 // Each change of a battle takes the list to every node that watches it.
-constexpr size_t kMaxBans = 1000;
+constexpr size_t kMaxOwnBans = 1000;
+constexpr size_t kMaxBansOfChain = 20'000;
 constexpr size_t kMaxExtensions = 64;
 constexpr size_t kMaxBanners = 128;
 constexpr size_t kMaxFormerNames = 64;
@@ -275,9 +276,15 @@ struct Amendment {
     if (battle.phase == Phase::ended) return false;
     // The two lists share one limit, so a ban that holds here can always be completed.
     std::vector<uint64_t> all = battle.banned;
-    add_bans(all, battle.banned_here);
-    bool grew = add_bans(all, ban.people);
-    if (!ban.here_only) grew = add_bans(battle.banned, ban.people);
+    add_bans(all, battle.banned_here, battle.created_in);
+    const size_t before = all.size();
+    bool grew = add_bans(all, ban.people, battle.created_in);
+    if (grew && battle.created_in >= 10) {
+      require(battle.own_bans < kMaxOwnBans, Code::conflict, "a battle can ban ", kMaxOwnBans,
+              " viewers, besides those of the battles before it");
+      battle.own_bans += ban.ahead ? 0 : all.size() - before;
+    }
+    if (!ban.here_only) grew = add_bans(battle.banned, ban.people, battle.created_in);
     battle.banned_here.clear();
     std::ranges::set_difference(all, battle.banned, std::back_inserter(battle.banned_here));
     return grew;
@@ -414,12 +421,15 @@ bool wish_holds(Battle battle, const command::Command& command) {
   return !amend(battle, end != nullptr ? command::NameNext{end->next} : command, 0);
 }
 
-bool add_bans(std::vector<uint64_t>& banned, std::span<const uint64_t> people) {
-  std::set<uint64_t> all(banned.begin(), banned.end());
-  all.insert(people.begin(), people.end());
-  require(all.size() <= kMaxBans, Code::conflict, "a battle can ban ", kMaxBans,
+bool add_bans(std::vector<uint64_t>& banned, std::span<const uint64_t> people, Format format) {
+  std::vector<uint64_t> all;
+  std::ranges::set_union(banned, std::set(people.begin(), people.end()), std::back_inserter(all));
+  const size_t most = format >= 10 ? kMaxBansOfChain : kMaxOwnBans;
+  require(all.size() <= most, Code::conflict, "a battle can ban ", most,
           " viewers, those of the battles before it included");
-  return std::exchange(banned, {all.begin(), all.end()}).size() < all.size();
+  const bool grew = all.size() > banned.size();
+  banned = std::move(all);
+  return grew;
 }
 
 std::optional<command::Legacy> legacy_of(const Battle& battle, const command::Command& command) {

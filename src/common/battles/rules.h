@@ -39,8 +39,9 @@ bool wish_holds(Battle battle, const command::Command& command);
 
 inline Error no_such_battle() { return {Code::unknown_battle, "no battle has this ID"}; }
 
-// Keeps `banned` in order, and says whether it has grown. Throws Refusal(conflict) if it would be too long.
-bool add_bans(std::vector<uint64_t>& banned, std::span<const uint64_t> people);
+// Keeps `banned` in order, and says whether it has grown. Throws Refusal(conflict) if it would be too long
+// for a battle that is created in that format.
+bool add_bans(std::vector<uint64_t>& banned, std::span<const uint64_t> people, Format format);
 
 // Of a command that bans, or that names the next of a battle with bans. Until the caller has passed it on,
 // the shard refuses with kLegacyFirst. So no battle shows both a ban and a next battle that lacks it.

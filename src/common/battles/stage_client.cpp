@@ -364,8 +364,8 @@ StageClient::StageClient(Node& node, Leaders& leaders, Watcher& watcher)
 
 StageClient::~StageClient() = default;
 
-void StageClient::mint(uint64_t nonce, Reply<BattleId> reply, size_t region) {
-  calls_->minter.mint(nonce, region, std::move(reply));
+void StageClient::mint(uint64_t nonce, Reply<BattleId> reply, size_t region, LogRoom least) {
+  calls_->minter.mint(nonce, region, least, std::move(reply));
 }
 
 void StageClient::run(const BattleId& battle, command::Command command,

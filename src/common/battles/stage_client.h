@@ -43,8 +43,9 @@ class StageClient {
   StageClient(Node& node, Leaders& leaders, Watcher& watcher);
   ~StageClient();
 
-  // The ID with that nonce, on a shard near its home that works and has room. Nothing is stored.
-  void mint(uint64_t nonce, Reply<BattleId> reply, size_t region = 0);
+  // The ID with that nonce, on a shard near its home that works and has room. Nothing is stored. A shard
+  // is a last resort while none of its tally cells can take a new battle's votes.
+  void mint(uint64_t nonce, Reply<BattleId> reply, size_t region = 0, LogRoom least = LogRoom::last_resort);
   // Replies with `unavailable` after a few seconds at most. See stage::Ask for `seen` and `passed`.
   void run(const BattleId& battle, command::Command command, const std::optional<command::Tag>& seen,
            std::function<void(const Ruling&)> reply, std::optional<command::Legacy> passed = {});

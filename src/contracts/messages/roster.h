@@ -165,7 +165,7 @@ struct Reported {
   std::vector<NodeId> way{};
 };
 
-void send_back(auto& outbox, Reported reported) {
+void send_back(auto& outbox, auto reported) {
   if (reported.way.empty()) return;
   const NodeId to = reported.way.back();
   reported.way.pop_back();

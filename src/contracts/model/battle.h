@@ -308,6 +308,8 @@ struct Battle {
   // The fleet's format at its creation, where 9 stands for all earlier ones too. No node that lacks this
   // format has ever served it.
   Format created_in = kFirstSharedFormat;
+  // How many of its bans it has not inherited. Only counted if it was created in format 10 or later.
+  uint64_t own_bans = 0;
 
   bool started() const { return !spec.manual_start || started_ms != 0; }
   bool in_lobby() const { return phase == Phase::voting && !started(); }

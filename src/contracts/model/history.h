@@ -32,6 +32,9 @@ struct History {
     clock_stopped,
     clock_resumed,
     banner,
+    // From format 10.
+    lobby_closed,
+    close_recovered,
   };
   struct Moment {
     // Since the battle's creation.

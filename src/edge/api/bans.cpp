@@ -25,7 +25,8 @@ void pass_on(StageClient& stage, const command::Legacy& legacy, Path path, Reply
 void fail(const Errand& errand, const Error& error) {
   if (const auto* ban = std::get_if<command::Ban>(&errand.command);
       ban != nullptr && is_transient(error.code))
-    errand.stage.run(errand.battle, command::Ban{.people = ban->people, .here_only = true}, {},
+    errand.stage.run(errand.battle,
+                     command::Ban{.people = ban->people, .ahead = ban->ahead, .here_only = true}, {},
                      [](const Ruling& /*any*/) {});
   errand.reply({error});
 }

@@ -9,22 +9,31 @@ namespace json = boost::json;
 
 // By History::Kind: its name, and that of its subject.
 constexpr auto kKinds = std::to_array<std::pair<const char*, const char*>>(
-    {{"started", ""},       {"seated", "host"},    {"unseated", "host"},  {"removed", "host"},
-     {"blanked", "host"},   {"unblanked", "host"}, {"muted", "host"},     {"unmuted", "host"},
-     {"banned", ""},        {"next", "next"},      {"extended", "name"},  {"signed_off", ""},
-     {"closed", "forfeit"}, {"end", "next"},       {"taken_down", ""},    {"timed_close", ""},
-     {"overtime", ""},      {"clock_stopped", ""}, {"clock_resumed", ""}, {"banner", "text"}});
+    {{"started", ""},       {"seated", "host"},     {"unseated", "host"},  {"removed", "host"},
+     {"blanked", "host"},   {"unblanked", "host"},  {"muted", "host"},     {"unmuted", "host"},
+     {"banned", ""},        {"next", "next"},       {"extended", "name"},  {"signed_off", ""},
+     {"closed", "forfeit"}, {"end", "next"},        {"taken_down", ""},    {"timed_close", ""},
+     {"overtime", ""},      {"clock_stopped", ""},  {"clock_resumed", ""}, {"banner", "text"},
+     {"lobby_closed", ""},  {"close_recovered", ""}});
+
+// Format 9 dates a stop at the creation if the cut before it was of an earlier format. That cut's slot is the
+// best that is known.
+History::Moment moment_of(const History::Event& event, const Media& media) {
+  const auto [after_ms, index] = event.when;
+  const bool undated = event.kind == History::Kind::clock_stopped && after_ms == 0 && index > 1;
+  return undated ? History::Moment{(index - 1) * media.segment_ms, index - 1} : event.when;
+}
 
 json::object history_to_json(const Battle& battle, const History& history) {
   const auto dated = [&](const History::Moment& when) {
     return json::object{{"at_ms", battle.created_ms + when.after_ms}, {"index", when.index}};
   };
   json::array events;
-  for (const auto& [when, kind, subject] : history.events) {
-    json::object& event = events.emplace_back(dated(when)).get_object();
-    const auto [name, key] = kKinds.at(static_cast<size_t>(kind));
-    event["kind"] = name;
-    if (!subject.empty()) event[key] = subject;
+  for (const History::Event& event : history.events) {
+    json::object& item = events.emplace_back(dated(moment_of(event, battle.spec.media))).get_object();
+    const auto [name, key] = kKinds.at(static_cast<size_t>(event.kind));
+    item["kind"] = name;
+    if (!event.subject.empty()) item[key] = event.subject;
   }
   json::array scores;
   for (const auto& [when, counts] : history.scores) {

@@ -636,7 +636,7 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, Feed& fro
   outlet_.receipts().sent();
   outlet_.send_segment(now, prefix, segment.frame, picture, [this] { return audience_.node().now(); });
   ++(picture ? audience_.counters.segments : audience_.counters.bridges);
-  meter(picture, segment.frame.bytes.size());
+  meter(index, picture, segment.frame.bytes.size());
   move_slot(now, index, picture);
   if (!std::exchange(started_, true)) ++audience_.counters.joins;
   if (picture) size_.allow(segment.sizes);
@@ -654,9 +654,11 @@ void Run::note_wait(Duration waited) {
   drift_.aim(slot_, outlet_.beat(), spread, spread * turn_ / UINT8_MAX);
 }
 
-void Run::meter(bool picture, size_t bytes) {
-  battle_->used.viewer_ms += picture ? media().segment_ms : 0;
-  battle_->used.bytes += bytes;
+void Run::meter(Index index, bool picture, size_t bytes) {
+  auto& [usage, viewings] = *battle_->meter;
+  usage.viewer_ms += picture ? media().segment_ms : 0;
+  usage.bytes += bytes;
+  if (picture) viewings.add(index, 1);
   if (!log_) return;
   ++(picture ? log_->segments : log_->bridges);
   log_->bytes += bytes;

@@ -132,7 +132,7 @@ class Run {
   Time hold_up(Time now);
   void send(Time now, Index index, const delivery::Stored& segment, Feed& from, std::string_view prefix);
   void note_wait(Duration waited);
-  void meter(bool picture, size_t bytes);
+  void meter(Index index, bool picture, size_t bytes);
   void move_slot(Time now, Index index, bool picture);
   void sent_picture(Time now, bool switching);
 

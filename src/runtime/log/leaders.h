@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "runtime/log/room.h"
 #include "runtime/node/node.h"
 
 namespace duelcast {
@@ -20,8 +21,8 @@ class Leaders : public Part {
   NodeId leader(const LogId& log);
   // Whom to ask for committed state: the leader, or else a healthy member that is current.
   NodeId reader(const LogId& log);
-  // Whether the log has a leader, which has not said that it is crowded.
-  bool has_room(const LogId& log);
+  // By the word of the log's leader. Without a leader there is none.
+  LogRoom room(const LogId& log);
   // The watch is so new that a member's first word may still be on its way.
   bool awaits_news(CellNumber cell);
   // An idle link counts as healthy. So this asks the cell's leaders if none has spoken `since`, and holds
@@ -52,7 +53,7 @@ class Leaders : public Part {
     // For each log, the term in which this member says it leads, or 0.
     std::vector<uint64_t> terms;
     std::vector<uint8_t> current;
-    std::vector<uint8_t> crowded;
+    std::vector<LogRoom> room;
     Time heard = kLongAgo;
 
     bool knows_a_leader() const { return std::ranges::any_of(current, std::identity()); }

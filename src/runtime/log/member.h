@@ -18,7 +18,7 @@ class CellMember {
   Bequests& bequests() { return bequests_; }
   std::deque<Log>& logs() { return logs_; }
   void on_peer_reset(NodeId id);
-  void set_crowded(LogNumber log, bool crowded) { crowded_[log] = crowded ? 1 : 0; }
+  void set_room(LogNumber log, LogRoom room) { room_[log] = room; }
 
  private:
   std::deque<Log> open_logs(Stored& stored, const std::vector<Machine*>& machines);
@@ -57,7 +57,7 @@ class CellMember {
   Time next_handover_;
   absl::btree_set<NodeId> watchers_;
   CellNews news_;
-  std::vector<uint8_t> crowded_;
+  std::vector<LogRoom> room_;
 };
 
 }  // namespace duelcast::raft

@@ -1,6 +1,7 @@
 // One node's copy of all its cell's replicated logs.
 #pragma once
 
+#include "runtime/log/room.h"
 #include "runtime/node/disk.h"
 #include "runtime/node/node.h"
 
@@ -93,8 +94,8 @@ class Replica : public Part {
   LogIndex propose(LogNumber log, Bytes entry);
   // Bytes proposed and not yet applied, for the machine to bound.
   size_t backlog(LogNumber log) const;
-  // Tells the cell's watchers that the log wants no new work: see Leaders::has_room.
-  void set_crowded(LogNumber log, bool crowded);
+  // Tells the cell's watchers whether the log wants new work: see Leaders::room.
+  void set_room(LogNumber log, LogRoom room);
   // Says why this member should not lead, or with an empty text that it may again. It then hands its logs to
   // members that are fit, if there are any, and is not ready.
   void set_unfit(std::string why);

@@ -11,7 +11,11 @@ constexpr size_t kMaxBattles = 4096;
 constexpr size_t kCreateBacklog = 8 << 20;
 constexpr size_t kChunkBacklog = 32 << 20;
 constexpr size_t kMaxWaiting = 16'384;
-constexpr Duration kTellEvery = 1s;
+constexpr Duration kTellEvery = 200ms;
+// An election or a hiccup must send no battle abroad.
+constexpr Duration kTallyPatience = 2s;
+// By then every lane has noticed that its shard's last leader is gone, and logs none of its votes.
+constexpr Duration kLanesNotice = tally::Counts::kHeartbeat + 2 * World::kLinkSilence;
 
 // Throws Refusal for a command that would change a stored battle.
 void check_on_stored(Battle battle, const command::Command& command) { amend(battle, command, 0); }
@@ -54,7 +58,9 @@ void Desk::ask(Ask request, std::function<void(Answer)> send) {
 }
 
 void Desk::add_extras(const Staged& staged, const command::Read& read, Answer& answer) const {
-  if (read.with_history) answer.battle->history = staged.chronicle.history;
+  // A battle that ended before format 9 has no history.
+  if (read.with_history && (staged.battle.phase != Phase::ended || !staged.chronicle.empty()))
+    answer.battle->history = staged.chronicle.history;
   const Host* host = find_host(staged.battle, read.chunk_of);
   if (host == nullptr || !host->seat || staged.battle.phase == Phase::ended) return;
   if (const auto& digest = staged.newest_chunks[*host->seat]) {
@@ -90,9 +96,8 @@ void Desk::run(const BattleId& id, command::Command command, Answered answered,
     };
   }
   if (std::holds_alternative<command::TakeDown>(command)) {
-    answered = [answered = std::move(answered)](const Result<const Battle*>& result, uint64_t ticket) {
-      if (!result || (*result)->taken_down) return answered(result, ticket);
-      answered(Error{Code::ended, "no more of the battle is served, but its stored result cannot say so"}, 0);
+    answered = [this, answered = std::move(answered)](const Result<const Battle*>& result, uint64_t ticket) {
+      answered(result ? confirm_take_down(**result) : result, ticket);
     };
   }
   step::RunCommand step{.battle = id,
@@ -104,6 +109,16 @@ void Desk::run(const BattleId& id, command::Command command, Answered answered,
   // If the battle is retired before this step applies, the step is refused and so starts nothing.
   step.searched = term_.state.books().retired;
   propose(std::move(step), std::move(answered));
+}
+
+// No vote that is first sent after this answer may count, though unheard lanes count on. See Briefing.
+Result<const Battle*> Desk::confirm_take_down(const Battle& battle) const {
+  if (!battle.taken_down)
+    return Error{Code::ended, "no more of the battle is served, but its stored result cannot say so"};
+  const Staged* staged = term_.state.find(battle.id);
+  if (staged != nullptr && term_.state.doubts(*staged) && term_.node.now() < term_.began + kLanesNotice)
+    return Error{Code::unavailable, "the picture has stopped, but the tally may still take votes"};
+  return &battle;
 }
 
 void Desk::list(NodeId from, const List& list) {
@@ -177,6 +192,7 @@ void Desk::search(step::RunCommand step, Answered answered) {
       if (*found) {
         check_on_stored(**found, step.command);
       } else if (const auto* create = std::get_if<command::Create>(&step.command)) {
+        if (draining()) return turn_away(step, answered);
         admit(admitted, create->spec);
       }
     } catch (const Refusal& refusal) {
@@ -189,7 +205,23 @@ void Desk::search(step::RunCommand step, Answered answered) {
   }));
 }
 
+// The refusal lasts, so the log must confirm that no other leader has created the battle.
+void Desk::turn_away(step::RunCommand create, Answered answered) {
+  create.command = command::Read{};
+  propose(std::move(create), [answered = std::move(answered)](const Result<const Battle*>& found,
+                                                              uint64_t /*ticket*/) {
+    if (found) return answered(Error{Code::unavailable, "the battle has only just been created"}, 0);
+    if (found.error().code != Code::unknown_battle) return answered(found, 0);
+    answered(Error{Code::conflict, "the cell of this ID is draining: create the battle under a new ID"}, 0);
+  });
+}
+
 void Desk::admit(step::RunCommand& step, const BattleSpec& spec) {
+  if (term_.state.books().unnotified.size() >= ShardState::kMaxUnnotified) {
+    ++refused_;
+    throw Refusal(Code::overloaded,
+                  "the shard of this ID has too many results that the webhook has not taken");
+  }
   if (term_.state.battles().size() + waiting_.size() >= kMaxBattles || term_.backlog() >= kCreateBacklog) {
     ++refused_;
     throw Refusal(Code::overloaded, "the shard of this ID is full: create the battle under a new ID");
@@ -202,6 +234,7 @@ void Desk::admit(step::RunCommand& step, const BattleSpec& spec) {
   const std::optional<uint64_t> unused = uses_.serials.first_unused(step.lanes);
   if (!unused) throw Refusal(Code::unavailable, "the stage has restarted, and has yet to hear the tally");
   if (*unused > term_.state.books().last_serial + 1) term_.propose(step::SkipSerials{*unused});
+  step.told = uses_.serials.cells_that_told(term_.state.books().eras.reopened());
   step.keep_ids_ms = limits->keep_vote_ids_ms;
   step.key = term_.node.world().random();
   step.window = term_.node.settings().cut_window / spec.media.segment() + 1;
@@ -215,14 +248,25 @@ void Desk::propose(step::RunCommand step, Answered answered) {
 
 bool Desk::full(const ShardState& state) { return state.battles().size() >= kMaxBattles * 3 / 4; }
 
-bool Desk::crowded() const {
-  return full(term_.state) || !uses_.archive.complete(term_.shard.log) ||
-         term_.backlog() >= kCreateBacklog * 3 / 4;
+bool Desk::clogged(const ShardState& state) {
+  return state.books().unnotified.size() >= ShardState::kMaxUnnotified * 3 / 4;
+}
+
+bool Desk::draining() const { return term_.node.fleet().find_cell(term_.shard.cell)->draining; }
+
+// An edge's fleet file may not say that this cell is draining.
+LogRoom Desk::room() const {
+  if (draining() || full(term_.state) || clogged(term_.state) || !uses_.archive.complete(term_.shard.log) ||
+      term_.backlog() >= kCreateBacklog * 3 / 4)
+    return LogRoom::none;
+  const bool lacks_tally = term_.node.now() > had_tally_ + kTallyPatience;
+  return lacks_tally && term_.node.format() >= 10 ? LogRoom::last_resort : LogRoom::plenty;
 }
 
 void Desk::tell_room() {
   timer_.set_in(kTellEvery);
-  uses_.replica.set_crowded(term_.shard.log, crowded());
+  if (uses_.choice.any_has_room()) had_tally_ = term_.node.now();
+  uses_.replica.set_room(term_.shard.log, room());
 }
 
 }  // namespace duelcast::stage

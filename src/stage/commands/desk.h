@@ -26,6 +26,8 @@ class Desk : public Observer {
 
   // Whether the shard holds so many battles, running or lately ended, that no ID is minted on it.
   static bool full(const ShardState& state);
+  // The same for finals that the platform has not taken.
+  static bool clogged(const ShardState& state);
 
   void ask(Ask request, std::function<void(Answer)> send);
   void run(const BattleId& id, command::Command command, Answered answered,
@@ -43,7 +45,10 @@ class Desk : public Observer {
   // Fills in what the leader picks for a new battle, or throws Refusal.
   void admit(step::RunCommand& step, const BattleSpec& spec);
   void propose(step::RunCommand step, Answered answered);
-  bool crowded() const;
+  void turn_away(step::RunCommand create, Answered answered);
+  Result<const Battle*> confirm_take_down(const Battle& battle) const;
+  bool draining() const;
+  LogRoom room() const;
   void tell_room();
 
   Term& term_;
@@ -53,6 +58,8 @@ class Desk : public Observer {
   uint64_t last_request_ = 0;
   // Counts the battles that were given lanes.
   uint64_t turn_ = term_.state.books().last_serial;
+  // When the shard last had a tally cell for new battles.
+  Time had_tally_ = term_.began;
   uint64_t& refused_;
   Timer timer_;
 };

@@ -2,7 +2,13 @@
 
 namespace duelcast::stage {
 
-void UsageMeter::take(const Used& used) {
+void UsageMeter::take(NodeId from, Used used) {
+  if (used.life == 0) return take_unnumbered(used);
+  used.way.push_back(from);
+  term_.propose_later(step::TakeUsage{std::move(used)});
+}
+
+void UsageMeter::take_unnumbered(const Used& used) {
   const Staged* staged = term_.state.find(used.battle);
   if (staged == nullptr || staged->sequence != 0) return;
   Usage& more = unlogged_[staged->serial()];
@@ -11,7 +17,8 @@ void UsageMeter::take(const Used& used) {
 
   const Time now = term_.node.now();
   // A first segment is sent ahead of the time that it fills, which would swell a short span.
-  const Duration span = std::clamp<Duration>(1ms * static_cast<int64_t>(used.span_ms), Used::kEvery, 1min);
+  const Duration span =
+      std::clamp<Duration>(1ms * static_cast<int64_t>(used.span_ms.value), Used::kEvery, 1min);
   auto& seconds = watched_[staged->serial()];
   for (Time end = Term::tick_from(now - span, 1s); end - 1s < now; end += 1s) {
     const Duration part = std::min(end, now) - std::max<Time>(end - 1s, now - span);

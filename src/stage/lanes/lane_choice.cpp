@@ -78,6 +78,17 @@ bool LaneChoice::works(const Cell& cell) {
   return false;
 }
 
+bool LaneChoice::any_has_room() {
+  for (const CellNumber number : own_) {
+    const Cell* cell = node_.fleet().find_cell(number);
+    if (cell == nullptr || cell->draining) continue;
+    for (LogNumber log = 0; log < cell->logs; ++log) {
+      if (leaders_.room({0, number, log}) == LogRoom::plenty) return true;
+    }
+  }
+  return false;
+}
+
 void LaneChoice::await(Waiting waiting) {
   std::erase_if(waiting.cells, [&](CellNumber cell) { return !leaders_.confirming(cell, waiting.since); });
   if (waiting.cells.empty()) return waiting.then();

@@ -135,7 +135,7 @@ void Scorer::close_sealed(const Bytes& reports) {
   for_each_report(reports, [this](const LaneReport& report) {
     const Staged* staged = report.sealed() ? term_.state.find(report.serial) : nullptr;
     if (staged != nullptr && staged->battle.phase == Phase::voting)
-      term_.propose_later(step::CloseVoting{report.serial});
+      term_.propose_later(step::CloseVoting{.serial = report.serial, .recalled = true});
   });
 }
 
@@ -200,8 +200,10 @@ void Scorer::skip_serials(const tally::Holdings& holdings, uint64_t unused) {
   const ShardBooks& books = term_.state.books();
   const uint64_t mark = holdings.forgotten_below;
   const uint64_t first_later = books.doubted.empty() ? 0 : books.doubted.back() + 1;
-  term_.propose(
-      step::SkipSerials{std::max(unused, mark), books.eras.in_doubt ? mark : std::min(mark, first_later)});
+  term_.propose(step::SkipSerials{std::max(unused, mark),
+                                  books.eras.in_doubt ? mark : std::min(mark, first_later),
+                                  {},
+                                  holdings.pair.lane.cell});
   lose(holdings.pair.lane, [&](const Staged& staged) {
     return staged.serial() < mark && !staged.lost && term_.state.counts_on(staged);
   });
@@ -211,7 +213,8 @@ void Scorer::skip_serials(const tally::Holdings& holdings, uint64_t unused) {
 // order covers battles that it has yet to create, and an open one ends `lost` and never `exact`.
 LaneOrders Scorer::abandon(const tally::Holdings& holdings) const {
   const auto limits = uses_.settings.agreed();
-  if (!limits || term_.node.now() < began_ + 1ms * static_cast<int64_t>(limits->keep_vote_ids_ms)) return {};
+  if (!limits || term_.node.now() < term_.began + 1ms * static_cast<int64_t>(limits->keep_vote_ids_ms))
+    return {};
   LaneOrders orders;
   for (const uint64_t serial : holdings.serials) orders.abandon.push_back({holdings.pair.shard, serial});
   return orders;

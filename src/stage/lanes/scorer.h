@@ -61,7 +61,6 @@ class Scorer : public Observer, public LaneWatcher::Listener {
 
   Term& term_;
   Uses uses_;
-  Time began_ = term_.node.now();
   // This term begins with battles whose counts are in doubt.
   bool doubts_ = false;
   Bars bars_{term_, uses_.lanes};

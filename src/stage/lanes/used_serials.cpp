@@ -58,6 +58,18 @@ bool UsedSerials::has_told(CellNumber cell) {
   return true;
 }
 
+std::optional<std::vector<CellNumber>> UsedSerials::cells_that_told(bool reopened) const {
+  if (!doubts_ && !reopened) return std::nullopt;
+  std::map<CellNumber, size_t> lanes;
+  for (const auto& [lane, unused] : unused_) ++lanes[lane.cell];
+  std::vector<CellNumber> cells;
+  for (const auto& [number, told] : lanes) {
+    const Cell* cell = node_.fleet().find_cell(number);
+    if (cell != nullptr && told >= cell->logs) cells.push_back(number);
+  }
+  return cells;
+}
+
 bool UsedSerials::has_forgotten(CellNumber cell, const Poll& poll) const {
   const auto mark = forgotten_below_.find({cell, poll.shard});
   return mark != forgotten_below_.end() && poll.serial < mark->second;

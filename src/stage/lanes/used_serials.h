@@ -20,7 +20,9 @@ class UsedSerials {
   bool has_told(const LogId& lane) const { return unused_.contains(lane); }
   // Whether all its lanes that can be asked have told. If not, they are asked.
   bool has_told(CellNumber cell);
-  // Whether one of them has told that it would take no votes of the battle.
+  // See step::RunCommand::told. `reopened` is the log's own word, as a snapshot can hide a doubt.
+  std::optional<std::vector<CellNumber>> cells_that_told(bool reopened) const;
+  // Whether one of the cell's lanes has told that it would take no votes of the battle.
   bool has_forgotten(CellNumber cell, const Poll& poll) const;
 
  private:

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kSweepEvery = 500ms;
 constexpr Duration kDropEvery = 10s;
+// Edges report at once when a battle has ended, and to a new leader within a second.
+constexpr Duration kLastUsageDue = 3s;
 
 }  // namespace
 
@@ -24,7 +26,8 @@ void Janitor::on_change(const Staged& staged) {
     if (staged.timeline.cuts.empty()) return;
   }
   if (staged.battle.phase == Phase::ended && staged.sequence == 0) {
-    to_settle_.emplace(staged.cut_at + staged.battle.window(), staged.serial());
+    const Time reported = std::max(staged.cut_at, term_.began) + kLastUsageDue;
+    to_settle_.emplace(std::max<Time>(staged.cut_at + staged.battle.window(), reported), staged.serial());
   }
 }
 

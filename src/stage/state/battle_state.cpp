@@ -47,8 +47,11 @@ bool BattleState::may_stop() const {
   return age() + std::max<Duration>(voting_left(), 0s) < scheduled_close() + deadline::kLongestStop;
 }
 
+bool BattleState::lobby_expired() const { return battle.in_lobby() && age() >= kLongestLobby; }
+
 void BattleState::cut(WallMs now, const step::MakeCut& step) {
-  if (battle.in_lobby() && age() >= kLongestLobby) {
+  // From format 10, the shard has closed it already.
+  if (lobby_expired()) {
     note_contenders();
     amend(battle, command::Close{}, now);
   }
@@ -145,7 +148,10 @@ void BattleState::finish_cut(CutHeader header, bool stale) {
 void BattleState::move_bars(const CutHeader& header) {
   if (battle.spec.media.codec != CodecKind::h264 || battle.spec.media.codec_version < 5) return;
   const uint64_t left = battle.overtime ? 0 : 255 * header.countdown / voting_cuts();
-  grow_bars(bars, header.counts, battle.teams(), 255 - left);
+  // A side that gives up keeps its card and its bar. Version 5 also went by hosts who were removed.
+  HostSet playing = battle.phase != Phase::voting && contenders ? *contenders : all_but(cannot_win());
+  if (battle.spec.media.codec_version == 5) playing = all_but(0);
+  grow_bars(bars, rank_sides(header.counts, battle.teams(), playing, playing), 255 - left);
 }
 
 std::vector<Points>* BattleState::open_maxima(const LogId& lane) {

@@ -5,6 +5,7 @@
 #include "stage/state/revisions.h"
 #include "stage/state/roster.h"
 #include "stage/state/steps.h"
+#include "stage/state/usage_book.h"
 
 namespace duelcast::stage {
 
@@ -66,6 +67,11 @@ struct BattleState {
   Chronicle chronicle{};
   // See Cut.
   std::vector<uint8_t> bars{};
+  wire::Since<10> since10{};
+  // See step::RunCommand.
+  std::optional<std::vector<CellNumber>> told{};
+  // Empty once it is settled.
+  UsageBook usage{};
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }
@@ -79,6 +85,11 @@ struct BattleState {
   Duration age() const { return 1ms * static_cast<int64_t>(age_ms); }
   // Stops and missed cuts have not yet used up the time by which the close may be late.
   bool may_stop() const;
+
+  // It has waited so long that its platform must have forgotten it.
+  bool lobby_expired() const;
+  // Whether what that tally cell knows under this battle's serial is of no other battle.
+  bool owns_serial_in(CellNumber cell) const { return !told || std::ranges::count(*told, cell) > 0; }
 
   void cut(WallMs now, const step::MakeCut& step);
   // What a step of format 2 meant as the next cut.

@@ -52,25 +52,52 @@ void add_score(History& history, History::Score score) {
   scores.push_back(std::move(score));
 }
 
+// A stop for missed cuts shows only at the next cut. So the last event, which is that stop, goes back to the
+// cut before, and ahead of the calls that were served meanwhile, unless one of them started the clock.
+void move_stop_back(std::vector<History::Event>& events) {
+  --events.back().when.index;
+  for (size_t place = events.size() - 1; place > 0; --place) {
+    History::Event& stop = events[place];
+    History::Event& before = events[place - 1];
+    if (before.when.index < stop.when.index || before.when.after_ms <= stop.when.after_ms) return;
+    if (before.kind == Kind::started || before.kind == Kind::overtime) {
+      stop.when = before.when;
+      return;
+    }
+    std::swap(stop, before);
+  }
+}
+
 }  // namespace
 
-void Chronicle::note(const Battle& battle, WallMs now, Kind kind, std::string subject) {
-  if (history.events.size() == kMostEvents) return void(++history.omitted);
-  history.events.push_back({moment_of(battle, now), kind, std::move(subject)});
+void Chronicle::note(Format format, const Battle& battle, WallMs now, Kind kind, std::string subject) {
+  std::vector<History::Event>& events = history.events;
+  // A full list still takes the first of each kind, so that it has the close.
+  if (events.size() >= kMostEvents &&
+      (format < 10 || std::ranges::count(events, kind, &History::Event::kind) > 0))
+    return void(++history.omitted);
+  events.push_back({moment_of(battle, now), kind, std::move(subject)});
 }
 
-void Chronicle::note_command(const Battle& battle, WallMs now, const command::Command& command) {
+void Chronicle::note_command(Format format, const Battle& battle, WallMs now,
+                             const command::Command& command) {
+  // The call behind such a ban has failed, and its repeat is listed.
+  const auto* ban = std::get_if<command::Ban>(&command);
+  if (format >= 10 && ban != nullptr && ban->here_only) return;
   if (auto found = std::visit(Description{}, command))
-    note(battle, now, found->first, std::move(found->second));
+    note(format, battle, now, found->first, std::move(found->second));
 }
 
-void Chronicle::note_cut(const Battle& battle, const CutHeader& header, Duration gap) {
+void Chronicle::note_cut(Format format, const Battle& battle, const CutHeader& header, Duration gap) {
   const auto set_stopped = [&](bool now_stopped, WallMs when) {
-    if (std::exchange(stopped, now_stopped) != now_stopped)
-      note(battle, when, now_stopped ? Kind::clock_stopped : Kind::clock_resumed);
+    if (stopped != now_stopped)
+      note(format, battle, when, now_stopped ? Kind::clock_stopped : Kind::clock_resumed);
+    stopped = now_stopped;
   };
   if (header.phase == Phase::voting && !header.has(CutHeader::kLobby)) {
+    const size_t listed = history.events.size();
     if (gap > battle.spec.media.segment() + kLeastStop) set_stopped(true, cut_ms);
+    if (format >= 10 && history.events.size() > listed) move_stop_back(history.events);
     set_stopped(header.has(CutHeader::kClockStopped), header.cut_ms);
   }
   cut_ms = header.cut_ms;

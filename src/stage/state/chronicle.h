@@ -12,11 +12,14 @@ struct Chronicle {
   bool stopped = false;
   WallMs cut_ms = 0;
 
-  void note(const Battle& battle, WallMs now, History::Kind kind, std::string subject = {});
+  bool empty() const { return history.scores.empty() && history.events.empty(); }
+
+  // `format` is that of the log's entry.
+  void note(Format format, const Battle& battle, WallMs now, History::Kind kind, std::string subject = {});
   // For one that has changed the battle.
-  void note_command(const Battle& battle, WallMs now, const command::Command& command);
+  void note_command(Format format, const Battle& battle, WallMs now, const command::Command& command);
   // `gap` is the battle's age since the cut before, while it is voting.
-  void note_cut(const Battle& battle, const CutHeader& header, Duration gap);
+  void note_cut(Format format, const Battle& battle, const CutHeader& header, Duration gap);
 };
 
 }  // namespace duelcast::stage

@@ -18,7 +18,7 @@ struct EarlyBans {
   };
 
   // Throws Refusal if there is no room.
-  void add(const BattleId& battle, std::span<const uint64_t> people, WallMs now);
+  void add(const BattleId& battle, std::span<const uint64_t> people, WallMs now, Format format);
   std::vector<uint64_t> take(const BattleId& battle);
   // As stage::legacy_of, for a battle that does not exist yet.
   std::optional<command::Legacy> legacy_of(const BattleId& battle, const command::Command& command) const;

@@ -50,6 +50,9 @@ struct Eras {
   // A release without eras may have stored that result.
   bool began_after(uint64_t sequence) const { return !past.contains(0) || sequence <= past.at(0); }
 
+  // The log has had an election by all since its founding, and so may have gone back.
+  bool reopened() const { return past.size() + (in_doubt ? 1 : 0) > 1; }
+
   void begin(Era era, uint64_t settled) {
     if (era != present) past[present] = settled;
     present = era;

@@ -58,11 +58,11 @@ class ShardState::Applier {
     Result<const Battle*> result;
     try {
       Staged* staged = look_up(shard_.by_id_, step.battle);
-      if (staged != nullptr) check_heard(*staged, step.command);
-      const uint64_t version = staged != nullptr ? staged->battle.version : 0;
-      if (staged != nullptr) run_in_order(*staged, step);
-      if (format_ >= 9 && staged != nullptr && staged->battle.version != version)
-        staged->chronicle.note_command(staged->battle, wall_ms_, step.command);
+      if (staged != nullptr) {
+        close_futile_lobby(*staged);
+        check_heard(*staged, step.command);
+        run_in_order(*staged, step);
+      }
       result = staged != nullptr ? &staged->battle : &create(step).battle;
     } catch (const Refusal& refusal) {
       result = refusal.error();
@@ -165,22 +165,24 @@ class ShardState::Applier {
   void operator()(const step::CloseVoting& step) {
     Staged* staged = find(step.serial);
     if (staged == nullptr || staged->battle.phase != Phase::voting) return;
+    // The roster and the reason of that close are lost with it.
+    if (step.recalled) return close(*staged, History::Kind::close_recovered);
     staged->roster.note_zero(roster::Stamp(step.zero_ms));
     const bool goes_on = step.may_go_on && staged->begin_overtime();
-    if (format_ >= 9)
-      staged->chronicle.note(staged->battle, wall_ms_,
-                             goes_on ? History::Kind::overtime : History::Kind::timed_close);
     // The missing votes might have broken the tie.
     staged->forced |= step.forced;
-    if (goes_on) return changed(*staged);
+    if (goes_on) {
+      note(*staged, History::Kind::overtime);
+      return changed(*staged);
+    }
     staged->battle.voter_count = staged->roster.count(roster::Stamp(step.zero_ms));
-    run(*staged, command::Close{});
+    close(*staged, History::Kind::timed_close);
   }
 
   void operator()(const step::RecallClose& step) {
     Staged* staged = find(step.serial);
     if (staged == nullptr || !shard_.doubts(*staged)) return;
-    (*this)(step::CloseVoting{step.serial});
+    (*this)(step::CloseVoting{.serial = step.serial, .recalled = format_ >= 10});
     staged->recall(step);
   }
 
@@ -190,6 +192,13 @@ class ShardState::Applier {
     Usage& usage = staged->battle.usage;
     usage = {std::max(usage.peak_viewers, step.more.peak_viewers), usage.viewer_ms + step.more.viewer_ms,
              usage.bytes + step.more.bytes};
+  }
+
+  void operator()(const step::TakeUsage& step) {
+    const Used& report = step.report;
+    Staged* staged = look_up(shard_.by_id_, report.battle);
+    if (staged != nullptr && staged->sequence == 0) staged->usage.take(report, staged->battle);
+    tell(&Observer::on_usage_taken, UsageTaken{report.battle, report.life, report.number, report.way});
   }
 
   void operator()(const step::Finalize& step) {
@@ -249,8 +258,8 @@ class ShardState::Applier {
       if (format_ >= 5) return changed(*staged);
       staged->battle.ledger = Ledger::missing;
     }
-    if (!staged->chronicle.history.scores.empty() || !staged->chronicle.history.events.empty())
-      staged->battle.history = staged->chronicle.history;
+    if (!staged->chronicle.empty()) staged->battle.history = staged->chronicle.history;
+    staged->usage = {};
     staged->sequence = ++books_.settled;
     shard_.by_sequence_.emplace(staged->sequence, staged);
     changed(*staged);
@@ -303,7 +312,8 @@ class ShardState::Applier {
   void operator()(const step::SkipSerials& step) {
     books_.last_serial = std::max(books_.last_serial + 1, step.next) - 1;
     for (auto& [serial, staged] : shard_.battles_)
-      staged.lost |= serial < step.forgotten_below && shard_.counts_on(staged);
+      staged.lost |=
+          serial < step.forgotten_below && staged.owns_serial_in(step.cell) && shard_.counts_on(staged);
   }
 
   void operator()(const step::DoubtCounts& /*step*/) {
@@ -331,7 +341,7 @@ class ShardState::Applier {
   }
 
   void limit_unnotified() {
-    if (books_.unnotified.size() <= kMaxUnnotified) return;
+    if (format_ >= 10 || books_.unnotified.size() <= kMaxUnnotified) return;
     tell(&Observer::on_given_up, books_.unnotified.extract(books_.unnotified.begin()).mapped());
     if (format_ >= 9) ++books_.retention.releases;
   }
@@ -351,6 +361,7 @@ class ShardState::Applier {
   void make_cut(const step::MakeCut& step, WallMs cut_ms) {
     Staged* staged = find(step.serial);
     if (staged == nullptr || staged->battle.phase == Phase::ended) return;
+    close_futile_lobby(*staged);
     for (Seat seat = 0; seat < kSeats; ++seat) {
       if ((step.skips >> seat & 1U) != 0) staged->timeline.skip(seat);
     }
@@ -361,7 +372,7 @@ class ShardState::Applier {
     const bool showed_time = staged->battle.on_air.countdown > 0;
     cut(*staged, step, cut_ms);
     if (format_ >= 9)
-      staged->chronicle.note_cut(staged->battle, staged->timeline.cuts.rbegin()->second.header,
+      staged->chronicle.note_cut(format_, staged->battle, staged->timeline.cuts.rbegin()->second.header,
                                  staged->age() - age);
     const bool shows_zero = showed_time && staged->battle.on_air.countdown == 0;
     staged->note_cut(now_, shows_zero || staged->battle.newest == staged->clock_start.cut);
@@ -402,6 +413,7 @@ class ShardState::Applier {
     if (rose && !staged.battle.started()) {
       staged.battle.started_ms = wall_ms_;
       ++staged.battle.version;
+      if (format_ >= 10) note(staged, History::Kind::started);
       changed(staged);
     }
     if (report.state == LaneReport::State::lost || !shard_.doubts(staged)) return hear(staged, lane);
@@ -429,7 +441,7 @@ class ShardState::Applier {
     if (step.searched < books_.retired)
       throw Refusal(Code::unavailable, "the stage is still gathering its stored results");
     if (const auto* ban = std::get_if<command::Ban>(&step.command); ban != nullptr && ban->ahead)
-      books_.early_bans.add(step.battle, ban->people, wall_ms_);
+      books_.early_bans.add(step.battle, ban->people, wall_ms_, format_);
     const auto* command = std::get_if<command::Create>(&step.command);
     if (command == nullptr) throw Refusal(Code::unknown_battle, no_such_battle().message);
     require_passed(books_.early_bans.legacy_of(step.battle, step.command), step);
@@ -444,6 +456,7 @@ class ShardState::Applier {
     state.battle.next = command->next;
     state.battle.banned = books_.early_bans.take(step.battle);
     state.battle.keep_ids_ms = step.keep_ids_ms;
+    state.told = step.told;
     state.maxima.resize(step.lanes.size());
     if (format_ == 1) state.unheard = step.lanes;
     cut(state, {.stopped = step.clock_stopped}, wall_ms_);
@@ -477,19 +490,42 @@ class ShardState::Applier {
       // No ban can be lifted, so a command that is refused anyway must pass none on.
       const auto legacy = legacy_of(staged.battle, step.command);
       if (legacy && !wish_holds(staged.battle, step.command)) require_passed(legacy, step);
-      run(staged, step.command);
+      const bool has_changed = run(staged, step.command);
+      if (format_ >= 9 && has_changed)
+        staged.chronicle.note_command(format_, staged.battle, wall_ms_, step.command);
     };
     format_ >= 9 ? staged.revisions.guard(staged.battle, step.command, step.seen, step.leader, run_it)
                  : run_it();
   }
 
-  void run(Staged& staged, const command::Command& command) {
+  // Says whether the command has changed the battle, or brought its end forward.
+  bool run(Staged& staged, const command::Command& command) {
     const bool settled = staged.sequence != 0;
-    if (settled && std::holds_alternative<command::TakeDown>(command)) return;
+    if (settled && std::holds_alternative<command::TakeDown>(command)) return false;
     if (format_ >= 9) staged.note_contenders();
-    if (amend(staged.battle, command, wall_ms_)) changed(staged);
+    const bool amended = amend(staged.battle, command, wall_ms_);
+    if (amended) changed(staged);
     if (format_ >= 9) staged.note_contenders();
-    staged.ending |= std::holds_alternative<command::End>(command) && (!staged.battle.next || format_ <= 3);
+    const bool ends = std::holds_alternative<command::End>(command) && (!staged.battle.next || format_ <= 3);
+    const bool hastens = ends && !staged.ending && staged.battle.phase != Phase::ended;
+    staged.ending |= ends;
+    return amended || (hastens && format_ >= 10);
+  }
+
+  void note(Staged& staged, History::Kind kind) const {
+    if (format_ >= 9) staged.chronicle.note(format_, staged.battle, wall_ms_, kind);
+  }
+
+  // Every close that is not the platform's call.
+  void close(Staged& staged, History::Kind reason) {
+    note(staged, reason);
+    run(staged, command::Close{});
+  }
+
+  // One that is lost could count no vote, so it must not start.
+  void close_futile_lobby(Staged& staged) {
+    if (format_ >= 10 && staged.battle.in_lobby() && (staged.lost || staged.lobby_expired()))
+      close(staged, History::Kind::lobby_closed);
   }
 
   // Ends the feeds that the change has left without a seat.

@@ -48,10 +48,11 @@ class Observer {
   // expire lack their shard, which the state does not know.
   virtual void on_counted(const LaneOrders& /*orders*/) {}
   virtual void on_reported(const roster::Reported& /*reported*/) {}
+  virtual void on_usage_taken(const UsageTaken& /*taken*/) {}
   virtual void on_cut(const Staged& /*staged*/) {}
   // A final that is only in the stores is to be announced.
   virtual void on_unnotified(uint64_t /*serial*/) {}
-  // Too many finals wait for the platform, so this one will never be announced.
+  // Before format 10: too many finals wait for the platform, so this one will never be announced.
   virtual void on_given_up(const BattleId& /*battle*/) {}
   virtual void on_chunk(const Staged& /*staged*/, Seat /*seat*/) {}
   // A feed is open and has had its chunks taken up to `sequence`, or with any other code than ok it is over.
@@ -84,7 +85,8 @@ struct ShardBooks {
 // The state that one shard's log drives.
 class ShardState {
  public:
-  // Beyond this many, the oldest final is no longer announced.
+  // With so many finals that the platform has not taken, the shard takes no new battle. Before format 10, it
+  // gives up the oldest beyond them.
   static constexpr size_t kMaxUnnotified = 100'000;
 
   // `found` gets the chunks that entries and snapshots of format 1 hold.

@@ -56,6 +56,10 @@ struct RunCommand {
   uint64_t leader = 0;
   // See Ask.
   std::optional<command::Legacy> passed{};
+  wire::Since<10> since10{};
+  // For Create, if the log may ever have gone back: the tally cells that have told of their serials. In any
+  // other, the new battle's may be that of a battle which the log has lost.
+  std::optional<std::vector<CellNumber>> told{};
 };
 // A majority of the members has the chunk in memory.
 struct TakeChunk {
@@ -106,6 +110,9 @@ struct CloseVoting {
   int32_t zero_ms = 0;
   // A tie begins overtime instead, if the battle has any.
   bool may_go_on = false;
+  wire::Since<10> since10{};
+  // It is not the clock's: a lane was sealed by a close that this log has lost.
+  bool recalled = false;
 };
 // Publishes the counts that the close has frozen.
 struct Finalize {
@@ -166,6 +173,9 @@ struct BeginEra {
 struct SkipSerials {
   uint64_t next = 0;
   uint64_t forgotten_below = 0;
+  wire::Since<10> since10{};
+  // The lane's. See RunCommand::told.
+  CellNumber cell = 0;
 };
 // The log may have gone back, and so lack acknowledged votes of its voting battles. Each of their lanes
 // counts on, even after a close, until it has been heard. The final waits for that.
@@ -208,7 +218,7 @@ struct RecallClose {
   // See Standing.
   std::optional<HostSet> winners{};
 };
-// Since the leader's last.
+// Only in format 9. It has the sum of the reports since the leader's last.
 struct NoteUsage {
   static constexpr Format kSince = 9;
   uint64_t serial = 0;
@@ -219,6 +229,10 @@ struct SetEfforts {
   uint64_t serial = 0;
   Efforts efforts;
 };
+struct TakeUsage {
+  static constexpr Format kSince = 10;
+  Used report;
+};
 
 }  // namespace step
 
@@ -228,6 +242,6 @@ using Step =
                  step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes, step::SkipResults,
                  step::BeginEra, step::SkipSerials, step::DoubtCounts, step::HearLane, step::PostAgain,
                  step::NoteVoters, step::MakeDatedCut, step::NoteSocketVoters, step::DropThrough,
-                 step::NoteRoster, step::RecallClose, step::NoteUsage, step::SetEfforts>;
+                 step::NoteRoster, step::RecallClose, step::NoteUsage, step::SetEfforts, step::TakeUsage>;
 
 }  // namespace duelcast::stage

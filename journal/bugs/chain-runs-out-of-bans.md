@@ -1,0 +1,8 @@
+# A chain of battles could ban nobody after 1,000
+
+- **Found by** a model-made review of the documents.
+- **Showed:** by reading: a battle that had inherited 1,000 bans refused its first own one.
+- **Cause:** inherited bans counted against the battle's limit.
+- **Fix:** a battle may make 1,000 of its own, and hold 20,000 in all. That moves the end of a chain's bans and does not remove it. The whole list travels with each change of the battle, so no limit would need bans to be sent as changes. Dropping the oldest would let a banned viewer back without a word.
+- **Tests:** `Bans.InheritedOnesLeaveABattleItsOwnThousand`. `ChainOfBattles.CanAlwaysBanOneMore` is expected to fail.
+- **Cost:** a change of a battle with a full list takes 180 KB to each node that watches it, where it took 9 KB. It applies to battles that are created in format 10.

@@ -1,0 +1,8 @@
+# A ban that failed was in the events
+
+- **Found by** a model-made test of matches, on real processes.
+- **Showed:** a ban that was answered 503 was listed, and listed again when its repeat succeeded.
+- **Cause:** the edge's stopgap, which keeps the viewer out of this battle meanwhile, was described like any ban.
+- **Fix:** it has no event.
+- **Tests:** `Match.ItsHistoryHasAnEndAfterTheCloseAndNoBanThatFailed`.
+- **Cost:** it applies from format 10.
