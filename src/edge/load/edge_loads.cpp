@@ -23,6 +23,8 @@ constexpr double kRise = 0.15;
 constexpr Duration kLeastPostGap = 100ms;
 // After a lag that all have shared, every edge has timed its ways anew by then.
 constexpr Duration kLagKept = 3 * kPostEvery;
+// In a lag that makes ways no slower than this, the blamer may have seen all its others as prompt.
+constexpr Duration kBarelySlow = 25ms;
 // A stall that others take for a silence then makes a look late enough for Hearing to count it.
 constexpr Duration kLookEvery = 150ms;
 
@@ -256,7 +258,7 @@ void EdgeLoads::judge_link(NodeId poster, bool blamed) {
   const size_t slow = slow_machines().size();
   slow_since_ = slow > 1 && 3 * slow >= 2 * neighbours_ ? std::min(slow_since_, now) : kNever;
   const Duration way = node_.hearing().slowness_of(now, poster);
-  const bool proven = blamed && way > 0us && slow_since_ <= now - way / 2 - deadline::kLateUpstream &&
+  const bool proven = blamed && way > kBarelySlow && slow_since_ <= now - way / 2 - deadline::kLateUpstream &&
                       node_.hearing().footing(now) == Hearing::Footing::firm;
   if (choked_ ? slow_since_ != kNever : !proven) return;
   choked_ = !choked_;
