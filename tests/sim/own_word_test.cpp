@@ -128,6 +128,23 @@ TEST_F(OwnWord, OfAClientWithoutAVisitHoldsOnlyForItsConnection) {
   EXPECT_LE(result->closed_ms - result->created_ms, (kZero + deadline::kGrace + 1s) / 1ms);
 }
 
+// Its edge has not heard of the guest, so the vote waits for the stage in vain.
+TEST_F(OwnWord, ClearsNoVoterWhoseLastVoteIsThenHandedBack) {
+  SimViewer& viewer = cluster.join(battle, {}, 2);
+  const auto cut_off = [this](bool apart) {
+    for (const Role role : kAllRoles) contest.part({node_id("edge2")}, cluster.with_role(role), apart);
+  };
+  cut_off(true);
+  ASSERT_TRUE(cluster.command(battle, command::SeatHost{{"guest", "Guest", "guest"}}));
+  viewer.vote(2);
+  cluster.run_for(100ms);
+  viewer.close();
+  cluster.run_for(5s);
+  cut_off(false);
+  const BattlePtr result = final();
+  EXPECT_GE(result->points.at(2).total() + result->voter_count.value().unheard, 1);
+}
+
 TEST_F(OwnWord, IsNotNeededFromABannedViewer) {
   cluster.add_viewer(0, {.battle = battle, .person = 7}).join(battle, {});
   join(1);

@@ -141,7 +141,7 @@ void Crowd::unseat(Name name, Viewer& viewer, Parting parting) {
   restate(name, voter, now);
   reporter.note(haste());
   if (run == nullptr) return;
-  if (parting == Parting::left) clear(voter, {now, name, run->visit.id, State::left});
+  if (parting == Parting::left) clear(voter, {now, name, run->visit.id, State::left, viewer.number()});
   if (parting == Parting::renewed || (parting == Parting::unserved && !run->resumed))
     set(name, voter, *run, run->visit.state, false);
 }
@@ -158,7 +158,7 @@ void Crowd::hear(Name name, Viewer& viewer, Time ping, bool sent_all) {
   if (seat.last_ping && ping >= seat.pinged && !seat.through) {
     seat.answered = true;
     seat.through = sent_all && seat.saw_zero && !viewer.has_refused_votes(battle_);
-    if (seat.through) clear(voter, {now, name, seat.run, State::signed_off});
+    if (seat.through) clear(voter, {now, name, seat.run, State::signed_off, viewer.number()});
   }
   restate(name, voter, now);
   note_working_proxy(viewer.opened(), ping - kProxyStop);
@@ -205,23 +205,35 @@ void Crowd::restate(Name name, Voter& voter, Time missed) {
 
 void Crowd::clear(Voter& voter, Clearing clearing) {
   ++voter.clearings;
-  clearings_.push_back(clearing);
+  clearing.unanswered = std::exchange(unanswered_, std::make_shared<char>());
+  clearings_.push_back(std::move(clearing));
   if (!settle_.pending()) settle_.set_soon();
 }
 
 void Crowd::settle() {
   const Time undecided = voting_.progress(battle_).oldest;
   for (; !clearings_.empty() && clearings_.front().at < undecided; clearings_.pop_front()) {
-    const auto [at, name, id, state] = clearings_.front();
+    const auto [at, name, id, state, socket, unanswered] = clearings_.front();
+    if (!unanswered.expired()) break;
     Voter& voter = voters_.at(name);
     --voter.clearings;
+    if (state == State::open) continue;
+    if (const auto back = handed_back_.find(socket); back != handed_back_.end() && back->second >= at) {
+      for (Seat& seat : voter.seats) seat.through &= seat.viewer->number() != socket;
+      continue;
+    }
     if (state == State::signed_off) voter.entry.flags |= Entry::kThrough;
     if (Run* run = voter.find_run(id))
       set(name, voter, *run, std::max(state, run->visit.state), run->visit.counted);
     reporter.note(haste());
     reporter.note(name, voter.entry, haste());
   }
-  if (!clearings_.empty()) settle_.set_in(closing() ? deadline::kEdgeBatch : deadline::kVoteAnswer);
+  if (clearings_.empty()) return handed_back_.clear();
+  settle_.set_in(closing() ? deadline::kEdgeBatch : deadline::kVoteAnswer);
+}
+
+void Crowd::note_handed_back(uint64_t socket) {
+  if (!clearings_.empty()) handed_back_[socket] = node_.now();
 }
 
 void Crowd::note(Name name, uint64_t visit, HttpUse use) {
@@ -318,10 +330,8 @@ void Crowd::set_overtime(bool overtime) {
   called_ = kLongAgo;
   hear_from_ = kNever;
   summary_.signed_off = 0;
-  for (const Clearing& clearing : std::exchange(clearings_, {})) {
-    Voter& voter = voters_.at(clearing.name);
-    --voter.clearings;
-    if (clearing.state == State::left) clear(voter, clearing);
+  for (Clearing& clearing : clearings_) {
+    if (clearing.state != State::left) clearing.state = State::open;
   }
   for (auto& [name, voter] : voters_) {
     for (Seat& seat : voter.seats) seat.last_ping = seat.answered = seat.through = false;

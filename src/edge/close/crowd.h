@@ -34,6 +34,11 @@ class Crowd {
   // A socket that has its seat may take it again in a later way. `pictured` is for one that has moved.
   void seat(roster::Name name, Viewer& viewer, Way way, Time pictured);
   void unseat(roster::Name name, Viewer& viewer, Parting parting);
+  // Each vote on a socket holds one until its answer, and later clearings wait for that. If the answer is not
+  // lasting, this edge may have dropped the vote, so that socket's clearings are void.
+  using Unanswered = std::shared_ptr<const void>;
+  Unanswered add_vote() const { return unanswered_; }
+  void note_handed_back(uint64_t socket);
   // A socket of that name has another token.
   void note_token(roster::Name name);
   // The socket has answered the ping of that time. With `sent_all`, its client holds no vote back.
@@ -115,7 +120,11 @@ class Crowd {
     Time at;
     roster::Name name = 0;
     uint64_t run = 0;
+    // One that overtime has made `open` only keeps its place.
     State state = State::signed_off;
+    uint64_t socket = 0;
+    // The votes between the last clearing and this one.
+    Unanswered::weak_type unanswered{};
   };
 
   Duration haste() const;
@@ -161,6 +170,9 @@ class Crowd {
   Time hear_from_ = kNever;
   Index zero_ = 0;
   std::deque<Clearing> clearings_;
+  Unanswered unanswered_ = std::make_shared<char>();
+  // By socket, for as long as clearings wait.
+  absl::flat_hash_map<uint64_t, Time> handed_back_;
   Timer settle_{node_, [this] { settle(); }};
   Timer round_{node_, [this] {
                  Hearing hearing;

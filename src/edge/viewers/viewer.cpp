@@ -204,8 +204,12 @@ void Viewer::vote(const protocol::CastVote& request, bool doubled) {
       run_ && audience_.voting.in_rush() && audience_.pressure().busy_share() > kRidesFromBusyShare;
   const Time due = rides ? last_heard_ + kAnswerRide - outlet_.transit().round_trip() : last_heard_;
   const bool seated = find_seat(request.battle) != nullptr;
-  auto answered = [&audience = audience_, number = number_, request,
-                   due](std::span<const VoteAnswer> answers) {
+  const Crowd* crowd = audience_.voters.find(request.battle);
+  auto answered = [&audience = audience_, number = number_, request, due,
+                   unanswered =
+                       crowd != nullptr ? crowd->add_vote() : nullptr](std::span<const VoteAnswer> answers) {
+    if (Crowd* same = is_lasting(answers[0]) ? nullptr : audience.voters.find(request.battle))
+      same->note_handed_back(number);
     Viewer* viewer = audience.find(number);
     prefetch(viewer, sizeof(Viewer));
     if (viewer == nullptr || viewer->closed_) return;

@@ -43,6 +43,7 @@ class Viewer : public Session, private Prefetching {
   // Whether its screen, if it has one of that battle, has been sent that index.
   bool has_been_sent(const BattleId& id, Index index) const;
   bool has_refused_votes(const BattleId& id) const;
+  uint64_t number() const { return number_; }
   // Its token may only watch, and all its votes have lasting answers.
   bool has_signed_out(const BattleId& id) const {
     return grant_.only_watches && tags_.empty() && !has_refused_votes(id);
