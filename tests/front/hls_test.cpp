@@ -166,6 +166,14 @@ TEST_F(Hls, AfterALongStallNoListNamesWhatHasExpired) {
   EXPECT_GE(playable(folder).size(), 3);
 }
 
+TEST_F(Hls, AStepOfTheStagesWallClockShortensNoPlaylist) {
+  sim.run_for(20s);
+  const std::string folder = signed_folder(viewer);
+  sim.step_wall_clock(node_id("stage0"), 30s);
+  sim.run_for(2s);
+  EXPECT_EQ(playable(folder).size(), 14);
+}
+
 TEST_F(Hls, AListedSegmentAndAnEndedPlaylistWaitOutAStall) {
   sim.run_for(3s);
   const std::string folder = signed_folder(viewer);

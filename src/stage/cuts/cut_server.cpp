@@ -1,5 +1,7 @@
 #include "stage/cuts/cut_server.h"
 
+#include <ranges>
+
 #include "contracts/model/deadlines.h"
 #include "contracts/placement/efforts.h"
 #include "runtime/node/peer_clocks.h"
@@ -285,13 +287,15 @@ Index CutServer::kept_from(const BattleId& id) const {
            (digest == nullptr || (uses_.chunks.find(*digest) == nullptr && !uses_.chunks.sought(*digest)));
   };
   // Cuts are kept by their count and chunks by their age, and a stall parts the two.
-  const WallMs newest_ms = timeline.cuts.rbegin()->second.header.cut_ms;
-  const auto gone = std::find_if(timeline.cuts.rbegin(), timeline.cuts.rend(), [&](const auto& entry) {
-    const KeptCut& kept = entry.second;
-    return !kept.drawable || kept.header.cut_ms + staged->battle.window_ms < newest_ms ||
-           std::ranges::any_of(kept.chunks, missing);
-  });
-  return gone != timeline.cuts.rend() ? gone->first + 1 : oldest;
+  Time cut_at = node_.now() + staged->period();
+  for (const auto& [index, kept] : std::views::reverse(timeline.cuts)) {
+    // An undated cut counts as a period older than the next.
+    const Time dated = time_of(id, index);
+    cut_at = dated != kLongAgo ? dated : cut_at - staged->period();
+    const bool outdated = cut_at + staged->period() + staged->battle.window() < node_.now();
+    if (!kept.drawable || outdated || std::ranges::any_of(kept.chunks, missing)) return index + 1;
+  }
+  return oldest;
 }
 
 void CutServer::send(NodeId to, const BattleId& id, uint64_t subscription, Cut cut) {
