@@ -1,6 +1,7 @@
 #include "common/media/synthetic/frames.h"
 #include "contracts/messages/stage.h"
 #include "stage/rig.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -388,6 +389,13 @@ TEST_F(Rematch, SharesOneDeviceWithTheBattleBeforeIt) {
   const TestHost& newest = go_live(first);
   EXPECT_EQ(newer.goodbye.value().code, Code::displaced);
   EXPECT_FALSE(newest.closed);
+}
+
+TEST_F(Rematch, SharesOneDeviceThoughItHidesTheHost) {
+  must(next, command::BlankHost{"host0"});
+  const TestHost& older = go_live(first);
+  EXPECT_FALSE(go_live(next).closed);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(older.closed) << "both are live", "both are live");
 }
 
 TEST_F(Feeds, AHostThatIsSentAwayIsToldWhereToGo) {
