@@ -19,6 +19,8 @@ class Sender::Maker : public std::enable_shared_from_this<Maker> {
     Duration spare{};
     // It must get nothing that she sent before this.
     Time since = kLongAgo;
+    // The chunks hold a still picture from before `since`, so the line would get none until she moves.
+    std::function<void()> on_starved{};
   };
 
   explicit Maker(Surroundings& surroundings) : surroundings_(surroundings) {}
@@ -67,12 +69,23 @@ class Sender::Maker : public std::enable_shared_from_this<Maker> {
   };
 
   void deliver(const Bytes& chunk, Time sent) {
-    for (const auto& [line, wishes] : lines) {
-      if (sent >= wishes.since) line->send(0, chunk);
+    constexpr Duration kStillAfter = 500ms;
+    const Time now = steady_now();
+    if (sent != picture_sent_) picture_changed_ = now;
+    picture_sent_ = sent;
+    // A starved line leaves the map.
+    for (const auto& [line, wishes] : std::map(lines)) {
+      if (sent >= wishes.since) {
+        line->send(0, chunk);
+      } else if (now >= picture_changed_ + kStillAfter) {
+        wishes.on_starved();
+      }
     }
   }
 
   Surroundings& surroundings_;
+  Time picture_sent_ = kLongAgo;
+  Time picture_changed_ = kLongAgo;
   std::shared_ptr<Work> work_ = std::make_shared<Work>();
 };
 
@@ -95,8 +108,16 @@ class Sender::Airing final : stage::FeedLine::Listener {
     spdlog::info("host {} is on air in {}", sender_.grant_.host, to_string(line.battle()));
     const Time opened = steady_now();
     maker_ = sender_.maker_for(line);
-    maker_->lines[&line] = {.since = opened};
+    maker_->lines[&line] = {.since = opened, .on_starved = [this] { take_own_maker(); }};
     maker_->follow_wishes();
+  }
+
+  // A new one has no picture yet, so it airs her voice under a black one.
+  void take_own_maker() {
+    const auto shared = std::exchange(maker_, std::make_shared<Maker>(sender_.surroundings_));
+    maker_->lines.insert(shared->lines.extract(&line));
+    maker_->follow_wishes();
+    maker_->start(sender_.stream_, line.media());
   }
 
   void on_chunk_answered(uint32_t /*number*/, const Error& /*answer*/, Duration spare) override {
