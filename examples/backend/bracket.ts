@@ -9,8 +9,6 @@ const HOSTS: Host[] = ["Ana", "Bo", "Cy", "Di"].map((name) => {
 const [edge] = setting("EDGES").split(",");
 const settings = { voting_s: votingS, result_s: resultS, media: { codec: "h264" } };
 
-const mint = async () => (await duelcast.call<{ id: string }>("POST", "battle-ids")).id;
-
 /** A tie goes to its first host. If no winner can go on, as she was removed since or the result is lost, another does. */
 async function winnerOf(battle: string): Promise<Host> {
   const { outcome, hosts, winners } = await duelcast.untilEnded(battle);
@@ -24,9 +22,8 @@ async function winnerOf(battle: string): Promise<Host> {
 }
 
 async function semiFinal(hosts: Host[], final: string): Promise<Host> {
-  const battle = await mint();
   // The final is named before it exists. An audience that comes early waits for it.
-  await duelcast.call("PUT", `battles/${battle}`, { ...settings, hosts, next: final });
+  const battle = await duelcast.create(await duelcast.mint(), { ...settings, hosts, next: final });
   for (const { id, name, room } of hosts) {
     console.log(
       `${name} hosts at ${edge}/host/#battle=${battle}&token=${signToken(tokenKey, { role: "host", room, sub: id })}`,
@@ -38,8 +35,9 @@ async function semiFinal(hosts: Host[], final: string): Promise<Host> {
   return winnerOf(battle);
 }
 
-const final = await mint();
-const hosts = await Promise.all([semiFinal(HOSTS.slice(0, 2), final), semiFinal(HOSTS.slice(2), final)]);
-await duelcast.call("PUT", `battles/${final}`, { ...settings, hosts, rooms: HOSTS.map(({ room }) => room) });
+const named = await duelcast.mint();
+const hosts = await Promise.all([semiFinal(HOSTS.slice(0, 2), named), semiFinal(HOSTS.slice(2), named)]);
+// If the final gets another ID than was named, a real back end sends that to its users itself.
+const final = await duelcast.create(named, { ...settings, hosts, rooms: HOSTS.map(({ room }) => room) });
 console.log(`The final is ${final}`);
 await winnerOf(final);

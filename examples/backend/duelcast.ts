@@ -84,6 +84,25 @@ export class Duelcast {
     }
   }
 
+  /** With `after`, the battle is mixed on the machine to which its audience is connected already. */
+  async mint(after?: string): Promise<string> {
+    return (await this.call<{ id: string }>("POST", "battle-ids", { after })).id;
+  }
+
+  /** Gives the battle's ID. That is a new one if the cell of `id` has been drained since it was minted. */
+  async create(id: string, settings: object, after?: string): Promise<string> {
+    for (let battle = id; ; battle = await this.mint(after)) {
+      try {
+        await this.call("PUT", `battles/${battle}`, settings);
+        return battle;
+      } catch (error) {
+        const { cause, message } = error as Error;
+        if (cause !== 409 || !message.includes("draining")) throw error;
+      }
+      await sleep(250);
+    }
+  }
+
   /** Start the next battle's clock only when this one has let its audience go. */
   untilEnded(battle: string): Promise<Battle> {
     return this.until(battle, ({ phase }) => phase === "ended");

@@ -36,7 +36,6 @@ const match = {
   },
 };
 
-const mint = async (after?: string) => (await duelcast.call<{ id: string }>("POST", "battle-ids", { after })).id;
 const gift = (battle: string, host: string, points: number) =>
   duelcast.call("POST", `battles/${battle}/votes`, { id: randomUUID(), host, points });
 
@@ -57,9 +56,9 @@ async function stillOf(battle: string, host: string): Promise<Buffer> {
   }
 }
 
-const battle = await mint();
+const battle = await duelcast.mint();
 const kept = (name: string) => join(setting("RECORDS", "."), `${battle}-${name}`);
-const rematch = await mint(battle);
+const rematch = await duelcast.mint(battle);
 await duelcast.call("PUT", `battles/${rematch}`, match);
 await duelcast.call("PUT", `battles/${battle}`, {
   ...match,

@@ -40,20 +40,21 @@ async function persist<Result>(step: () => Promise<Result>): Promise<Result> {
   }
 }
 
-/** With `after`, the battle is mixed on the machine to which its audience is connected already. */
-const mint = async (after?: string) => (await duelcast.call<{ id: string }>("POST", "battle-ids", { after })).id;
-
 /** The IDs are chosen before they are used, so that a repeat makes no second battle and no second gift. */
-async function plan(number: number, battle: string): Promise<Round> {
-  const round = { number, battle, gift: randomUUID(), next: await mint(battle) };
+async function openLobby(number: number, id: string, after?: string): Promise<Round> {
+  const settings = { voting_s: votingS, result_s: resultS, reference: `round-${number}` };
+  const battle = await duelcast.create(id, { hosts: HOSTS, start: "manual", await_sign_off: true, ...settings }, after);
+  const round = { number, battle, gift: randomUUID(), next: await duelcast.mint(battle) };
   rounds.set(battle, round);
   return round;
 }
 
+const nameNext = (battle: string, next: string) => duelcast.call("PUT", `battles/${battle}/next`, { next });
+
 /** It names the next battle before that exists, so a late webhook strands nobody. Viewers wait for it. */
 async function start({ number, battle, gift, next }: Round) {
-  const settings = { voting_s: votingS, result_s: resultS, reference: `round-${number}` };
-  await duelcast.call("PUT", `battles/${battle}`, { hosts: HOSTS, next, await_sign_off: true, ...settings });
+  await nameNext(battle, next);
+  await duelcast.call("POST", `battles/${battle}/start`);
   const vote = { id: gift, host: "ana", points: 100 * number };
   const { verdict } = await duelcast.call<{ verdict: string }>("POST", `battles/${battle}/votes`, vote);
   console.log(`Round ${number} is battle ${battle}. Ana's gift: ${verdict}`);
@@ -68,7 +69,9 @@ async function follow(round: Round, { hosts, outcome, winners, unheard_voters }:
   const claim = outcome === "exact" ? "wins" : "leads on the votes that counted";
   for (const { name } of hosts.filter(({ id }) => winners.includes(id))) console.log(`${name} ${claim}`);
   if (unheard_voters) console.log(`${unheard_voters} of its voters were not heard to the end`);
-  const next = await persist(() => plan(round.number + 1, round.next));
+  const next = await persist(() => openLobby(round.number + 1, round.next, round.battle));
+  // This is refused if the round has ended already. A real back end then sends its users the new ID itself.
+  if (next.battle !== round.next) await nameNext(round.battle, next.battle).catch(console.error);
   await persist(() => duelcast.untilEnded(round.battle));
   await persist(() => start(next));
 }
@@ -98,4 +101,4 @@ await once(server.listen(Number(setting("PORT", "8080")), "127.0.0.1"), "listeni
 console.log(`Webhook: http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
 // It names a room, so it opens every round.
 console.log(`Viewer token: ${signToken(tokenKey, { role: "viewer", room: HOSTS[0].room, sub: "fan-1" })}`);
-await start(await plan(1, await mint()));
+await start(await openLobby(1, await duelcast.mint()));

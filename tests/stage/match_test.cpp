@@ -226,15 +226,16 @@ TEST_F(Match, ItsHistoryHasEachChangeOnceAndIsStoredWithTheResult) {
   EXPECT_THAT(kept.scores.back().counts, testing::ElementsAre(200, 0));
 }
 
-TEST_F(Match, ItsHistoryHasAnEndAfterTheCloseAndNoBanThatFailed) {
+TEST_F(Match, ItsHistoryHasAnEndAfterTheCloseAndTellsABanThatFailedApart) {
   using enum History::Kind;
   play(kDuel);
-  must(id, command::Ban{.people = {7}, .here_only = true});
-  EXPECT_THAT(events(id), testing::IsEmpty());
+  for (int repeat = 0; repeat < 2; ++repeat) must(id, command::Ban{.people = {7}, .here_only = true});
   must(id, command::Ban{{7}});
   must(id, command::Close{});
   for (int repeat = 0; repeat < 2; ++repeat) must(id, command::End{});
-  EXPECT_THAT(events(id), testing::ElementsAre(banned, closed, end));
+  ASSERT_THAT(events(id), testing::ElementsAre(banned, banned, closed, end));
+  EXPECT_EQ(history(id).events[0].subject, "here");
+  EXPECT_EQ(history(id).events[1].subject, "");
 }
 
 TEST_F(Match, AFullHistoryStillGetsTheClose) {

@@ -31,6 +31,10 @@ json::object history_to_json(const Battle& battle, const History& history) {
   json::array events;
   for (const History::Event& event : history.events) {
     json::object& item = events.emplace_back(dated(moment_of(event, battle.spec.media))).get_object();
+    if (event.kind == History::Kind::banned && !event.subject.empty()) {
+      item["kind"] = "banned_here";
+      continue;
+    }
     const auto [name, key] = kKinds.at(static_cast<size_t>(event.kind));
     item["kind"] = name;
     if (!event.subject.empty()) item[key] = event.subject;

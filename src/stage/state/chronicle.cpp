@@ -81,9 +81,10 @@ void Chronicle::note(Format format, const Battle& battle, WallMs now, Kind kind,
 
 void Chronicle::note_command(Format format, const Battle& battle, WallMs now,
                              const command::Command& command) {
-  // The call behind such a ban has failed, and its repeat is listed.
+  // Such a ban holds though its call has failed. Its subject tells it from the repeat that completes it.
   const auto* ban = std::get_if<command::Ban>(&command);
-  if (format >= 10 && ban != nullptr && ban->here_only) return;
+  if (format >= 10 && ban != nullptr && ban->here_only)
+    return note(format, battle, now, Kind::banned, "here");
   if (auto found = std::visit(Description{}, command))
     note(format, battle, now, found->first, std::move(found->second));
 }
