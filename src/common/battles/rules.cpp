@@ -129,7 +129,7 @@ bool repeats(const command::Create& create, const Battle& battle) {
   if (create.request_hash != 0 && create.request_hash == battle.request_hash) return true;
   if (create.next && create.next != battle.next) return false;
   BattleSpec spec = create.spec;
-  if (create.request_hash != 0 && spec.media.codec_version == Media().codec_version)
+  if (create.request_hash != 0 && std::ranges::count(kCodecVersions, spec.media.codec_version) > 0)
     spec.media.codec_version = battle.spec.media.codec_version;
   if (create.request_hash != 0 && battle.request_hash == 0 && spec.media.segment_ms == Media().segment_ms &&
       battle.spec.media.segment_ms == 500)
