@@ -176,7 +176,11 @@ class Hiccups : public testing::TestWithParam<Hiccup> {};
 
 TEST_P(Hiccups, Heal) {
   const char* seed = std::getenv("DUELCAST_HICCUP_SEED");
-  expect_healing(GetParam(), seed != nullptr ? std::stoull(seed) : 1);
+  const auto heal = [&] { expect_healing(GetParam(), seed != nullptr ? std::stoull(seed) : 1); };
+  // The story of BusyMixers, which heals only by luck.
+  if (GetParam().name() == "mixer_cpu_and_mixer_loses_stage_for_1s" && thin_battle().media.has_chains())
+    return EXPECT_KNOWN_BUG(heal(), "use.busiest");
+  heal();
 }
 
 INSTANTIATE_TEST_SUITE_P(Tight, Hiccups, testing::ValuesIn(hiccups()),

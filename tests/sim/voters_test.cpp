@@ -1326,6 +1326,7 @@ TEST(Voters, AMajorityThatFallsSilentOnPurposeIsStatedAsUnheard) {
   for (SimViewer* viewer : join(contest.cluster, contest.battle, 6, 0)) viewer->stall(true);
   const BattlePtr final = await_final(contest.cluster, contest.battle);
   EXPECT_EQ(final->voter_count.value().unheard, 6);
+  EXPECT_THAT(final->outcome, testing::AnyOf(Outcome::exact, Outcome::forced));
   EXPECT_KNOWN_BUG(EXPECT_EQ(final->outcome, Outcome::exact), "Outcome::exact");
 }
 
