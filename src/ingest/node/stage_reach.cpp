@@ -12,12 +12,14 @@ constexpr Duration kLookEvery = 250ms;
 // Nodes learn of a new leader within this time of each other.
 constexpr Duration kLastingLoss = Hearing::kLoss;
 
-// Both exist from format 10 on. A node answers only if it reaches the shard's leader.
+// A node answers only if it reaches the shard's leader.
 struct AskReach {
+  static constexpr Format kSince = 10;
   static constexpr uint16_t kType = 601 | kNotice;
   LogId shard;
 };
 struct Reached {
+  static constexpr Format kSince = 10;
   static constexpr uint16_t kType = 602 | kReply;
   LogId shard;
 };
