@@ -18,12 +18,15 @@ class AKeptVote : public testing::Test {
     cluster.run_for(apart ? 2s : 6s);
   }
   Verdict vote(const char* edge, uint64_t person, HostNumber host = 0) {
-    const Grant grant{.battle = battle, .token = person, .person = person};
+    return vote(edge, Grant{.battle = battle, .token = person, .person = person}, host);
+  }
+  Verdict vote(const char* edge, const Grant& grant, HostNumber host) {
     std::optional<Verdict> verdict;
     cluster.sim().after(1ms, node_id(edge), [&] {
       cluster.edge(node_id(edge))
           ->edge.vote(
-              battle, {{person, person}, host}, [&](VoteAnswer answer) { verdict = answer.verdict; }, &grant);
+              battle, {{grant.person, grant.person}, host},
+              [&](VoteAnswer answer) { verdict = answer.verdict; }, &grant);
     });
     cluster.await("an answer", [&] { return verdict.has_value(); });
     return verdict.value();
@@ -83,6 +86,20 @@ TEST_F(AKeptVote, ForAGuestDoesNotCountOnceSheIsSeated) {
   EXPECT_EQ(points(2), 0);
 }
 
+TEST_F(AKeptVote, FromAGuestsRoomDoesNotCountOnceSheIsSeated) {
+  create(false);
+  cut_off(true);
+  const Grant early{.room = "guest", .token = 1, .person = 1};
+  EXPECT_EQ(vote("edge0", early, 0), Verdict::retry);
+  EXPECT_EQ(vote("edge1", early, 0), Verdict::forbidden);
+  ASSERT_TRUE(cluster.command(battle, command::SeatHost{{"guest", "Guest", "guest"}}));
+  cluster.run_for(1s);
+  EXPECT_EQ(vote("edge0", {.room = "guest", .token = 2, .person = 2}, 1), Verdict::retry);
+  cut_off(false);
+  EXPECT_EQ(points(0), 0);
+  EXPECT_EQ(points(1), 1);
+}
+
 TEST_F(AKeptVote, ThatHasCountedIsNotRefusedAfterABan) {
   create(false);
   EXPECT_EQ(vote("edge0", 1), Verdict::counted);
@@ -100,6 +117,35 @@ TEST_F(AKeptVote, DoesNotCountIfItsVoterWasBannedMeanwhile) {
   cut_off(false);
   EXPECT_EQ(points(0), 0);
   EXPECT_EQ(points(1), 1);
+}
+
+TEST_F(AKeptVote, ThatLayUnreadAtAPausedEdgeDoesNotCountAfterABan) {
+  create(false);
+  cluster.run_for(3s);
+  const NodeId paused = node_id("edge0");
+  const Grant grant{.battle = battle, .token = 1, .person = 1};
+  cluster.sim().pause(paused, true);
+  cluster.sim().after(1ms, paused, [&] {
+    cluster.edge(paused)->edge.vote(
+        battle, {{1, 1}, 0}, [](VoteAnswer) {}, &grant);
+  });
+  cluster.run_for(1s);
+  ASSERT_TRUE(cluster.command(battle, command::Ban{{1}}));
+  EXPECT_EQ(vote("edge1", 1), Verdict::forbidden);
+  cluster.sim().pause(paused, false);
+  cluster.run_for(4s);
+  EXPECT_EQ(points(0), 0);
+}
+
+// The edge has yet to notice the cut, so the vote is on its way.
+TEST_F(AKeptVote, FromTheFirstMomentOfACutIsNotBothRefusedAndCounted) {
+  create(false);
+  for (const Role role : kAllRoles) contest.part({node_id("edge0")}, cluster.with_role(role));
+  EXPECT_EQ(vote("edge0", 1), Verdict::retry);
+  ASSERT_TRUE(cluster.command(battle, command::Ban{{1}}));
+  const bool refused = vote("edge1", 1) == Verdict::forbidden;
+  cut_off(false);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(points(0), refused ? 0 : 1), "refused");
 }
 
 // Its edge has never had the battle.
@@ -136,6 +182,19 @@ class AFirstVote : public AKeptVote {
 
   const NodeId edge = node_id("edge0");
 };
+
+TEST_F(AFirstVote, ForAGuestCountsOnlyIfSheWasSeatedBeforeIt) {
+  cut_off(true);
+  EXPECT_EQ(vote("edge0", 1, 2), Verdict::retry);
+  EXPECT_EQ(vote("edge1", 1, 2), Verdict::unknown_host);
+  EXPECT_EQ(vote("edge0", 2), Verdict::retry);
+  ASSERT_TRUE(cluster.command(battle, command::SeatHost{{"guest", "Guest", "guest"}}));
+  cluster.run_for(1s);
+  EXPECT_EQ(vote("edge0", 3, 2), Verdict::retry);
+  cut_off(false);
+  EXPECT_EQ(points(0), 1);
+  EXPECT_EQ(points(2), 1);
+}
 
 TEST_F(AFirstVote, CountsAfterAFloodForALogThatTheStageLacks) {
   BattleId stray = battle;

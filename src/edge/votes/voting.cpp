@@ -204,11 +204,11 @@ void Voting::keep(const Battle& battle) {
   if (!review_kept_.pending()) review_kept_.set_in(deadline::kVoteRetry);
 }
 
-// Nothing can call a vote back once it is on its way. So while no vote gets through anyway, one whose voter
-// can be banned waits for the stage's word.
+// Nothing can call a vote back once it is on its way. So while no vote gets through anyway, or news may lie
+// unread, one whose voter can be banned waits for the stage's word.
 bool Voting::may_lack_ban(const Battle& battle, const Grant& grant) const {
   return grant.person != 0 && battle.phase == Phase::voting &&
-         (node_.hearing().deaf() || router_.stalled(battle.ballot) ||
+         (node_.hearing().deaf() || stalls_.unread() > 0us || router_.stalled(battle.ballot) ||
           (battles_.cut_off(battle.id) && !hears_tally(node_, battle)));
 }
 
@@ -227,12 +227,26 @@ bool Voting::may_predate(const Battle& battle, Duration waited) const {
          !came_after_start(battle, waited, false);
 }
 
+// Another edge may have refused a vote that needs a guest, as its host or for her room, before she was
+// seated. That was no later than the battle's last change.
+bool Voting::may_predate_guest(const Battle& battle, const Unchecked& unchecked) const {
+  if (unchecked.fitted || battle.hosts.size() <= battle.spec.hosts.size() ||
+      node_.world().wall_ms() - unchecked.waited(node_.now()) / 1ms >= battle.changed_ms)
+    return false;
+  Battle without_guests;
+  without_guests.id = battle.id;
+  without_guests.spec.rooms = battle.spec.rooms;
+  without_guests.hosts.assign(battle.hosts.begin(), battle.hosts.begin() + std::ssize(battle.spec.hosts));
+  return !unchecked.grant.opens(without_guests) || !unchecked.vote_in(without_guests);
+}
+
 // No answer ever comes from a shard that the fleet lacks.
 bool Voting::keep_unchecked(const BattleId& id, Unchecked unchecked) {
   const Battle* battle = battles_.find(id);
   // Its retry may be answered `unknown_host`, and nothing would tell whether she was seated only afterwards.
   if (battle != nullptr && !unchecked.vote_in(*battle)) return false;
   unchecked.in_lobby = battle != nullptr && battle->in_lobby();
+  unchecked.fitted = battle != nullptr && unchecked.grant.opens(*battle);
   if (!stage::is_listed(node_.fleet(), id.shard) || unchecked_votes_ == kMostUnchecked) return false;
   size_t& own = unchecked_by_viewer_[viewer_of(unchecked.grant)];
   if (own > (kMostUnchecked - unchecked_votes_) / kShares) return false;
@@ -288,7 +302,8 @@ void Voting::check(const BattleId& id) {
           const Battle& battle = *(*copy)->battle;
           if (unchecked.enrol) unchecked.enrol();
           if (const auto vote = unchecked.vote_in(battle);
-              vote && came_after_start(battle, unchecked.waited(node_.now()), unchecked.in_lobby))
+              vote && came_after_start(battle, unchecked.waited(node_.now()), unchecked.in_lobby) &&
+              !may_predate_guest(battle, unchecked))
             cast_in(
                 battle, unchecked.grant.person, {&*vote, 1}, [](auto /*answers*/) {}, new_asker());
         }

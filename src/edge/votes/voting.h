@@ -26,8 +26,9 @@ class Voting {
     Enrol enrol;
     // In place of the vote's host number.
     std::optional<std::string> host_id{};
-    // By this edge's copy when it came.
+    // By this edge's copy when it came: the battle had not started, and it had the vote's host and room.
     bool in_lobby = false;
+    bool fitted = false;
     // It may have come so much earlier.
     Duration unread{};
 
@@ -80,6 +81,7 @@ class Voting {
   bool may_lack_ban(const Battle& battle, const Grant& grant) const;
   bool came_after_start(const Battle& battle, Duration waited, bool in_lobby) const;
   bool may_predate(const Battle& battle, Duration waited) const;
+  bool may_predate_guest(const Battle& battle, const Unchecked& unchecked) const;
   void check(const BattleId& id);
   void release(const Unchecked& unchecked);
   void renew_routes();
