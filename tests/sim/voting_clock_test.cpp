@@ -70,6 +70,19 @@ TEST(VotingClock, BelievesNoSingleWallClockAfterARestart) {
   }
 }
 
+TEST(VotingClock, RunsOnAfterARestartOfAllWithMostClocksAhead) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, kLength));
+  cluster.run_for(3s);
+  const std::vector<NodeId> members = cluster.with_role(Role::stage);
+  for (const NodeId id : members) cluster.crash(id);
+  cluster.run_for(5s);
+  for (const NodeId id : members) cluster.sim().step_wall_clock(id, 10min);
+  for (const NodeId id : members) cluster.restart(id);
+  cluster.run_for(15s);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(read(cluster, battle)->phase, Phase::voting), "Phase::voting");
+}
+
 TEST(VotingClock, OneClockThatIsAheadAfterARestartUsesUpNoTimeForWaiting) {
   for (size_t wrong = 0; wrong < 3; ++wrong) {
     for (const size_t restarted : {2, 3}) {
@@ -164,6 +177,33 @@ TEST(VotingClock, ShowsViewersAnOutageThatALeaderWithAnEarlierClockEnds) {
   for (const std::chrono::milliseconds ahead : {-20s, 0s, 5s, 20s, 3600s}) {
     for (const size_t down : {2, 3}) expect_true_countdown_after_outage(ahead, down);
   }
+}
+
+// How much less time a viewer's countdown shows than the newest cut, once a leader whose clock was `ahead`
+// has died.
+Duration shortfall_after_a_leader(std::chrono::milliseconds ahead) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, kLength));
+  const NodeId leader = cluster.stage_leader(battle);
+  cluster.sim().step_wall_clock(leader, ahead);
+  SimViewer& viewer = cluster.join(battle);
+  cluster.run_for(3s);
+  cluster.crash(leader);
+  for (const bool paused : {true, false}) {
+    for (const NodeId id : cluster.with_role(Role::stage)) {
+      if (id != leader) cluster.sim().pause(id, paused);
+    }
+    cluster.run_for(4s);
+  }
+  const size_t seen = viewer.segments.size();
+  cluster.await("a segment", [&] { return viewer.segments.size() > seen; });
+  return 500ms * static_cast<int64_t>(viewer.segments.back().header.countdown) -
+         viewer.client().countdown(cluster.now());
+}
+
+TEST(VotingClock, ShowsViewersNoLessTimeUnderALeaderWhoseClockIsALittleEarlier) {
+  const Duration early = shortfall_after_a_leader(700ms) - shortfall_after_a_leader(0ms);
+  EXPECT_KNOWN_BUG(EXPECT_LE(early / 1ms, 100), "early");
 }
 
 TEST(VotingClock, OfABattleCreatedWithoutATallyStandsStillFromItsFirstCut) {

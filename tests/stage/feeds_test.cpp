@@ -324,6 +324,19 @@ TEST_F(Feeds, WhatAStalledPathHasKeptIsShownOnlyIfTheHostHasNotStopped) {
   }
 }
 
+TEST_F(Feeds, WhatAStalledPathGivesOutSlowlyIsNotShownOnceTheHostHasStopped) {
+  const BattleId id = create();
+  TestHost& host = connect(id, "host0");
+  sim.run_for(6s);
+  for (int chunk = 0; chunk < 4; ++chunk) {
+    host.send_chunk();
+    sim.run_for(300ms);
+  }
+  host.session.reset();
+  sim.run_for(2s);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(live_chunks(id, 0).size(), 0), "live_chunks");
+}
+
 // A battle shows its result, and its rematch waits in a lobby.
 class Rematch : public StageTest {
  protected:

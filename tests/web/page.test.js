@@ -445,6 +445,32 @@ test("votes that wait outlast a reload, and stay with the sub that tapped them",
   assert.deepEqual(await pointsOf(id), [2, 2]);
 });
 
+// It is expected to fail: see docs/known-issues.md.
+test("a vote that waits outlasts a reload without storage", async (t) => {
+  await page.addInitScript(() =>
+    Object.defineProperty(window, "sessionStorage", {
+      get() {
+        throw new DOMException("denied", "SecurityError");
+      },
+    }),
+  );
+  const link = await breakableLink();
+  const id = await cluster.create(["Ana", "Bo"], LIGHT);
+  await open(id);
+  link.cut();
+  for (const seat of [0, 0]) await vote(seat);
+  await sees("2 votes are waiting");
+  await page.goto("about:blank");
+  link.dark = false;
+  await open(id);
+  await vote(1);
+  await sees("Counted for");
+  await finish(id);
+  const [points] = await pointsOf(id);
+  if (points === 2) return t.skip("KNOWN BUG DID NOT SHOW");
+  assert.equal(points, 0);
+});
+
 test("a kept vote without a sub stays with the first sub that sends it", async () => {
   let [sends, hears] = [false, false];
   await page.routeWebSocket(/watch/, (socket) => {
