@@ -183,7 +183,7 @@ TEST_F(ASlowEdgeInAFinale, LeavesNobodyUnheardWhomItHandsOnAtZero) {
 
 TEST_F(ASlowEdgeInAFinale, LeavesNobodyUnheardWhomItHandsOnJustBeforeTheClose) {
   const uint64_t unheard = play(1.1, 3s)->voter_count.value().unheard;
-  EXPECT_KNOWN_BUG(EXPECT_EQ(unheard, 0U), "unheard");
+  EXPECT_EQ(unheard, 0U);
 }
 
 class ASlowerEdgeInAFinale : public ASlowEdgeInAFinale {
