@@ -5,7 +5,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 All reviews and studies that the entries mention were made by models. A *study* is a throwaway prototype that came before the real work, and is not in this repository.
 
-[bugs/](bugs/) has a short entry for each bug, with its cause, its fix and its test.
+[bugs/](bugs/) has a short entry for each bug, with its cause, its fix and its test. [Leads](leads.md) has suspicions that nobody has followed up.
 
 ## The picture
 

@@ -1,0 +1,51 @@
+# Leads
+
+Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the code, unless it says *seen*. None has a test.
+
+## Votes and the close
+
+- *Seen:* five banned viewers who only vote on sockets force the close if their edge then restarts. Such sockets also stay unheard after their edge's SIGTERM. Both are in 0.9.0 too.
+- *Seen:* the spectators of an edge that is killed and restarted at once count as unheard voters. Each reload of the player adds one to `voters`.
+- *Seen once:* a calm close came 1.6 s late near the tally's limit of IDs, in the checker's `spill` with `MATCHES=1 SEED=25386`.
+- *Seen once:* two timely votes were `closed` in a calm battle whose `token` listener failed one time in five.
+- *Seen:* the checker's `doors` with `MATCHES=1 SEED=67` is late back to live, as in 0.9.0.
+- A first vote and a Leave at an edge that lacks the battle should be unheard with no fault (`Viewer::enrolment`).
+- `Edge::keep_vote` dates an HTTP vote by its failed look-up, so a lobby's vote could pass for a later one.
+- A vote that waits in `Battles::get` is not in its edge's mark.
+- `came_after_start` may drop a valid kept vote if the clock has stopped since. One stalled lane makes `may_lack_ban` answer `retry` for the others too.
+- A vote beyond its viewer's limit can make a battle `capped` (`LaneState::decide`).
+- While every lane is unheard, a host's removal may have the same gap as [a take-down](bugs/gift-after-take-down-wins.md).
+
+## The stage
+
+- *Seen:* a ban gets 503 if its battle's `next` is an ID of a removed cell.
+- *Seen once:* after a stage's restore, a forgotten extension ended a battle early as `exact`.
+- *Seen once:* an edge that stopped just after a stage's outage lost 3 of 204 viewer-seconds. Its last wait is shorter than a report's repeat.
+- A next battle with 1,000 bans of its own may block every ban in the one before.
+- `LaneChoice::any_has_room` takes one lane with a leader for a working cell. `Edge::mint` can wait twice for a silent region.
+
+## The operator's tools
+
+- *Seen:* the new `finalize` exits 0 with format 9 if every node still runs the old release.
+- A draining cell passes for idle if all its mounts have failed, or if it is its region's only tally cell. In a mixed fleet, `--remove` cannot tell whether an old stage member has the file.
+- The last write-ahead file must be writable by the node, which one from a restore may not be.
+- A socket stays tied to the key that opened it, so withdrawing that key closes viewers who have renewed.
+- A cell of one always shows `UNSAFE`, which the backup's steps forbid. With two dead machines, `status` never exits 0 between the two replacements.
+- `--undrain region:X` also undrains a cell that was being retired.
+- With scrapes a minute apart, the alert `FinalLost` should miss a loss just after a restore on a new machine.
+
+## Hosts, players and clients
+
+- Ingest ends a whole stream if any one of her battles, even a lobby, is on a shard out of reach.
+- A shared encoder's chunks are cut off by the picture alone, so sound that lags it may bring the break into a fourth lobby.
+- A private track that outlasts the first could air once the demuxer opens anew. A data track before the sound is refused. A sender with only sound keeps its place without end.
+- `duelcast host --video pipe:0` counts as a file, so its backlog may air the break.
+- The hosts' client prefers a later battle's token to asking the app for a new one.
+- A second player in a tab takes the first one's kept votes. `personOf` reads a numeric `sub` as a double.
+- The JavaScript client appends `?token=` also to a path that has a query.
+- `examples/backend/main.ts` takes a post for `feeds_url` for the result, and `bracket.ts` may read `winners` while they are pending.
+- A full edge answers a real audience's oldest fetches `overloaded`, and an HLS request does not try again.
+
+## Not tried
+
+Rotating token and platform keys under load, `--accept-loss`, the systemd unit, restores in a mixed fleet, a loss of power just after a member's start, rosters of over 65,536 names, and the player in Firefox.
