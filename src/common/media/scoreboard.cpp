@@ -54,7 +54,9 @@ Lead lead_among_cards(const Cut& cut) {
   const Ranking ranking = rank_sides(cut.header.counts, cut.teams, over ? cut.winners : ~cut.removed, shown);
   // A side that is left alone has nobody to be ahead of.
   const bool alone = ranking.leader && (shown & ~side_of(*ranking.leader, cut.teams)) == 0;
-  return {.leader = over || ranking.first > 0 ? ranking.leader : std::nullopt,
+  // The list of winners decides a result, even if the counts would set one of them apart.
+  const bool decided = over ? ranking.front == cut.winners : ranking.first > 0;
+  return {.leader = decided ? ranking.leader : std::nullopt,
           .first = ranking.first,
           .second = alone ? ranking.first : ranking.second,
           .nobody = over && cut.winners == 0};
