@@ -1,8 +1,8 @@
-# A carried folder whose original is not renamed can give a second result (open)
+# A carried folder whose original was not renamed gave a second result
 
 - **Found by** a model that read the documents.
 - **Showed:** a cell of one was moved with `--carry-folders`, and the old machine booted with its old file and folder. The webhook got `exact` results of 10:500 and of 10:0.
-- **Cause:** a copy of most of a cell's folders is a second, complete cell.
-- **Fix:** none. The old machine has the same file and the same folder whether or not anybody has copied them, and that file names no new machine. So it cannot tell this from a plain restart. A command that moves the folder and marks the original in one step would leave fewer steps to miss. That was not built.
-- **Test:** `tests/bugs/operator/carried-folder-is-not-renamed.py`, which is expected to fail.
-- **Cost:** none.
+- **Cause:** a copy of most of a cell's folders is a second, complete cell. The old machine had the same file and folder whether or not anybody had copied them.
+- **Fix:** the command tells the running members. Each notes in its folder which places the cell has left, stops, and refuses any fleet file that has one of them. Members that stay do so too, so old machines that boot empty have nobody to copy from. The command refuses unless all members run and have caught up. Refusing every folder from another machine was considered, but a minority's folder may be copied safely, and the mark would have been one more step to miss.
+- **Test:** `tests/bugs/operator/carried-machine-returns.py` and `carried-machines-boot-empty.py`, which no longer rename anything. Both failed before.
+- **Cost:** the cell stops at the edit. A member that is dead or runs 0.9.0 cannot be told, so that takes `--unchecked` and the renames.

@@ -6,12 +6,15 @@
 
 namespace duelcast {
 
-// A node's port for operators: /metrics, /healthz, /readyz, /status, and POST /found and /finalize.
+// A node's port for operators: /metrics, /healthz, /readyz, /status, and POST /found, /finalize and /carry.
 class AdminPort : public Part {
  public:
   AdminPort(boost::asio::io_context& io, Node& node, const boost::asio::ip::tcp::endpoint& endpoint);
 
-  // Guards /found and /finalize.
+  // Gets the places that the node's cell leaves. See fleet/carry.h.
+  std::function<void(std::string_view)> on_carry;
+
+  // Guards /found, /finalize and /carry.
   void set_secret(std::string secret) { secret_ = std::move(secret); }
   // Why the fleet file on disk is not the one in force, or empty.
   void set_fleet_trouble(std::string trouble) { fleet_trouble_ = std::move(trouble); }
@@ -26,6 +29,7 @@ class AdminPort : public Part {
   void handle(const HttpRequest& request, const Respond& respond);
   void found(const HttpRequest& request, const Respond& respond);
   void finalize(const HttpRequest& request);
+  void carry(const HttpRequest& request);
   uint64_t load_of(std::string_view battle) const;
   boost::json::object all_loads() const;
   boost::json::array loads(const std::string& battles) const;

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "fleet/carry.h"
+
 namespace duelcast {
 namespace {
 
@@ -18,6 +20,7 @@ std::filesystem::path generation_file_for(const FleetFile& file) {
 
 MemberDisk::MemberDisk(Node& node, const FleetFile& file, const std::filesystem::path& folder)
     : FolderDisk(folder), Part(node) {
+  finish_carrying(folder, file);
   configure(file);
   timer_.set_in(kLookAtFolderEvery);
 }

@@ -47,10 +47,6 @@ std::optional<Epoch> epoch_in(const boost::json::value& report) {
   return epoch != nullptr ? std::optional(epoch->to_number<Epoch>()) : std::nullopt;
 }
 
-std::string proof_of(std::string_view secret, const std::string& order) {
-  return "Proof " + absl::BytesToHexString(hmac_sha256(secret, order));
-}
-
 void raise_format(const FleetFile& file, Format format, Duration limit) {
   repeat_until_done(limit, [&]() -> std::string {
     const boost::json::array reports = ask_statuses(file);
@@ -60,8 +56,7 @@ void raise_format(const FleetFile& file, Format format, Duration limit) {
       const boost::json::object& report = reports[i].as_object();
       if (!report.contains("format") || report.at("format") == format || report.at("newest_format") != format)
         continue;
-      const std::string proof =
-          finalizing_proof(file.secrets.node, report.at("challenge").as_string(), format);
+      const std::string proof = finalizing_proof(file.secrets.node, challenge_in(reports[i]), format);
       calls.push_back({file.nodes[i].admin_url() + "/finalize", "", {{"Authorization", proof}}, 3s});
       // A cell that is not founded writes nothing.
       if (report.at("format") != 0) behind.push_back(file.nodes[i].member.name);
@@ -77,6 +72,15 @@ void raise_format(const FleetFile& file, Format format, Duration limit) {
 }
 
 }  // namespace
+
+std::string challenge_in(const boost::json::value& report) {
+  const boost::json::value* challenge = report.as_object().if_contains("challenge");
+  return challenge != nullptr ? std::string(challenge->as_string()) : "";
+}
+
+std::string proof_of(std::string_view secret, const std::string& order) {
+  return "Proof " + absl::BytesToHexString(hmac_sha256(secret, order));
+}
 
 std::string founding_proof(std::string_view secret, std::string_view challenge) {
   return proof_of(secret, fmt::format("found {}", challenge));
@@ -135,10 +139,9 @@ std::map<CellNumber, Epoch> found_cells(const FleetFile& file, std::vector<CellN
     std::vector<HttpCall> calls;
     calls.reserve(cells.size());
     for (size_t i = 0; i < cells.size(); ++i) {
-      boost::json::object report = report_of(file.node(founders[i]), statuses[i]);
+      const boost::json::value report = report_of(file.node(founders[i]), statuses[i]);
       if (epoch_in(report) == 0) were_empty.insert(cells[i]);
-      const boost::json::string* challenge = report["challenge"].if_string();
-      const std::string proof = founding_proof(file.secrets.node, challenge != nullptr ? *challenge : "");
+      const std::string proof = founding_proof(file.secrets.node, challenge_in(report));
       calls.push_back({file.node(founders[i]).admin_url() + "/found", "", {{"Authorization", proof}}, 3s});
     }
     const std::vector<Result<HttpAnswer>> answers = call_http(calls);

@@ -29,7 +29,11 @@ std::map<CellNumber, Epoch> found_cells(
 // has it on its disk. Throws, with nothing changed, unless all nodes run and have that format.
 Format finalize_fleet(const FleetFile& file, Duration limit);
 
-// The Authorization header of POST /found, which shows the node secret without giving it away.
+// It differs in each run of a node. Empty for one that gave no answer.
+std::string challenge_in(const boost::json::value& report);
+// An order's Authorization header, which shows the node secret without giving it away.
+std::string proof_of(std::string_view secret, const std::string& order);
+// That of POST /found.
 std::string founding_proof(std::string_view secret, std::string_view challenge);
 // Likewise of POST /finalize.
 std::string finalizing_proof(std::string_view secret, std::string_view challenge, Format format);

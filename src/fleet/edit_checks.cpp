@@ -17,6 +17,13 @@ std::string why_not_move(const CellView& cell, const std::set<std::string>& move
                      cell.cell().members.size());
 }
 
+// Each member must note the move, and any folder that arrives must have all the data.
+std::string why_not_carry(const CellView& cell) {
+  const size_t ready = cell.keepers().size();
+  if (cell.is_unfounded() || ready == cell.cell().members.size()) return "";
+  return fmt::format("only {} of its {} members run and have caught up", ready, cell.cell().members.size());
+}
+
 }  // namespace
 
 // A stage that lacks the file can still give the cell a battle.
@@ -37,17 +44,20 @@ std::string why_not_remove(const FleetFile& file, const boost::json::array& repo
   return cell.why_needed();
 }
 
-bool check_with_nodes(const FleetFile& before, const FleetFile& after) {
+void check_with_nodes(const FleetFile& before, const FleetFile& after) {
   const auto is_removed = [&](const Cell& cell) {
     return std::ranges::count(after.cells, cell.number, &Cell::number) == 0;
   };
   auto movers = moved_members(before, after);
-  for (const CellNumber carried : cells_moved_away(before, after)) movers.erase(carried);
-  if (movers.empty() && std::ranges::none_of(before.cells, is_removed)) return true;
+  const std::vector<CellNumber> carried = cells_moved_away(before, after);
+  if (movers.empty() && std::ranges::none_of(before.cells, is_removed)) return;
 
   const boost::json::array reports = ask_statuses(before);
-  if (std::ranges::all_of(reports, [](const auto& report) { return report.as_object().contains("error"); }))
-    return false;
+  if (std::ranges::all_of(reports, [](const auto& report) { return report.as_object().contains("error"); })) {
+    throw Refusal(Code::malformed,
+                  "no node answers, so none can tell whether that would lose data. Run this where `duelcast "
+                  "status` works, or give --unchecked, as for a fleet that has never run");
+  }
   // What answers at a member's address may be the machine that an earlier edit has replaced.
   for (size_t i = 0; i < reports.size(); ++i) {
     const NodeEntry& node = before.nodes[i];
@@ -60,6 +70,7 @@ bool check_with_nodes(const FleetFile& before, const FleetFile& after) {
     const CellNumber number = view.cell().number;
     std::string why;
     if (movers.contains(number)) why = why_not_move(view, movers.at(number));
+    if (std::ranges::count(carried, number) > 0) why = why_not_carry(view);
     if (is_removed(view.cell())) why = why_not_remove(before, reports, view);
     if (why.empty()) continue;
     throw Refusal(
@@ -68,7 +79,6 @@ bool check_with_nodes(const FleetFile& before, const FleetFile& after) {
                     "--unchecked makes the edit anyway",
                     number, why));
   }
-  return true;
 }
 
 }  // namespace duelcast

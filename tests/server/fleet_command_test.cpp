@@ -1,4 +1,4 @@
-// No node runs here. An edit that removes a cell or moves a member dials the machines, so it needs loopback.
+// No node runs here, so the edits ask none.
 #include <gmock/gmock.h>
 
 #include <future>
@@ -35,7 +35,9 @@ class FleetCommand : public testing::Test {
     return fmt::format(" --machines {} ", fmt::join(names, ","));
   }
 
-  Ran run(const std::string& arguments) { return duelcast_in(folder, "fleet fleet.toml " + arguments); }
+  Ran run(const std::string& arguments) {
+    return duelcast_in(folder, "fleet fleet.toml " + asking + arguments);
+  }
 
   FleetFile write(const std::string& arguments) {
     const Ran ran = run(arguments);
@@ -52,6 +54,7 @@ class FleetCommand : public testing::Test {
   }
 
   TempFolder folder;
+  std::string asking = "--unchecked ";
 };
 
 TEST_F(FleetCommand, EditsAtOnceAllTakeEffect) {
@@ -225,6 +228,15 @@ TEST_F(FleetCommand, MostMembersOfACellMoveOnlyWithTheirFolders) {
   expect_refusal("--replace m1 m8=127.9.9.8 --replace m2 m9=127.9.9.9",
                  "most members of cell 1 and of cell 2");
   write("--replace m1 m8=127.9.9.8");
+}
+
+TEST_F(FleetCommand, AnEditThatCanLoseDataIsRefusedIfNoNodeAnswers) {
+  asking = "";
+  write(machines(1, 3) + "--cell-size 3 --tally-cells 2");
+  write("--drain 3");
+  expect_refusal("--remove 3", "no node answers");
+  expect_refusal("--replace m1 m8=127.9.9.8", "no node answers");
+  expect_refusal("--replace m1 m8=127.9.9.8 --replace m2 m9=127.9.9.9 --carry-folders", "no node answers");
 }
 
 TEST_F(FleetCommand, ItSaysWhatARemovedCellTakesWithItAndSparesTheOperatorsDraft) {

@@ -11,6 +11,7 @@
 #include "common/feeds/sender_cost.h"
 #include "contracts/placement/homes.h"
 #include "fleet/capacity.h"
+#include "fleet/carry.h"
 #include "fleet/edit_checks.h"
 #include "fleet/fleet_edits.h"
 #include "fleet/handshake_cost.h"
@@ -22,6 +23,9 @@ namespace {
 
 // A mixer's threads share the decoding of a battle, so a few large mixers do better than many small ones.
 constexpr double kMostMixerThreads = 8;
+constexpr const char* kStoppingByHand =
+    "Stop the members that move. Rename the old machines' fleet files. Rename the old folders too, or those "
+    "members could post other results if they ever started again.";
 
 struct FleetOptions {
   std::filesystem::path path;
@@ -220,11 +224,20 @@ std::string replace_machines(FleetFile& file, const FleetOptions& options) {
             fmt::join(cells, " and of cell ")));
   }
   return notes + fmt::format(
-                     "Before you copy the file, stop the members that move, and carry their folders to the "
-                     "new machines. Rename the old machines' fleet files. Rename the old folders too, or "
-                     "those members could post other results if they ever started again. "
+                     "{} Before you copy the file, carry their folders to the new machines. "
                      "Without the folders, the data of cell {} is LOST.\n",
+                     options.unchecked
+                         ? kStoppingByHand
+                         : "The members of those cells have stopped, and start only on this file.",
                      fmt::join(cells, " and of cell "));
+}
+
+void stop_carried_cells(const FleetFile& before, const FleetFile& after) {
+  try {
+    stop_for_carrying(before, after);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("the file is written, but {}. {}", error.what(), kStoppingByHand));
+  }
 }
 
 std::string notes_on_removals(const FleetFile& before, const FleetFile& after) {
@@ -345,9 +358,9 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
   if (options.load.is_given())
     check_cores(file, named, threads + std::ceil(options.load.senders / kSendersPerCore), options.region);
   check_links(before, file);
-  if (!options.unchecked && !check_with_nodes(before, file))
-    fmt::print("No node answers, so this edit is NOT checked against a running fleet.\n");
+  if (!options.unchecked) check_with_nodes(before, file);
   save_if_readable(file, options.path);
+  if (!options.unchecked) stop_carried_cells(before, file);
 
   print_summary(file, options.path);
   print_needs(file, load_on(file, options), options.region);
@@ -426,8 +439,9 @@ void add_fleet(CLI::App& app) {
   add_edit("--remove", options->remove, "The same, once drained and idle")->delimiter(',');
   add_edit("--replace", options->replace, "OLD NEW: moves a dead machine's nodes to a new one");
   command
-      .add_flag("--carry-folders", options->carry_folders,
-                "Lets --replace move most members of a cell, whose data you then move yourself")
+      .add_flag(
+          "--carry-folders", options->carry_folders,
+          "Lets --replace move most members of a cell. It STOPS that cell, and you then copy their folders")
       ->group("Changes");
   command
       .add_flag("--unchecked", options->unchecked,

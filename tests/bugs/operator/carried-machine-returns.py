@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A fleet is moved with --replace --carry-folders, as that command says. The old machines later boot again.
 
-SIZE=3: three machines and cells of three, not one. CONTROL=1: they stay off. FORGETS=1: no folder is renamed.
+SIZE=3: three machines and cells of three, not one. CONTROL=1: they stay off. No old folder is renamed.
 """
 import os, shutil
 from rig import CONTROL, Machine, MachineFleet, Receiver, main, need, points, say, wait
@@ -17,14 +17,12 @@ def case(fleet):
     fleet.gift(battle, 10, "a")
     news = [Machine(fleet, 7 + n) for n in range(size)]
     moves = (word for old, new in zip(olds, news) for word in ("--replace", old.name, new.spec))
-    advice = fleet.edit("--carry-folders", *moves)
+    fleet.edit("--carry-folders", *moves)
     fleet.stop()
     fleet.machines = news
     fleet.tell()
     for old, new in zip(olds, news):
         shutil.copytree(old.data, new.data, dirs_exist_ok=True)
-        if "Rename the old folders" in str(advice) and not os.environ.get("FORGETS"):
-            shutil.move(old.data, f"{old.data}.moved")
         new.start()
     fleet.settle()
     say("a gift on the new machine is", fleet.gift(battle, 500, "b"))

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Two machines of three are moved with --carry-folders, as that command says. They boot again before the third has the new file.
+"""Two machines of three are moved with --carry-folders, and their folders with them. They boot again, on their old fleet files, before the third has the new file.
 
 CONTROL=1: they boot after it has.
 """
-import os, shutil, time
+import shutil, time
 from rig import CONTROL, Machine, MachineFleet, Receiver, main, need, points, say, wait
 
 
@@ -16,13 +16,11 @@ def case(fleet):
     fleet.gift(battle, 10, "a")
     news = [Machine(fleet, 7), Machine(fleet, 8)]
     moves = (word for old, new in zip(olds, news) for word in ("--replace", old.name, new.spec))
-    advice = fleet.edit("--carry-folders", *moves)
+    fleet.edit("--carry-folders", *moves)
     fleet.stop(olds)
     for old, new in zip(olds, news):
         shutil.copytree(old.data, new.data, dirs_exist_ok=True)
         shutil.move(old.data, f"{old.data}.moved")
-        if "Rename the old machines' fleet files" in advice:
-            os.rename(old.file, f"{old.file}.moved")
     if CONTROL:
         stays.tell()
         time.sleep(2)
