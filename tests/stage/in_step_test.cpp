@@ -66,6 +66,20 @@ class InStep : public StageTest {
   std::deque<Camera> cameras;
 };
 
+TEST_F(InStep, AHostLearnsWhichSegmentShowsHerChunkIfSegmentsDifferInFrames) {
+  for (uint32_t seed = 0; seed < 6; ++seed) {
+    BattleSpec spec = small_spec();
+    spec.media.fps = 4 + seed % 2;
+    const BattleId id = create(spec);
+    const TestHost& host = film(
+        id, [](auto&) { return 0us; }, seed);
+    sim.run_for(5s);
+    const auto number = std::ranges::find(host.sent, newest(id).tiles[0].chunk) - host.sent.begin();
+    EXPECT_EQ(host.answers.at(number).index,
+              spec.media.frames_vary() ? std::optional(newest(id).header.index) : std::nullopt);
+  }
+}
+
 TEST_F(InStep, ASteadyHostEndsItsChunksJustBeforeTheCutsAndIsNeverHeld) {
   for (uint32_t seed = 0; seed < 12; ++seed) {
     BattleSpec spec = small_spec();

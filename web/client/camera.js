@@ -1,5 +1,6 @@
 // Turns a camera and a microphone into a host's chunks, with WebCodecs. The sound's samples are the one clock, which
 // keeps picture and sound together and runs on where a page's timers are throttled.
+import { Framing } from "./framing.js";
 import { Stepping } from "./stepping.js";
 
 /**
@@ -67,6 +68,7 @@ export class Camera {
   #fitFrom = 0;
   #settings = "";
   #closing = new AbortController();
+  #framing;
   #pictures;
   #sounds;
   #give;
@@ -79,6 +81,7 @@ export class Camera {
    */
   constructor(stream, media, give, failed) {
     this.media = media;
+    this.#framing = new Framing(media);
     this.#give = give;
     this.failed = failed;
     this.#pictures = this.#newPictureEncoder();
@@ -97,6 +100,11 @@ export class Camera {
   /** @param {Limit} [limit] For later chunks. */
   limit(limit) {
     this.#limit = limit;
+  }
+
+  /** @param {number} index Of the segment that should show the next chunk. */
+  align(index) {
+    this.#framing.align(this.#nextChunk, index);
   }
 
   /** @param {boolean} late The chunk before this one is still on its way. */
@@ -130,7 +138,7 @@ export class Camera {
       output: (frame) => {
         const number = Math.round((frame.timestamp * this.media.fps) / 1e6);
         // An encoder that was replaced may give its last frames after its successor's first.
-        if (number < this.#firstFrame(this.#nextChunk)) return;
+        if (number < this.#framing.firstFrame(this.#nextChunk)) return;
         this.#frames.push({ number, key: frame.type === "key", bytes: bytesOf(frame) });
         this.#frames.sort((a, b) => a.number - b.number);
         this.#giveWhatIsWhole();
@@ -161,11 +169,6 @@ export class Camera {
     for (const event of ["click", "visibilitychange"]) document.addEventListener(event, resume, { signal });
   }
 
-  /** @param {number} chunk */
-  #firstFrame(chunk) {
-    return Math.floor((chunk * this.media.segmentMs * this.media.fps) / 1000);
-  }
-
   /** @param {Float32Array<ArrayBuffer>} data */
   #hear(data) {
     if (this.#sounds.state !== "configured" || data.length === 0) return;
@@ -180,7 +183,7 @@ export class Camera {
 
   /** @param {number} number */
   #shoot(number) {
-    const keyFrame = number >= this.#firstFrame(this.#filming + 1);
+    const keyFrame = number >= this.#framing.firstFrame(this.#filming + 1);
     if (keyFrame) {
       this.#filming++;
       this.#configure();
@@ -189,8 +192,8 @@ export class Camera {
     // A slow encoder gets fewer frames.
     if (this.#pictures.encodeQueueSize <= (keyFrame ? 8 : 2)) this.#encode(number, keyFrame);
     // Firefox's encoder holds over a second of frames back, unless it is told that no more are coming.
-    const last = number + 1 === this.#firstFrame(this.#filming + 1);
-    if (last && (this.#frames.at(-1)?.number ?? -1) < this.#firstFrame(this.#filming))
+    const last = number + 1 === this.#framing.firstFrame(this.#filming + 1);
+    if (last && (this.#frames.at(-1)?.number ?? -1) < this.#framing.firstFrame(this.#filming))
       this.#pictures.flush().catch(() => {});
   }
 
@@ -236,7 +239,7 @@ export class Camera {
 
   #giveWhatIsWhole() {
     const length = (this.media.segmentMs * RATE) / 1000;
-    const [start, endFrame] = [this.#nextChunk * length, this.#firstFrame(this.#nextChunk + 1)];
+    const [start, endFrame] = [this.#nextChunk * length, this.#framing.firstFrame(this.#nextChunk + 1)];
     const packets = Math.ceil((start + length + LEAD_OUT) / PACKET) - this.#firstPacket;
     const filmed = (this.#frames.at(-1)?.number ?? -1) >= endFrame - 1 || this.#filming > this.#nextChunk + 1;
     if (!filmed || this.#packets.length < packets + (this.#nextChunk === 0 ? FIRST_HELD_BACK / PACKET : 0)) return;
@@ -250,7 +253,7 @@ export class Camera {
     const spent = Math.max(0, Math.floor((start + length - LEAD_IN) / PACKET) - this.#firstPacket);
     this.#packets.splice(0, spent);
     this.#firstPacket += spent;
-    this.#nextChunk++;
+    this.#framing.forget(this.#nextChunk++);
     if (own[0]?.key) this.#give(chunk);
   }
 }

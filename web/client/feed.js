@@ -5,7 +5,8 @@ import { encodeChunk, encodeStartFeed } from "./messages.js";
 /**
  * @typedef {object} FeedListener
  * @property {(media: import("./messages.js").Media) => void} started On every connection.
- * @property {(answer: {number: number, code: string, message: string, spareMs: number}) => void} answered
+ * @property {(answer: {number: number, code: string, message: string, spareMs: number, nextIndex?: number}) => void} answered
+ * `nextIndex` is that of the segment which should show the next chunk.
  * @property {(size: {shortSide: number, longSide: number, bitsPerS: number}) => void} [sized] Until the next `started`.
  * @property {(code: string) => void} stopped The battle ended, or the host was displaced, unseated or refused.
  */
@@ -136,7 +137,8 @@ export class Feed {
       this.#unanswered.delete(message.number);
       // A refusal may come from the edge alone.
       if (message.code === "ok") this.#roundTripMs = Math.min(this.#roundTripMs, performance.now() - sentAt);
-      this.#listener.answered(message);
+      const nextIndex = message.index === undefined ? undefined : message.index + this.#number - message.number;
+      this.#listener.answered({ ...message, nextIndex });
     } else if (message.type === "feedSize") {
       this.#listener.sized?.(message);
     }

@@ -63,8 +63,9 @@ export class Host {
         this.#film(media);
         listener.started?.(this.battle, media);
       },
-      answered: ({ code, message, spareMs }) => {
+      answered: ({ code, message, spareMs, nextIndex }) => {
         this.#camera?.stepping.advise(spareMs);
+        if (nextIndex !== undefined) this.#camera?.align(nextIndex);
         if (code === "ok") this.#takenAt = performance.now();
         listener.answered?.(code, message);
       },

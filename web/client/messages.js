@@ -264,6 +264,7 @@ function read(reader) {
         code: code(),
         message: reader.text(),
         spareMs: reader.ended ? 0 : reader.uint(2),
+        index: reader.ended ? undefined : reader.varint(),
       });
     case 36:
       return /** @type {const} */ ({

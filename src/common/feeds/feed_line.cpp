@@ -95,7 +95,12 @@ void FeedLines::receive(const FeedRung& news) {
 
 void FeedLines::receive(const FeedSpare& news) {
   if (const auto found = lines_.find(news.feed); found != lines_.end())
-    found->second->spare_ = news.spare_ms * 1ms;
+    found->second->advice_.spare = news.spare_ms * 1ms;
+}
+
+void FeedLines::receive(const FeedIndex& news) {
+  if (const auto found = lines_.find(news.feed); found != lines_.end())
+    found->second->advice_.index = news.index;
 }
 
 void FeedLines::receive(const FeedSequel& news) {
@@ -125,7 +130,7 @@ class FeedLine::Sequel final : Listener {
 
  private:
   void on_opened() override {}
-  void on_chunk_answered(uint32_t /*number*/, const Error& /*answer*/, Duration /*spare*/) override {}
+  void on_chunk_answered(uint32_t /*number*/, const Error& /*answer*/, const Advice& /*advice*/) override {}
   void on_rung(size_t /*rung*/) override {}
   void on_ended(const Error& /*why*/) override {}
 };
@@ -203,7 +208,7 @@ bool FeedLine::unanswered() const {
 
 void FeedLine::supersede(const std::deque<Unsaved>::iterator& chunk) {
   ++lines_.chunks_superseded_;
-  listener_.on_chunk_answered(chunk->number, {Code::superseded, "newer chunks overtook this one"}, 0us);
+  listener_.on_chunk_answered(chunk->number, {Code::superseded, "newer chunks overtook this one"}, {});
   unsaved_.erase(chunk);
 }
 
@@ -242,7 +247,7 @@ void FeedLine::on_battle(const Answer& answer) {
 }
 
 void FeedLine::on_news(const FeedNews& news) {
-  const Duration spare = std::exchange(spare_, 0us);
+  const Advice advice = std::exchange(advice_, {});
   const std::optional<BattleId> next = std::exchange(copy_wanted_, std::nullopt);
   asked_ = kNever;
   if (news.sequence == 0 && news.code != Code::ok) return end({news.code, explain(news.code)});
@@ -256,7 +261,7 @@ void FeedLine::on_news(const FeedNews& news) {
   const bool saved = news.code == Code::ok;
   ++(saved ? lines_.chunks_saved_ : lines_.chunks_refused_);
   listener_.on_chunk_answered(found->number, {news.code, saved ? "" : "the battle's stage is overloaded"},
-                              spare);
+                              advice);
   if (next && listener_.wants_sequel()) copy_to(*next, std::move(found->chunk));
   unsaved_.erase(found);
   send_chunks();

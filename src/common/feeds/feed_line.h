@@ -34,6 +34,7 @@ class FeedLines {
   void receive(const FeedRung& news);
   void receive(const FeedSequel& news);
   void receive(const FeedSpare& news);
+  void receive(const FeedIndex& news);
 
  private:
   friend class FeedLine;
@@ -53,12 +54,17 @@ class FeedLines {
 class FeedLine {
  public:
   // No call may destroy the line.
+  // See protocol::ChunkAnswer.
+  struct Advice {
+    Duration spare{};
+    std::optional<Index> index{};
+  };
+
   class Listener {
    public:
     virtual ~Listener() = default;
     virtual void on_opened() = 0;
-    // See protocol::ChunkAnswer for `spare`.
-    virtual void on_chunk_answered(uint32_t number, const Error& answer, Duration spare) = 0;
+    virtual void on_chunk_answered(uint32_t number, const Error& answer, const Advice& advice) = 0;
     // The highest rung that the host's picture is now needed for.
     virtual void on_rung(size_t rung) = 0;
     virtual void on_ended(const Error& why) = 0;
@@ -136,7 +142,7 @@ class FeedLine {
   // What the listener was last told.
   size_t rung_ = kRungs - 1;
   // Both are about the chunk that is answered next.
-  Duration spare_{};
+  Advice advice_;
   std::optional<BattleId> copy_wanted_;
   std::deque<Unsaved> unsaved_;
   uint64_t last_sequence_ = 0;

@@ -94,8 +94,9 @@ void HostSession::on_opened() {
                             line_.since()});
 }
 
-void HostSession::on_chunk_answered(uint32_t number, const Error& answer, Duration spare) {
-  say(protocol::ChunkAnswer{number, answer.code, answer.message, static_cast<uint16_t>(spare / 1ms)});
+void HostSession::on_chunk_answered(uint32_t number, const Error& answer, const FeedLine::Advice& advice) {
+  say(protocol::ChunkAnswer{number, answer.code, answer.message, static_cast<uint16_t>(advice.spare / 1ms),
+                            advice.index});
 }
 
 void HostSession::on_rung(size_t rung) { say(feed_size_for(line_.media(), rung)); }
@@ -126,7 +127,7 @@ void HostSession::forward(protocol::Chunk chunk) {
     check(chunk.chunk);
   } catch (const Refusal& refusal) {
     hub_.lines.count_refusal();
-    return on_chunk_answered(chunk.number, refusal.error(), 0us);
+    return on_chunk_answered(chunk.number, refusal.error(), {});
   }
   const bool follows_a_gap = hub_.node.now() > last_chunk_ + kLongGap;
   last_chunk_ = hub_.node.now();
@@ -137,7 +138,7 @@ void HostSession::forward(protocol::Chunk chunk) {
 // She may have stopped while her path was stalled. The connection's end then comes right behind the old
 // chunks, and takes them with it.
 void HostSession::hold(protocol::Chunk chunk) {
-  if (held_) on_chunk_answered(held_->number, {Code::superseded, "a newer chunk came with this one"}, 0us);
+  if (held_) on_chunk_answered(held_->number, {Code::superseded, "a newer chunk came with this one"}, {});
   held_ = std::move(chunk);
   release_.set_by(hub_.node.now() + kBurstTime);
 }

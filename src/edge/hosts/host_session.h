@@ -39,7 +39,7 @@ class HostSession : public Session, FeedLine::Listener {
 
  private:
   void on_opened() override;
-  void on_chunk_answered(uint32_t number, const Error& answer, Duration spare) override;
+  void on_chunk_answered(uint32_t number, const Error& answer, const FeedLine::Advice& advice) override;
   void on_rung(size_t rung) override;
   void on_ended(const Error& why) override;
   bool wants_sequel() const override { return true; }

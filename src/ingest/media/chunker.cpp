@@ -7,7 +7,7 @@
 namespace duelcast::ingest {
 
 std::optional<Bytes> Chunker::next(protocol::FeedSize size, const std::stop_token& stop) {
-  const size_t all = media_.frames_in(index_++);
+  const size_t all = media_.frames_in(offset_ + made_++);
   const auto frames = static_cast<size_t>(std::ceil(share_ * static_cast<double>(all)));
   troubles_->frames_left_out += all - frames;
   std::optional<Take> take = source_.take({media_, frames, {size.short_side, size.long_side}, beat_}, stop);
@@ -22,7 +22,7 @@ std::optional<Bytes> Chunker::next(protocol::FeedSize size, const std::stop_toke
   making_ = std::min<Duration>(std::max(took, making_ - period / 200), period * 9 / 10);
   // The first chunk goes into the next cut, however near that is. It is held back, so that the others have
   // room.
-  const Duration margin = index_ == 1 ? deadline::kJitter / 2 : 0us;
+  const Duration margin = made_ == 1 ? deadline::kJitter / 2 : 0us;
   sleep_until(take->beat + std::min(making_ + margin, period), stop);
   stepping_.advise(take->beat, spare_.exchange(0us));
   beat_ = take->beat + period + stepping_.take(take->beat, take->leeway);

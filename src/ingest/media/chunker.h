@@ -16,13 +16,18 @@ class Chunker {
   std::optional<Bytes> next(protocol::FeedSize size, const std::stop_token& stop);
   // From the answer to a chunk, on any thread.
   void advise(Duration spare) { spare_ = spare; }
+  // Likewise. The segment that shows a chunk has the chunk's number plus `offset` as its index.
+  void align(Index offset) { offset_ = offset; }
+  // Of the last chunk, from 0.
+  uint32_t number() const { return made_ - 1; }
 
  private:
   Source& source_;
   Media media_;
   std::shared_ptr<Troubles> troubles_;
   ChunkEncoder encoder_;
-  Index index_ = 0;
+  uint32_t made_ = 0;
+  std::atomic<Index> offset_ = 0;
   Time beat_ = steady_now();
   std::atomic<Duration> spare_{};
   protocol::Stepping stepping_;

@@ -17,6 +17,8 @@ class Sender::Maker : public std::enable_shared_from_this<Maker> {
   struct Wishes {
     size_t rung = kRungs - 1;
     Duration spare{};
+    // See Chunker::align.
+    Index offset = 0;
     // It must get nothing that she sent before this.
     Time since = kLongAgo;
     // The chunks hold a still picture from before `since`, so the line would get none until she moves.
@@ -33,15 +35,16 @@ class Sender::Maker : public std::enable_shared_from_this<Maker> {
 
   void start(const std::shared_ptr<LiveStream>& stream, const Media& media) {
     work_->thread = std::jthread([media, stream, &rung = work_->rung, &spare = work_->spare,
-                                  weak = weak_from_this(), post = surroundings_.post,
+                                  &offset = work_->offset, weak = weak_from_this(), post = surroundings_.post,
                                   troubles = surroundings_.troubles](const std::stop_token& stop) {
       try {
         Playout playout(stream);
         Chunker chunker(playout, media, troubles);
         while (const auto chunk = chunker.next(feed_size_for(media, rung), stop)) {
           chunker.advise(spare.exchange(0us));
-          post([weak, chunk, sent = playout.oldest_taken()] {
-            if (const auto self = weak.lock()) self->deliver(*chunk, sent);
+          chunker.align(offset);
+          post([weak, chunk, number = chunker.number(), sent = playout.oldest_taken()] {
+            if (const auto self = weak.lock()) self->deliver(number, *chunk, sent);
           });
         }
       } catch (const Refusal& refusal) {
@@ -56,6 +59,8 @@ class Sender::Maker : public std::enable_shared_from_this<Maker> {
   void follow_wishes() {
     work_->rung = std::ranges::max(std::views::values(lines), {}, &Wishes::rung).rung;
     work_->spare = std::ranges::min(std::views::values(lines), {}, &Wishes::spare).spare;
+    // They can suit only one battle's counts of frames, and the later one is mostly a lobby.
+    work_->offset = std::ranges::min(std::views::values(lines), {}, &Wishes::since).offset;
   }
 
   // All are open.
@@ -65,10 +70,11 @@ class Sender::Maker : public std::enable_shared_from_this<Maker> {
   struct Work {
     std::atomic<size_t> rung = kRungs - 1;
     std::atomic<Duration> spare{};
+    std::atomic<Index> offset = 0;
     std::jthread thread;
   };
 
-  void deliver(const Bytes& chunk, Time sent) {
+  void deliver(uint32_t number, const Bytes& chunk, Time sent) {
     constexpr Duration kStillAfter = 500ms;
     const Time now = steady_now();
     if (sent != picture_sent_) picture_changed_ = now;
@@ -76,7 +82,7 @@ class Sender::Maker : public std::enable_shared_from_this<Maker> {
     // A starved line leaves the map.
     for (const auto& [line, wishes] : std::map(lines)) {
       if (sent >= wishes.since) {
-        line->send(0, chunk);
+        line->send(number, chunk);
       } else if (now >= picture_changed_ + kStillAfter) {
         wishes.on_starved();
       }
@@ -120,8 +126,11 @@ class Sender::Airing final : stage::FeedLine::Listener {
     maker_->start(sender_.stream_, line.media());
   }
 
-  void on_chunk_answered(uint32_t /*number*/, const Error& /*answer*/, Duration spare) override {
-    maker_->lines.at(&line).spare = spare;
+  void on_chunk_answered(uint32_t number, const Error& /*answer*/,
+                         const stage::FeedLine::Advice& advice) override {
+    Maker::Wishes& wishes = maker_->lines.at(&line);
+    wishes.spare = advice.spare;
+    if (advice.index) wishes.offset = *advice.index - number;
     maker_->follow_wishes();
   }
 

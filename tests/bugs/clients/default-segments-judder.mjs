@@ -1,7 +1,6 @@
 #!/usr/bin/env tests/bugs/clients/in-namespace
 // Hosts of four default H.264 battles send a steady 30 frames/s whose brightness numbers the frames. They start a segment apart. A recording at
 // 30 frames/s must show each frame once. CONTROL=1: segments of 300 ms, which hold a whole number of frames.
-// KNOWN BUG: frames shown twice/dropped/in all
 import { Cluster, control, main, run, sleep } from "./lab.mjs";
 
 main(async () => {
