@@ -105,9 +105,30 @@ class FolderDisk::OpenFile {
 
 FolderDisk::FolderDisk(fs::path path, Access access)
     : path_(std::move(path)), repairs_(access == Access::repair) {
-  if (access == Access::own && fs::create_directories(path_)) OpenFile(path_ / "..", O_DIRECTORY).sync();
+  if (access == Access::own) fs::create_directories(path_);
   folder_ = std::make_unique<OpenFile>(path_, O_DIRECTORY);
-  if (access != Access::look) folder_->lock();
+  if (access == Access::look) return;
+  folder_->lock();
+  try {
+    sync_what_was_found();
+  } catch (const std::system_error&) {
+    // A node starts on a failing disk too, and no sync succeeds until this has.
+    found_is_unsynced_ = true;
+  }
+}
+
+// A folder that has just been unpacked or copied may exist only in the page cache.
+void FolderDisk::sync_what_was_found() {
+  const auto sync_if_readable = [](const fs::path& path) {
+    if (::access(path.c_str(), R_OK) == 0) OpenFile(path, O_RDONLY).sync();
+  };
+  for (const auto& entry :
+       fs::recursive_directory_iterator(path_, fs::directory_options::skip_permission_denied)) {
+    if (entry.is_regular_file() || entry.is_directory()) sync_if_readable(entry.path());
+  }
+  folder_->sync();
+  sync_if_readable(path_ / "..");
+  found_is_unsynced_ = false;
 }
 
 FolderDisk::~FolderDisk() = default;
@@ -167,6 +188,7 @@ void FolderDisk::rewrite(const std::string& name, size_t offset, const Bytes& by
 
 void FolderDisk::sync(const std::string& name) {
   const auto file = take_writer(name, 0);
+  if (found_is_unsynced_) sync_what_was_found();
   file->sync_data();
   check_in_place(*file);
   file->close();

@@ -46,6 +46,7 @@ class FolderDisk : public Disk {
   std::unique_ptr<OpenFile> take_writer(const std::string& name, int flags);
   void keep_writer(const std::string& name, std::unique_ptr<OpenFile> file);
   void check_in_place(const OpenFile& file);
+  void sync_what_was_found();
   bool is_durable(const std::string& name);
   void forget(const std::string& name);
 
@@ -55,6 +56,7 @@ class FolderDisk : public Disk {
   std::unique_ptr<OpenFile> generation_;
   uint64_t generation_offset_ = 0;
   std::atomic<bool> displaced_ = false;
+  std::atomic<bool> found_is_unsynced_ = false;
   // Syncing these files again needs no sync of the folder.
   std::set<std::string> durable_names_;
   // A failed write-back is reported only to a descriptor that was open, so each stays open until its sync.
