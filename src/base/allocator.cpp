@@ -9,7 +9,7 @@
 
 namespace duelcast {
 
-#ifdef __SANITIZE_ADDRESS__
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
 
 void keep_freed_memory() {}
 void use_huge_pages() {}
@@ -61,7 +61,7 @@ void use_huge_pages() {
 
 }  // namespace duelcast
 
-#ifndef __SANITIZE_ADDRESS__
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 
 void* operator new(size_t bytes) {
   if (auto* shelf = duelcast::shelf_for(bytes); shelf != nullptr && shelf->count > 0)
