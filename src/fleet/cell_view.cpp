@@ -39,6 +39,9 @@ void CellView::read_log(size_t number, const Reports& reports) {
       term = log->at("term").to_number<uint64_t>();
     }
     if (log->at("voter").as_bool() && report.at("ready").as_bool()) voters_[number].insert(name);
+    if (const json::value* served = log->as_object().if_contains("has_served");
+        served == nullptr || *served != true)
+      unproven_.insert(name);
     lag_ = std::max(lag_, log->at("lag").to_number<uint64_t>());
     views[name] = log;
   }
@@ -117,11 +120,14 @@ CellView::Names CellView::unsafe_to_stop() const {
   return needed;
 }
 
-// While a cell waits, no member may have a vote, and so any that has data of its own counts.
+// While a cell waits, no member may have a vote, and so any whose disk has once had one counts.
 CellView::Names CellView::keepers() const {
-  Names keepers;
-  for (const auto& [epoch, names] : epochs_) keepers.insert(names.begin(), names.end());
-  if (leaderless_ > 0) return keepers;
+  Names keepers = running_;
+  if (leaderless_ > 0) {
+    std::erase_if(keepers,
+                  [&](const std::string& name) { return epochs_.size() != 1 || unproven_.contains(name); });
+    return keepers;
+  }
   for (const Names& voters : voters_)
     std::erase_if(keepers, [&](const std::string& name) { return !voters.contains(name); });
   return keepers;

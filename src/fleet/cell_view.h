@@ -51,6 +51,8 @@ class CellView {
   size_t leaderless_ = 0;
   // For each log, those that count towards its majority.
   std::vector<Names> voters_;
+  // Those whose disks are not known to have had a vote in every log.
+  Names unproven_;
   uint64_t lag_ = 0;
   std::set<std::string> holdings_;
 };

@@ -24,16 +24,32 @@ std::string why_not_carry(const CellView& cell) {
   return fmt::format("only {} of its {} members run and have caught up", ready, cell.cell().members.size());
 }
 
+// A stage falls back on a draining tally cell if its region has no other.
+bool is_last_resort(const FleetFile& file, const Cell& cell) {
+  const auto member =
+      std::ranges::find(file.nodes, cell.number, [](const NodeEntry& node) { return node.member.cell; });
+  const std::set<CellNumber> near = file.cells_in(member->member.region);
+  const auto serves = [&](Role role) {
+    return std::ranges::any_of(file.cells, [&](const Cell& other) {
+      return other.role == role && !other.draining && near.contains(other.number);
+    });
+  };
+  return cell.role == Role::tally && serves(Role::stage) && !serves(Role::tally);
+}
+
 }  // namespace
 
 // A stage that lacks the file can still give the cell a battle.
 std::string why_not_remove(const FleetFile& file, const boost::json::array& reports, const CellView& cell) {
   if (!cell.cell().draining) return "it still takes new battles";
+  if (is_last_resort(file, cell.cell())) return "it takes new battles until another tally cell serves";
   const std::string digest = file.digest();
   for (size_t i = 0; i < reports.size(); ++i) {
     const Member& member = file.nodes[i].member;
     if (member.role != Role::stage) continue;
     if (reports[i].as_object().contains("error")) return fmt::format("{} does not answer", member.name);
+    if (reports[i].at("version") != DUELCAST_VERSION)
+      return fmt::format("{} runs another release, so its fleet file cannot be compared", member.name);
     if (has_another_file(reports[i], digest))
       return fmt::format("{} runs on another fleet file", member.name);
   }

@@ -62,6 +62,8 @@ struct LogStatus {
   // Entries that the leader has committed and this member has not applied.
   uint64_t lag = 0;
   bool voter = false;
+  // This disk has once had a vote, and has not missed a successor's time.
+  bool has_served = false;
   // While there is no leader: the members that are out of reach or cannot take part in an election.
   std::vector<NodeId> waits_for;
 };
