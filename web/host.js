@@ -177,7 +177,7 @@ async function followAddress() {
   if (!own || addressTrouble() || claimsOf(given("token")).sub !== own.sub) return startAfresh();
   own.host.setToken(given("token"));
   takeTokenFor(own.host.battle);
-  const isOnHerWay = await own.host.leadsTo(given("battle"));
+  const isOnHerWay = await own.host.mayBeOnItsWay(given("battle"), given("token"));
   if (!isOnHerWay && live === own && seat() === chosen) startAfresh();
 }
 

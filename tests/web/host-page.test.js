@@ -411,3 +411,31 @@ test("her link for the next battle works though her token for this one has lapse
   await cluster.edit(({ secrets }) => secrets.token_keys.pop());
   await until("her move", () => feeding(next));
 });
+
+test("a link on her way keeps her on air though it is an earlier one, or the page cannot read her battle", async () => {
+  const next = await cluster.create(["Ana", "Bo"], { ...LIGHT, start: "manual" });
+  const hers = await cluster.create(["Ana", "Bo"], { ...LIGHT, next });
+  const earlier = await cluster.create(["Ana", "Bo"], { ...LIGHT, next: hers });
+  let answers = 0;
+  page.on("websocket", (socket) => {
+    if (socket.url().includes("/feed"))
+      socket.on("framereceived", ({ payload }) => (answers += payload[0] === CHUNK_ANSWER));
+  });
+  const staysOnAir = async () => {
+    const enough = answers + 16;
+    await until("her further chunks", () => answers >= enough);
+    assert.equal(await page.textContent("#live"), "Stop");
+  };
+  await goLive(hers);
+  await visit(earlier);
+  await staysOnAir();
+  const reads = (url) => url.pathname.endsWith(hers);
+  const expired = { status: 401, json: { error: "unauthorized", message: "the token has expired" } };
+  for (const fault of [(route) => route.abort(), (route) => route.fulfill(expired)]) {
+    await visit(hers);
+    await page.route(reads, fault);
+    await visit(next, only(next));
+    await staysOnAir();
+    await page.unroute(reads);
+  }
+});

@@ -38,6 +38,8 @@ export class Host {
   #laterTokens = new Map();
   /** A later battle's token has taken the place of a refused one. */
   #lapsed = false;
+  /** @type {Set<Edges>} */
+  #searches = new Set();
   #sub;
   #stream;
   #edges;
@@ -81,29 +83,43 @@ export class Host {
     return this.#feed.feeding && performance.now() - this.#takenAt < HELD_MS;
   }
 
-  /** @param {string} battle Whether it is this one's, or one that led to it. */
-  hasReached(battle) {
-    return battle === this.battle || this.#passed.has(battle);
+  /**
+   * Whether that battle is this one's, has led to it or follows it. A platform hears of her feed in the next battle
+   * before she has moved. It waits for an edge's answer, and says no only if it knows.
+   * @param {string} battle
+   * @param {string} token One that opens it.
+   */
+  async mayBeOnItsWay(battle, token) {
+    const hasReached = () => battle === this.battle || this.#passed.has(battle);
+    return (
+      hasReached() ||
+      (await this.#mayLead(this.battle, battle, this.#edges.lastToken)) ||
+      (await this.#mayLead(battle, this.battle, token)) ||
+      hasReached()
+    );
   }
 
   /**
-   * Whether it has reached that battle or is on its way there. A platform hears of her feed in the next battle before
-   * she has moved. It says no if no edge answers in time.
-   * @param {string} battle
-   * @returns {Promise<boolean>}
+   * @param {string} from
+   * @param {string} to
+   * @param {string} token If it has lapsed, that must start no renewal, since an open feed outlasts it.
    */
-  leadsTo(battle) {
-    const search = async () => {
-      const ahead = new Set();
-      for (let id = this.battle; id && !ahead.has(id); ) {
-        if (id === battle || this.hasReached(battle)) return true;
-        ahead.add(id);
-        id = (await (await this.#edges.get(`battles/${id}`)).json()).next;
+  async #mayLead(from, to, token) {
+    const edges = new Edges(this.#edges.urls, token);
+    this.#searches.add(edges);
+    const seen = new Set();
+    try {
+      let id = from;
+      while (id && id !== to && !seen.has(id) && !this.#closed) {
+        seen.add(id);
+        id = (await (await edges.get(`battles/${id}`)).json()).next;
       }
-      return false;
-    };
-    const late = new Promise((resolve) => setTimeout(resolve, HELD_MS));
-    return Promise.race([search().catch(() => false), late]).then((found) => !!found || this.hasReached(battle));
+      return id === to;
+    } catch (error) {
+      return error instanceof Refusal && error.code === "unauthorized";
+    } finally {
+      this.#searches.delete(edges);
+    }
   }
 
   /** @param {string} token For the same host. It opens later connections. One for another battle waits for that. */
@@ -117,7 +133,7 @@ export class Host {
   close() {
     this.#closed = true;
     this.#feed.close();
-    this.#edges.close();
+    for (const edges of [this.#edges, ...this.#searches]) edges.close();
     this.#camera?.close();
   }
 
