@@ -30,7 +30,7 @@ A host who is seated in two running battles feeds both, since the next battle's 
 ## Threads, not processes
 
 Each sender has a thread that reads and decodes sound, one that decodes video, and one for each battle that encodes. Queues are bounded and a stream's bytes and pixels have an allowance, so damage or a flood costs only its sender.
-A crash inside FFmpeg would still end the node, and all its hosts would dial again. A process for each sender would prevent that. It was not tried.
+A crash inside FFmpeg would still end the node, and all its hosts would dial again. Those threads have since moved into [a process for each sender](bugs/one-crash-ends-all-senders.md).
 
 ## CPU
 

@@ -38,7 +38,6 @@ class Ingest::Parts : public Part {
         keys_(std::move(keys)),
         refused_(node.metrics().counter("ingest_refused_total", "Senders that were turned away at the door")),
         failed_(node.metrics().counter("ingest_failed_total", "Senders whose stream could not be used")) {
-    av::silence_log();
     add_gauges();
     note_draining();
     tick();
@@ -131,7 +130,7 @@ class Ingest::Parts : public Part {
 
   void report_troubles() {
     Metrics& metrics = node_.metrics();
-    const Troubles& troubles = *surroundings_.troubles;
+    const transcoding::Counts& troubles = surroundings_.troubles;
     metrics.counter("ingest_losses_total", "Losses that SRT could not repair") = troubles.losses;
     metrics.counter("ingest_sound_gaps_total", "Times that a sender's sound broke off on air") =
         troubles.sound_gaps;

@@ -307,6 +307,26 @@ TEST_F(IngestRole, DamagedStreamsDisturbNoOtherAndDrainingWaitsForTheBattle) {
   EXPECT_EQ(cluster->stop("ingest0"), 0);
 }
 
+TEST_F(IngestRole, ASendersMediaIsReadInASandboxWithoutSecretsAndAHangThereEndsHerStream) {
+  start();
+  const auto encoder = send(film(100), url(kRtmp, anas_key()));
+  until_on_air(create(mint()));
+  const Ran children = shell(fmt::format("pgrep -P {}", cluster->pid("ingest0")));
+  ASSERT_EQ(children.status, 0);
+  const pid_t child = std::stoi(children.output);
+  const auto shown = [&](const char* command) {
+    return shell(fmt::format("cd /proc/{} && {}", child, command)).output;
+  };
+  EXPECT_THAT(shown("cat status"), testing::AllOf(HasSubstr("Seccomp:\t2"), HasSubstr("NoNewPrivs:\t1")));
+  EXPECT_EQ(shown("ls fd"), "0\n1\n2\n");
+  EXPECT_EQ(shown("grep -zc ^PATH= environ"), "0\n");
+
+  kill(child, SIGSTOP);
+  EXPECT_THAT(encoder->last_words(30s), HasSubstr("crashed or hung"));
+  await_metric("ingest_failed_total 1");
+  EXPECT_TRUE(eventually([&] { return kill(child, 0) != 0; }));
+}
+
 TEST_F(IngestRole, AHostIsOnAirWhateverLobbiesWaitForHer) {
   start();
   const auto encoder = send(film(100), url(kRtmp, anas_key()));

@@ -30,6 +30,7 @@ void add_commands(CLI::App& app) {
   add_demo(app);
   add_token(app);
   add_load(app);
+  add_transcode(app);
 }
 
 // CLI11 would take 0100 for octal.

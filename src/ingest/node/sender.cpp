@@ -4,14 +4,13 @@
 
 #include <ranges>
 
-#include "common/media/feed_size.h"
-#include "ingest/media/chunker.h"
-#include "ingest/media/playout.h"
+#include "ingest/media/source.h"
 
 namespace duelcast::ingest {
 
-// The thread that makes a sender's chunks for one battle, or for several that have the same media.
-class Sender::Maker : public std::enable_shared_from_this<Maker> {
+// Stands for an encoder in the transcoder, which makes a sender's chunks for one battle, or for several that
+// have the same media.
+class Sender::Maker {
  public:
   // What one battle's stage asks of the chunks.
   struct Wishes {
@@ -25,74 +24,52 @@ class Sender::Maker : public std::enable_shared_from_this<Maker> {
     std::function<void()> on_starved{};
   };
 
-  explicit Maker(Surroundings& surroundings) : surroundings_(surroundings) {}
+  Maker(Sender& sender, const Media& media) : number(++sender.makers_), transcoder_(*sender.transcoder_) {
+    transcoder_.order(transcoding::Start{number, media});
+  }
   Maker(const Maker&) = delete;
   Maker& operator=(const Maker&) = delete;
-  ~Maker() {
-    work_->thread.request_stop();
-    surroundings_.discard(std::move(work_));
-  }
-
-  void start(const std::shared_ptr<LiveStream>& stream, const Media& media) {
-    work_->thread = std::jthread([media, stream, &rung = work_->rung, &spare = work_->spare,
-                                  &offset = work_->offset, weak = weak_from_this(), post = surroundings_.post,
-                                  troubles = surroundings_.troubles](const std::stop_token& stop) {
-      try {
-        Playout playout(stream);
-        Chunker chunker(playout, media, troubles);
-        while (const auto chunk = chunker.next(feed_size_for(media, rung), stop)) {
-          chunker.advise(spare.exchange(0us));
-          chunker.align(offset);
-          post([weak, chunk, number = chunker.number(), sent = playout.oldest_taken()] {
-            if (const auto self = weak.lock()) self->deliver(number, *chunk, sent);
-          });
-        }
-      } catch (const Refusal& refusal) {
-        stream->end(refusal.error());
-      } catch (const std::bad_alloc&) {
-        stream->end({Code::overloaded, "there is no memory for the stream"});
-      }
-    });
-  }
+  ~Maker() { transcoder_.order(transcoding::Stop{number}); }
 
   // The chunks must be large and early enough for every battle.
   void follow_wishes() {
-    work_->rung = std::ranges::max(std::views::values(lines), {}, &Wishes::rung).rung;
-    work_->spare = std::ranges::min(std::views::values(lines), {}, &Wishes::spare).spare;
+    const size_t rung = std::ranges::max(std::views::values(lines), {}, &Wishes::rung).rung;
+    const Duration spare = std::ranges::min(std::views::values(lines), {}, &Wishes::spare).spare;
     // They can suit only one battle's counts of frames, and the later one is mostly a lobby.
-    work_->offset = std::ranges::min(std::views::values(lines), {}, &Wishes::since).offset;
+    const Index offset = std::ranges::min(std::views::values(lines), {}, &Wishes::since).offset;
+    const transcoding::Advice advice{number, static_cast<uint8_t>(rung), spare.count(), offset};
+    if (advice != advised_) transcoder_.order(advice);
+    advised_ = advice;
   }
 
-  // All are open.
-  std::map<stage::FeedLine*, Wishes> lines;
-
- private:
-  struct Work {
-    std::atomic<size_t> rung = kRungs - 1;
-    std::atomic<Duration> spare{};
-    std::atomic<Index> offset = 0;
-    std::jthread thread;
-  };
-
-  void deliver(uint32_t number, const Bytes& chunk, Time sent) {
+  void deliver(const transcoding::Made& made) {
     constexpr Duration kStillAfter = 500ms;
     const Time now = steady_now();
+    const Time sent = began_ + Duration(std::min<uint64_t>(made.oldest_us, (now - began_).count()));
+    // A spare time counts for one chunk.
+    advised_.spare_us = 0;
     if (sent != picture_sent_) picture_changed_ = now;
     picture_sent_ = sent;
     // A starved line leaves the map.
     for (const auto& [line, wishes] : std::map(lines)) {
       if (sent >= wishes.since) {
-        line->send(number, chunk);
+        if (made.chunk.size() <= line->media().max_chunk_bytes()) line->send(made.number, made.chunk);
       } else if (now >= picture_changed_ + kStillAfter) {
         wishes.on_starved();
       }
     }
   }
 
-  Surroundings& surroundings_;
+  const uint64_t number;
+  // All are open.
+  std::map<stage::FeedLine*, Wishes> lines;
+
+ private:
+  Transcoder& transcoder_;
+  const Time began_ = steady_now();
+  transcoding::Advice advised_{number};
   Time picture_sent_ = kLongAgo;
   Time picture_changed_ = kLongAgo;
-  std::shared_ptr<Work> work_ = std::make_shared<Work>();
 };
 
 // The sender's feed to one battle.
@@ -120,10 +97,9 @@ class Sender::Airing final : stage::FeedLine::Listener {
 
   // A new one has no picture yet, so it airs her voice under a black one.
   void take_own_maker() {
-    const auto shared = std::exchange(maker_, std::make_shared<Maker>(sender_.surroundings_));
+    const auto shared = std::exchange(maker_, std::make_shared<Maker>(sender_, line.media()));
     maker_->lines.insert(shared->lines.extract(&line));
     maker_->follow_wishes();
-    maker_->start(sender_.stream_, line.media());
   }
 
   void on_chunk_answered(uint32_t number, const Error& /*answer*/,
@@ -160,27 +136,53 @@ Sender::Sender(Surroundings& surroundings, Grant grant)
 
 Sender::~Sender() {
   airings_.clear();
-  surroundings_.discard(std::move(stream_));
+  surroundings_.discard(std::move(transcoder_));
 }
 
 void Sender::start(std::shared_ptr<Pipe> pipe, const char* format) {
-  pipe_ = pipe;
-  auto demuxer = std::make_unique<Demuxer>(std::move(pipe), format);
-  const auto on_node = [post = surroundings_.post, weak = weak_from_this()](auto work) {
-    post([weak, work] {
-      if (const auto self = weak.lock(); self && !self->ending_) work(*self);
+  pipe_ = std::move(pipe);
+  const auto listener = [post = surroundings_.post, weak = weak_from_this()](transcoding::Report report) {
+    post([weak, report = std::move(report)] {
+      if (const auto self = weak.lock(); self && !self->ending_)
+        std::visit([&](const auto& each) { self->take(each); }, report);
     });
   };
-  const auto on_first_picture = [on_node] {
-    on_node([](Sender& self) {
-      self.has_picture_ = true;
-      self.surroundings_.on_change(self);
-    });
-  };
-  const auto on_end = [on_node](const Error& why) { on_node([why](Sender& self) { self.end(why); }); };
-  stream_ = std::make_shared<LiveStream>(
-      std::move(demuxer), LiveStream::Options{true, on_first_picture, on_end, surroundings_.troubles});
-  stream_->start();
+  try {
+    transcoder_ = std::make_shared<Transcoder>(pipe_, format, listener);
+    pulse();
+  } catch (const std::system_error& error) {
+    end({Code::overloaded, std::string("this ingest node cannot take the stream: ") + error.what()});
+  }
+}
+
+void Sender::pulse() {
+  constexpr Duration kEvery = 250ms;
+  // Pulses are counted and not timed, so that a pause of the whole machine ends no stream.
+  constexpr int kMostUnanswered = 10s / kEvery;
+  pulse_.set_in(kEvery);
+  ++unanswered_pulses_;
+  if (unanswered_pulses_ > kMostUnanswered) return transcoder_->stop();
+  transcoder_->order(transcoding::Pulse{(steady_now() - pipe_->answered()).count()});
+}
+
+void Sender::take(const transcoding::FirstPicture& /*news*/) {
+  if (has_picture_) return;
+  has_picture_ = true;
+  surroundings_.on_change(*this);
+}
+
+void Sender::take(const transcoding::Made& made) {
+  const auto found = std::ranges::find_if(
+      airings_, [&](const auto& airing) { return airing->maker_ && airing->maker_->number == made.encoder; });
+  // The copy keeps a maker whose last line leaves it meanwhile.
+  if (found != airings_.end()) std::shared_ptr((*found)->maker_)->deliver(made);
+}
+
+void Sender::take(const transcoding::Counts& counts) {
+  unanswered_pulses_ = 0;
+  surroundings_.troubles.losses += counts.losses;
+  surroundings_.troubles.sound_gaps += counts.sound_gaps;
+  surroundings_.troubles.frames_left_out += counts.frames_left_out;
 }
 
 void Sender::offer(const BattleId& battle) {
@@ -204,9 +206,7 @@ std::shared_ptr<Sender::Maker> Sender::maker_for(const stage::FeedLine& line) {
     if (airing->line.media() == line.media()) newest = airing->maker_;
   }
   if (newest && makers.size() >= kOwnEncoders && !line.opened_while_voting()) return newest;
-  auto maker = std::make_shared<Maker>(surroundings_);
-  maker->start(stream_, line.media());
-  return maker;
+  return std::make_shared<Maker>(*this, line.media());
 }
 
 // Otherwise she may be seated again, there or elsewhere.
@@ -226,14 +226,12 @@ void Sender::give_way_if_displaced() {
   for (const auto& airing : airings_) airing->line.give_way();
 }
 
-void Sender::ask_to_move() const {
-  if (const auto pipe = pipe_.lock()) pipe->ask_to_move();
-}
+void Sender::ask_to_move() const { pipe_->ask_to_move(); }
 
 void Sender::end(const Error& why) {
   if (ending_) return;
   ending_ = why;
-  stream_->end(why);
+  pipe_->close(why);
   for (const auto& airing : airings_) airing->line.end(why);
   surroundings_.on_change(*this);
 }

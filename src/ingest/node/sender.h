@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/feeds/feed_line.h"
-#include "ingest/media/live_stream.h"
+#include "ingest/transcoder/transcoder.h"
 
 namespace duelcast::ingest {
 
@@ -18,7 +18,7 @@ class Sender : public std::enable_shared_from_this<Sender> {
     std::function<void(std::shared_ptr<void>)> discard;
     // A sender has its first picture, or has ended.
     std::function<void(Sender&)> on_change;
-    std::shared_ptr<Troubles> troubles = std::make_shared<Troubles>();
+    transcoding::Counts troubles{};
   };
 
   Sender(Surroundings& surroundings, Grant grant);
@@ -51,6 +51,11 @@ class Sender : public std::enable_shared_from_this<Sender> {
   class Airing;
   class Maker;
 
+  void pulse();
+  void take(const transcoding::FirstPicture& news);
+  void take(const transcoding::Made& made);
+  void take(const transcoding::Counts& counts);
+  void take(const Error& why) { end(why); }
   std::shared_ptr<Maker> maker_for(const stage::FeedLine& line);
   void on_feed_ended(const stage::FeedLine& line, const Error& why);
 
@@ -62,8 +67,11 @@ class Sender : public std::enable_shared_from_this<Sender> {
   bool has_picture_ = false;
   std::optional<Error> displaced_;
   std::optional<Error> ending_;
-  std::weak_ptr<Pipe> pipe_;
-  std::shared_ptr<LiveStream> stream_;
+  std::shared_ptr<Pipe> pipe_;
+  std::shared_ptr<Transcoder> transcoder_;
+  int unanswered_pulses_ = 0;
+  Timer pulse_{surroundings_.node, [this] { pulse(); }};
+  uint64_t makers_ = 0;
   std::vector<std::shared_ptr<Airing>> airings_;
 };
 

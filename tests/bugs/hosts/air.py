@@ -47,3 +47,7 @@ def redialling(nodes, key, source=PLAIN):
 
     threading.Thread(target=run, daemon=True).start()
     return dials
+
+
+def children(node):
+    return subprocess.run(["pgrep", "-P", str(node.process.pid)], stdout=subprocess.PIPE, text=True).stdout.split()

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Two hosts send to one ingest node. A segmentation fault in a thread that was started for the second stands in for a crash
-in FFmpeg. The first should stay on air. CONTROL=1 has no fault."""
-# KNOWN BUG: the other host is disconnected
+"""Two hosts send to one ingest node. A segmentation fault in the newest thread that was started for the second, in the node or
+in a child of it, stands in for a crash in FFmpeg. The first must stay on air, and the second must get back by dialling again.
+CONTROL=1 has no fault."""
 import os
 import signal
 import air
@@ -10,18 +10,27 @@ from rig import CONTROL, main, need, wait
 
 def case(fleet):
     (node,) = air.start(fleet)
+    battle = air.battle(fleet)
+
+    def threads():
+        processes = [node.process.pid, *air.children(node)]
+        return {int(thread) for process in processes for thread in os.listdir(f"/proc/{process}/task")}
 
     def connect(host):
-        before = set(os.listdir(f"/proc/{node.process.pid}/task"))
-        encoder = air.ffmpeg(f"{air.PLAIN} -f flv {air.rtmp(node, fleet.token('host', '--room', 'r', '--host', host))}")
-        need(lambda: f"host {host} has connected" in node.said(), f"{host} is connected")
-        return encoder, need(lambda: set(os.listdir(f"/proc/{node.process.pid}/task")) - before, "she has threads")
+        before, key = threads(), fleet.token("host", "--room", host["room"], "--host", host["id"])
+        encoder = air.ffmpeg(f"{air.PLAIN} -f flv {air.rtmp(node, key)}")
+        need(lambda: air.feeding(fleet, battle, host["id"]), f"{host['id']} is on air")
+        return encoder, threads() - before
 
-    (first, _), (_, threads) = connect("ana"), connect("bo")
+    (first, _), (second, hers) = map(connect, air.HOSTS)
     if not CONTROL:
-        os.kill(max(map(int, threads)), signal.SIGSEGV)
-    ended = wait(lambda: first.poll() is not None, 5)
-    return not ended, f"the other host is {'disconnected' if ended else 'still connected'}"
+        os.kill(max(hers), signal.SIGSEGV)
+    if wait(lambda: first.poll() is not None or not air.feeding(fleet, battle), 5):
+        return False, "the other host is off the air"
+    if not CONTROL:
+        need(lambda: second.poll() is not None and not air.feeding(fleet, battle, "bo"), "bo is disconnected")
+        connect(air.HOSTS[1])
+    return True, "the other host stays on air"
 
 
 main(case)

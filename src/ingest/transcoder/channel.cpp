@@ -1,0 +1,40 @@
+#include "ingest/transcoder/channel.h"
+
+#include <sys/socket.h>
+
+namespace duelcast::ingest {
+
+bool Channel::send_bytes(const std::string& bytes, IfFull if_full) {
+  const std::string frame = wire::encode(static_cast<uint32_t>(bytes.size())) + bytes;
+  const int flags = MSG_NOSIGNAL | (if_full == IfFull::fail ? MSG_DONTWAIT : 0);
+  const std::scoped_lock lock(sending_);
+  for (size_t sent = 0; sent < frame.size();) {
+    const ssize_t count = TEMP_FAILURE_RETRY(::send(socket_.get(), &frame[sent], frame.size() - sent, flags));
+    if (count < 0) return false;
+    sent += count;
+  }
+  return true;
+}
+
+std::optional<Bytes> Channel::receive_bytes() {
+  constexpr size_t kMostBytes = 32 << 20;
+  const std::optional<Bytes> head = read(sizeof(uint32_t));
+  if (!head) return std::nullopt;
+  const auto size = wire::decode<uint32_t>(*head);
+  if (size > kMostBytes) throw Refusal(Code::too_large, "a message about the stream is too large");
+  return read(size);
+}
+
+std::optional<Bytes> Channel::read(size_t count) {
+  std::string bytes(count, 0);
+  for (size_t filled = 0; filled < count;) {
+    const ssize_t more = TEMP_FAILURE_RETRY(recv(socket_.get(), &bytes[filled], count - filled, 0));
+    if (more <= 0) return std::nullopt;
+    filled += more;
+  }
+  return Bytes(std::move(bytes));
+}
+
+void Channel::shut() { shutdown(socket_.get(), SHUT_RDWR); }
+
+}  // namespace duelcast::ingest

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/descriptor.h"
+#include "base/wire.h"
+
+namespace duelcast::ingest {
+
+// Carries whole messages over one end of a pair of stream sockets.
+class Channel {
+ public:
+  enum class IfFull : uint8_t { wait, fail };
+
+  explicit Channel(Descriptor socket) : socket_(std::move(socket)) {}
+
+  // From any thread. The channel is of no use once this has given false.
+  bool send(const auto& message, IfFull if_full = IfFull::wait) {
+    return send_bytes(wire::encode(message), if_full);
+  }
+  // Gives nothing at the end. Throws Refusal for bytes that are no such message.
+  template <class Message>
+  std::optional<Message> receive() {
+    const std::optional<Bytes> bytes = receive_bytes();
+    return bytes ? std::optional(wire::decode<Message>(*bytes)) : std::nullopt;
+  }
+  // From any thread. It ends every wait at both ends.
+  void shut();
+
+ private:
+  bool send_bytes(const std::string& bytes, IfFull if_full);
+  std::optional<Bytes> receive_bytes();
+  std::optional<Bytes> read(size_t count);
+
+  Descriptor socket_;
+  std::mutex sending_;
+};
+
+}  // namespace duelcast::ingest
