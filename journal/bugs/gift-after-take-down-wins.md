@@ -5,6 +5,9 @@
 - **Cause:** a restarted stage cannot know that its log has not gone back, so it takes all that the lanes have when it next hears them. The lanes went on saving votes meanwhile.
 - **Fix:** a lane saves no votes of a shard that is out of touch, which means that no stage node in reach watches it and none has just confirmed counts. The votes wait for a briefing, as after the lane's own restart. They could not have been acknowledged meanwhile anyway. A stage in doubt confirms a take-down only 0.9 s into its term, when the lanes have noticed.
 - **Rejected, by reasoning:** sealing at the count that the lane's leader knows to be confirmed. A new leader does not know it, and nor does a follower, through which a lane may be heard. Logging each confirmation would add a commit to every vote.
-- **What remains:** the fix relies on the lane noticing a dead link in time. A lane's leader that was itself paused, or that doubts its whole network, takes longer, and a vote that reaches it just then is still saved. A model-made test of the fix showed the pause on real processes, and `tests/bugs/storage/gift-after-take-down-at-a-stalled-tally.py` is expected to fail. A lease from an answered question should close the gap, and was not tried.
-- **Tests:** `Restored.AGiftThatIsFirstSentAfterATakeDownDoesNotCount`. `Counts.NoVoteIsAcknowledgedWhileTheStageIsFrozenAndNoneWaitsLong` expected a vote that was told to retry to be saved, and now expects it to count once when it is sent again.
-- **Cost:** votes that arrive while a shard has no leader are answered one commit of the lane and one of the stage later. A repeat of a counted vote is told to retry meanwhile. No format changes.
+- **That was not enough.** It relied on the lane noticing a dead link in time, and a model-made test of the fix paused the tally, which then still took the link for healthy.
+- **Second fix:** a lease (`src/tally/leases.h`). It counts from when the lane asked, so a pause can only shorten it. A shard that has yet to hear the lane gives none. A removal has no such gap, since it is confirmed only once every lane has logged it.
+- **Also rejected:** confirming no take-down until the lanes are heard, which would bring back `take-down-waits-for-tally.py`.
+- **A slip on the way:** under a frozen stage, votes waited 5 s for their confirmation, and the next ones 5 s more for a lease. Those are now turned away at once.
+- **Tests:** `Restored.AGiftThatIsFirstSentAfterATakeDownDoesNotCount` and `tests/bugs/storage/gift-after-take-down-at-a-stalled-tally.py`. `Counts.NoVoteIsAcknowledgedWhileTheStageIsFrozenAndNoneWaitsLong` expected a vote that was told to retry to be saved, and now expects it to count once when it is sent again.
+- **Cost:** votes that arrive while a shard has no leader are answered one commit of the lane and one of the stage later. A repeat of a counted vote is told to retry meanwhile. The lease takes five questions a second from each tally node to each stage node that watches it, and applies once the upgrade is finalized.

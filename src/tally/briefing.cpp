@@ -10,23 +10,36 @@ constexpr Duration kAskEvery = 100ms;
 }  // namespace
 
 void Briefing::hold(const LogId& shard, NodeId from, const tally::Votes& votes) {
-  if (silent_.contains(shard)) {
-    remind(shard, votes.batch);
-    return refuse(from, votes);
-  }
+  if (silent_.contains(shard)) return turn_away(shard, from, votes);
   if (waiting_.empty()) timer_.set_soon();
   waiting_[shard].push_back({from, votes, node_.now()});
 }
 
-std::deque<Briefing::Waiting> Briefing::finish(const LogId& shard, const std::vector<uint64_t>& unspilled) {
+void Briefing::turn_away(const LogId& shard, NodeId from, const tally::Votes& votes) {
+  remind(shard, votes.batch);
+  refuse(from, votes);
+}
+
+void Briefing::finish(const LogId& shard, const std::vector<uint64_t>& unspilled) {
   // A spill that is first named later is new, so the lane cannot have forgotten it.
   if (briefed_) {
     std::erase_if(briefed_->try_emplace(shard, unspilled).first->second,
                   [&](uint64_t serial) { return std::ranges::count(unspilled, serial) == 0; });
   }
+}
+
+std::vector<Briefing::Waiting> Briefing::release(const LogId& shard,
+                                                 const std::function<bool(const Waiting&)>& ready) {
+  if (doubts(shard)) return {};
   silent_.erase(shard);
-  auto entry = waiting_.extract(shard);
-  return entry ? std::move(entry.mapped()) : std::deque<Waiting>();
+  const auto found = waiting_.find(shard);
+  if (found == waiting_.end()) return {};
+  std::vector<Waiting> released;
+  std::deque<Waiting>& batches = found->second;
+  for (; !batches.empty() && ready(batches.front()); batches.pop_front())
+    released.push_back(std::move(batches.front()));
+  if (batches.empty()) waiting_.erase(found);
+  return released;
 }
 
 std::span<const uint64_t> Briefing::unspilled(const LogId& shard) const {

@@ -13,8 +13,7 @@ namespace duelcast {
 // election by all, a shard's votes wait here until that shard has said that the lane lacks no order. If it
 // lacks only spills that cannot be given yet, just those battles' votes are told to retry.
 //
-// Votes also wait here while their shard is out of touch. It may have restarted and closed their battle, and
-// would then take all that the lane has, since it cannot tell what it had confirmed.
+// Votes also wait here until a lease covers them. See Leases.
 class Briefing {
  public:
   struct Waiting {
@@ -28,13 +27,16 @@ class Briefing {
   Briefing(Node& node, Ask ask) : node_(node), ask_(std::move(ask)) {}
 
   void doubt() { briefed_.emplace(); }
-  bool awaits(const LogId& shard) const {
-    return (briefed_ && !briefed_->contains(shard)) || waiting_.contains(shard);
-  }
+  bool awaits(const LogId& shard) const { return doubts(shard) || waiting_.contains(shard); }
   // It is answered `retry` if the shard stays silent, and at once if an earlier batch has waited in vain.
   void hold(const LogId& shard, NodeId from, const tally::Votes& votes);
-  // The shard has said so, but for these battles. Gives its votes that have waited.
-  std::deque<Waiting> finish(const LogId& shard, const std::vector<uint64_t>& unspilled);
+  // It is answered `retry` at once, and the shard is asked again.
+  void turn_away(const LogId& shard, NodeId from, const tally::Votes& votes);
+  // Gives the shard's votes that have waited, up to the first that is not `ready`. None before it has said
+  // so.
+  std::vector<Waiting> release(const LogId& shard, const std::function<bool(const Waiting&)>& ready);
+  // The shard has said so, but for these battles.
+  void finish(const LogId& shard, const std::vector<uint64_t>& unspilled);
   // The serials of those battles.
   std::span<const uint64_t> unspilled(const LogId& shard) const;
   // Has the shard asked again soon, as the batch has votes of such a battle.
@@ -43,6 +45,7 @@ class Briefing {
   void give_up();
 
  private:
+  bool doubts(const LogId& shard) const { return briefed_ && !briefed_->contains(shard); }
   void look();
   void refuse(NodeId from, const tally::Votes& votes);
 

@@ -45,6 +45,7 @@ CountReporter::CountReporter(Node& node, Headroom& headroom, const std::vector<s
   node.on<tally::Watch>([this](NodeId from, tally::Watch message) { watch(from, std::move(message)); });
   node.on<tally::Recount>([this](NodeId from, const tally::Recount& message) { recount(from, message); });
   node.on<tally::Confirm>([this](NodeId from, const tally::Confirm& message) { confirm(from, message); });
+  node.on<tally::Lease>([this](NodeId from, const tally::Lease& lease) { take(from, lease); });
   node.on<tally::AskSerials>([this](NodeId from, const tally::AskSerials& ask) {
     const Lane* lane = find(ask.lane);
     const Member* asker = node_.fleet().find(from);
@@ -69,7 +70,9 @@ void CountReporter::report_all(const Lane& lane, std::optional<LogId> shard) {
     if (shard) pairs = std::ranges::equal_range(pairs, tally::Pair{*shard, lane.id()});
     tally::Counts counts{.leading = leading()};
     add_all(counts, lane, pairs);
-    if (!counts.groups.empty()) node_.send(to, counts);
+    if (counts.groups.empty()) continue;
+    node_.send(to, counts);
+    ask_for_lease(to);
   }
 }
 
@@ -115,6 +118,7 @@ void CountReporter::watch(NodeId from, tally::Watch watch) {
   tally::Counts counts{.leading = leading()};
   for (const auto& lane : lanes_) add_all(counts, *lane, added);
   node_.send(from, counts);
+  if (!added.empty()) ask_for_lease(from);
   heartbeat_timer_.set_by(node_.now() + tally::Counts::kHeartbeat);
 }
 
@@ -147,6 +151,22 @@ void CountReporter::confirm(NodeId from, const tally::Confirm& confirm) {
     Lane* lane = find(item.reach.pair.lane);
     if (lane == nullptr) continue;
     lane->leads() ? lane->take(item) : lane->pass_on(from, node_.pack(tally::Confirm{{item}}));
+  }
+}
+
+void CountReporter::ask_for_lease(NodeId stage) {
+  if (node_.format() >= tally::AskLease::kSince && std::ranges::any_of(lanes_, &Lane::leads))
+    node_.send(stage, tally::AskLease{static_cast<uint64_t>(node_.now().time_since_epoch() / 1us)});
+}
+
+// A watch ends with its session, so the question was this process's own.
+void CountReporter::take(NodeId from, const tally::Lease& lease) {
+  const auto watcher = watchers_.find(from);
+  if (watcher == watchers_.end()) return;
+  const Time asked = std::clamp(Time(Duration(lease.asked_us)), kLongAgo, node_.now());
+  for (const tally::Pair& pair : watcher->second.pairs) {
+    Lane* lane = find(pair.lane);
+    if (lane != nullptr && std::ranges::count(lease.unheard, pair) == 0) lane->renew_lease(pair.shard, asked);
   }
 }
 
@@ -218,6 +238,7 @@ void CountReporter::send_heartbeats() {
   for (const auto& [to, watcher] : watchers_) {
     const bool idle = node_.now() - watcher.last_sent >= tally::Counts::kHeartbeat / 2;
     if (idle && !heartbeat.leading.empty() && node_.healthy(to)) send_current(to, watcher, heartbeat);
+    if (node_.healthy(to)) ask_for_lease(to);
   }
   if (!watchers_.empty()) heartbeat_timer_.set_in(tally::Counts::kHeartbeat);
 }

@@ -48,6 +48,8 @@ class CountReporter : public Part {
   void watch(NodeId from, tally::Watch watch);
   void recount(NodeId from, const tally::Recount& recount);
   void confirm(NodeId from, const tally::Confirm& confirm);
+  void ask_for_lease(NodeId stage);
+  void take(NodeId from, const tally::Lease& lease);
   size_t report_changes(Lane& lane, std::map<NodeId, tally::Counts>& messages);
   void add_outgrown(tally::Counts& counts, const Watcher& watcher, const Lane& lane) const;
   void add_room(tally::Counts& counts, const Watcher& watcher, Lane& lane) const;

@@ -74,6 +74,7 @@ void HeldAnswers::obeyed(uint64_t proposal, LogIndex index, const LaneOrders& or
 
 void HeldAnswers::settle(Account& account, LogIndex index) {
   account.confirmed = index;
+  account.given_up = false;
   account.since = node_.now();
   release_timer_.set_soon();
 }
@@ -90,13 +91,21 @@ Time HeldAnswers::release(Account& account) {
     Held& held = account.held.front();
     const bool confirmed = account.confirmed >= std::min(held.index, account.awaited);
     const Time deadline = account.since + kLongestHold;
-    if (!confirmed && deadline > node_.now() && !state_.all_closed(held.batch.view())) return deadline;
+    if (!confirmed && !state_.all_closed(held.batch.view())) {
+      if (deadline > node_.now()) return deadline;
+      account.given_up = true;
+    }
     if (!confirmed || held.looked_up || account.ordered >= held.index) {
       withheld_ += state_.revise(held.batch.view(), confirmed, held.answers);
     }
     held.reply(std::move(held.answers));
   }
   return kNever;
+}
+
+bool HeldAnswers::gave_up_on(const LogId& shard) const {
+  const auto found = accounts_.find(shard);
+  return found != accounts_.end() && found->second.given_up;
 }
 
 size_t HeldAnswers::size() const {

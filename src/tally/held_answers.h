@@ -45,6 +45,8 @@ class HeldAnswers {
   void confirm(const tally::Reach& reach, std::optional<uint64_t> proposal);
   void obeyed(uint64_t proposal, LogIndex index, const LaneOrders& orders);
 
+  // Whether answers have waited for that shard in vain, and it has confirmed nothing since.
+  bool gave_up_on(const LogId& shard) const;
   size_t size() const;
 
  private:
@@ -62,6 +64,7 @@ class HeldAnswers {
     // The last entry with an order that can overturn an answer.
     LogIndex ordered = 0;
     std::deque<Deferred> deferred;
+    bool given_up = false;
     std::deque<Held> held;
   };
 

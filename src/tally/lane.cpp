@@ -41,7 +41,7 @@ bool Lane::committing() const {
 
 size_t Lane::backlog() const { return leads_ ? tally_.replica().backlog(number_) + batch_bytes_ : 0; }
 
-void Lane::take(NodeId from, const tally::Votes& votes) {
+void Lane::admit(NodeId from, const tally::Votes& votes, bool released) {
   const auto [shard, count] = summarize(votes.batch.view());
   const auto reply = [this, from, request = votes.request](std::vector<VoteAnswer> answers) {
     node_.send(from, tally::Answers{request, std::move(answers)});
@@ -52,8 +52,10 @@ void Lane::take(NodeId from, const tally::Votes& votes) {
     shed_ += count;
     return reply(std::vector(count, VoteAnswer{Verdict::retry}));
   }
-  if ((briefing_.awaits(shard) || !in_touch_with(shard)) && !state_.all_closed(votes.batch.view()))
-    return briefing_.hold(shard, from, votes);
+  const bool waits = !released && (briefing_.awaits(shard) || !in_touch_with(shard, node_.now()));
+  if (waits && !state_.all_closed(votes.batch.view()))
+    return held_.gave_up_on(shard) ? briefing_.turn_away(shard, from, votes)
+                                   : briefing_.hold(shard, from, votes);
   auto parts = state_.split(votes.batch.view(), {id(), votes.round}, briefing_.unspilled(shard));
   if (parts.contains(LaneState::kNowhere)) briefing_.remind(shard, votes.batch);
   parts.empty() ? gather(shard, votes.batch, count, votes.round, votes.slow, reply)
@@ -118,20 +120,33 @@ void Lane::pass_on(NodeId from, const Bytes& message) {
 }
 
 void Lane::take(const tally::Confirm::Item& item) {
-  confirmed_at_[item.reach.pair.shard] = node_.now();
   const bool ordered = state_.sift(item.orders, orders_);
   if (ordered) tally_.gathered(0);
   held_.confirm(item.reach, ordered ? std::optional(next_proposal_) : std::nullopt);
   if (!item.unspilled) return;
-  for (const Briefing::Waiting& batch : briefing_.finish(item.reach.pair.shard, *item.unspilled))
-    take(batch.from, batch.votes);
+  const LogId& shard = item.reach.pair.shard;
+  // A stage that has no link to this member confirms through the others.
+  leases_.grant_by_entry(shard, item.reach.index);
+  briefing_.finish(shard, *item.unspilled);
+  release(shard);
 }
 
-// A stage that has no link to this member confirms through the others.
-bool Lane::in_touch_with(const LogId& shard) const {
-  const auto last = confirmed_at_.find(shard);
-  return (last != confirmed_at_.end() && node_.now() < last->second + World::kLinkSilence) ||
-         reporter_.watched({shard, id()});
+void Lane::renew_lease(const LogId& shard, Time asked) {
+  leases_.grant(shard, asked);
+  release(shard);
+}
+
+void Lane::release(const LogId& shard) {
+  const auto ready = [&](const Briefing::Waiting& batch) {
+    return in_touch_with(shard, batch.since) || state_.all_closed(batch.votes.batch.view());
+  };
+  for (const Briefing::Waiting& batch : briefing_.release(shard, ready))
+    admit(batch.from, batch.votes, /*released=*/true);
+}
+
+// A stage of format 9 answers no question for a lease.
+bool Lane::in_touch_with(const LogId& shard, Time when) const {
+  return leases_.covers(shard, when) || (node_.format() < 10 && reporter_.watched({shard, id()}));
 }
 
 // A bar of nobody makes an entry, for which followers recount if the stage cannot hear this member. It also
@@ -182,6 +197,7 @@ void Lane::apply(LogIndex index, const Bytes& entry) {
   tally_.applied(answers_.size());
   if (proposals_.empty() || proposals_.front().index != index) return;
   tally_.committed(node_.now() - proposals_.front().made);
+  leases_.note_entry(index, proposals_.front().made);
   answer(proposals_.front());
   held_.obeyed(proposals_.front().number, index, head.orders);
   proposals_.pop_front();

@@ -9,6 +9,7 @@
 #include "tally/briefing.h"
 #include "tally/held_answers.h"
 #include "tally/lane_state.h"
+#include "tally/leases.h"
 #include "tally/split_batch.h"
 
 namespace duelcast {
@@ -23,9 +24,11 @@ class Lane : public Machine {
 
   Lane(Node& node, Tally& tally, CountReporter& reporter, LogNumber number);
 
-  void take(NodeId from, const tally::Votes& votes);
+  void take(NodeId from, const tally::Votes& votes) { admit(from, votes, /*released=*/false); }
   void take(NodeId from, const tally::Orders& orders);
   void take(const tally::Confirm::Item& item);
+  // The shard has answered a question that was asked then.
+  void renew_lease(const LogId& shard, Time asked);
   // For a follower. A stage may have no link to the leader.
   void pass_on(NodeId from, const Bytes& message);
   // Shows a battle that is open here to its shard, which answers with the orders that the lane lacks.
@@ -77,12 +80,15 @@ class Lane : public Machine {
     uint64_t number = 0;
   };
 
+  // `released` votes have waited in the briefing.
+  void admit(NodeId from, const tally::Votes& votes, bool released);
   void gather(const LogId& shard, Bytes batch, size_t votes, uint32_t round, bool look_up,
               HeldAnswers::Reply reply);
   void forward(const LogId& shard, std::map<LaneState::Place, LaneState::Part> parts, size_t votes,
                const tally::Votes& message, HeldAnswers::Reply reply);
   void answer(Proposal& proposal);
-  bool in_touch_with(const LogId& shard) const;
+  bool in_touch_with(const LogId& shard, Time when) const;
+  void release(const LogId& shard);
   void ask_for_briefing(const Bytes& batch);
 
   Node& node_;
@@ -92,8 +98,7 @@ class Lane : public Machine {
   LaneState state_;
   HeldAnswers held_;
   Briefing briefing_{node_, [this](const Bytes& batch) { ask_for_briefing(batch); }};
-  // When each shard last confirmed counts.
-  std::map<LogId, Time> confirmed_at_;
+  Leases leases_;
   bool founded_ = false;
   bool leads_ = false;
   uint32_t reign_ = 0;

@@ -200,9 +200,14 @@ TEST_F(Restored, AGiftThatIsFirstSentAfterATakeDownDoesNotCount) {
       }
     }
   };
-  for (const bool tally_restarts : {false, true}) {
+  enum class TallyFault : uint8_t { none, restart, pause };
+  for (const TallyFault fault : {TallyFault::none, TallyFault::restart, TallyFault::pause}) {
+    SCOPED_TRACE(static_cast<int>(fault));
     const BattleId id = must(mint(), command::Create{small_spec()}).id;
     vote(id, 0, 40);
+    // Their sockets then hold words of the stage, which they read only after the take-down.
+    pause_tally(fault == TallyFault::pause);
+    sim.run_for(200ms);
     part(true);
     restart_stage([](NodeId /*member*/) {});
     const Battle down = must(id, command::TakeDown{});
@@ -215,8 +220,10 @@ TEST_F(Restored, AGiftThatIsFirstSentAfterATakeDownDoesNotCount) {
       });
     };
     cast();
+    sim.run_for(100ms);
+    pause_tally(false);
     sim.run_for(2s);
-    for (const NodeId tally : tally_restarts ? tallies_ : std::vector<NodeId>()) {
+    for (const NodeId tally : fault == TallyFault::restart ? tallies_ : std::vector<NodeId>()) {
       sim.crash(tally);
       sim.start<Tally>(tally, disks[tally]);
     }

@@ -151,6 +151,21 @@ struct Confirm {
   };
   std::vector<Item> items;
 };
+// From a tally node that leads a lane to its watchers, with each heartbeat. See Leases.
+struct AskLease {
+  static constexpr uint16_t kType = 350 | kNotice;
+  static constexpr Format kSince = 10;
+  static constexpr Duration kLength = 850ms;
+  // By the sender's clock.
+  uint64_t asked_us = 0;
+};
+// It is for the pairs that the sender watches, but for those in which the shard has yet to hear the lane.
+struct Lease {
+  static constexpr uint16_t kType = 351 | kReply;
+  static constexpr Format kSince = 10;
+  uint64_t asked_us = 0;
+  std::vector<Pair> unheard{};
+};
 // From a stage node to a lane's leader, or to a follower that passes it on. It may be lost.
 struct Orders {
   static constexpr uint16_t kType = 314;

@@ -14,8 +14,8 @@ constexpr size_t kMaxWaiting = 16'384;
 constexpr Duration kTellEvery = 200ms;
 // An election or a hiccup must send no battle abroad.
 constexpr Duration kTallyPatience = 2s;
-// By then every lane has noticed that its shard's last leader is gone, and logs none of its votes.
-constexpr Duration kLanesNotice = tally::Counts::kHeartbeat + 2 * World::kLinkSilence;
+// By then the leases of the shard's earlier leaders are over, even by a lane's clock that runs 5% slow.
+constexpr Duration kLeasesOver = tally::AskLease::kLength + 50ms;
 
 // Throws Refusal for a command that would change a stored battle.
 void check_on_stored(Battle battle, const command::Command& command) { amend(battle, command, 0); }
@@ -111,12 +111,12 @@ void Desk::run(const BattleId& id, command::Command command, Answered answered,
   propose(std::move(step), std::move(answered));
 }
 
-// No vote that is first sent after this answer may count, though unheard lanes count on. See Briefing.
+// No vote that is first sent after this answer may count, though unheard lanes count on. See Leases.
 Result<const Battle*> Desk::confirm_take_down(const Battle& battle) const {
   if (!battle.taken_down)
     return Error{Code::ended, "no more of the battle is served, but its stored result cannot say so"};
   const Staged* staged = term_.state.find(battle.id);
-  if (staged != nullptr && term_.state.doubts(*staged) && term_.node.now() < term_.began + kLanesNotice)
+  if (staged != nullptr && term_.state.doubts(*staged) && term_.node.now() < term_.began + kLeasesOver)
     return Error{Code::unavailable, "the picture has stopped, but the tally may still take votes"};
   return &battle;
 }

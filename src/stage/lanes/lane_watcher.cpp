@@ -20,6 +20,7 @@ LaneWatcher::LaneWatcher(Node& node, Leaders& leaders)
       tick_timer_(node, [this] { tick(); }) {
   node.on<tally::Counts>([this](NodeId from, const tally::Counts& counts) { take(from, counts); });
   node.on<tally::Holdings>([this](NodeId from, const tally::Holdings& holdings) { take(from, holdings); });
+  node.on<tally::AskLease>([this](NodeId from, const tally::AskLease& ask) { take(from, ask); });
   node.on<tally::Barred>([this](NodeId /*from*/, const tally::Barred& barred) {
     if (Listener* shard = listener_of(barred.bar.poll.shard)) shard->on_barred(barred.lane, barred.bar);
   });
@@ -147,6 +148,18 @@ void LaneWatcher::take(NodeId from, const tally::Holdings& holdings) {
     if (shard.cell != asked.cell || shard.log != asked.log) continue;
     const LaneOrders orders = listener->review(holdings);
     if (!orders.empty()) node_.send(from, tally::Orders{holdings.pair.lane, orders});
+  }
+}
+
+void LaneWatcher::take(NodeId from, const tally::AskLease& ask) {
+  for (const auto& [cell, dealings] : cells_) {
+    if (!dealings.told.contains(from)) continue;
+    tally::Lease lease{ask.asked_us};
+    for (const auto& [pair, use] : dealings.pairs) {
+      const Listener* shard = listener_of(pair.shard);
+      if (shard == nullptr || shard->doubts(pair.lane)) lease.unheard.push_back(pair);
+    }
+    node_.send(from, lease);
   }
 }
 

@@ -23,6 +23,8 @@ class LaneWatcher : public Part {
     virtual std::optional<std::vector<uint64_t>> unspilled(const tally::Counts::Group& /*whole*/) const {
       return std::vector<uint64_t>();
     }
+    // Whether it may yet take all that the lane holds, even of a battle that has closed.
+    virtual bool doubts(const LogId& /*lane*/) const { return false; }
     virtual void on_outgrown(const tally::Outgrown& /*outgrown*/) {}
     virtual void on_vacancy(const tally::Vacancy& /*vacancy*/) {}
     // The lane's cell has been founded anew. It is told again and again.
@@ -76,6 +78,7 @@ class LaneWatcher : public Part {
   bool heard_within(const tally::Pair& pair, Duration span) const;
   void take(NodeId from, const tally::Counts& counts);
   void take(NodeId from, const tally::Holdings& holdings);
+  void take(NodeId from, const tally::AskLease& ask);
   Listener* listener_of(const LogId& shard) const;
   void take_room(const tally::Counts& counts);
   void confirm();

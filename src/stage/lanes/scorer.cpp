@@ -32,6 +32,11 @@ Scorer::~Scorer() { uses_.lanes.unwatch(term_.shard); }
 
 bool Scorer::stale(const Battle& battle) const { return !uses_.lanes.fresh(battle.ballot); }
 
+bool Scorer::doubts(const LogId& lane) const {
+  const auto awaits = [&](const auto& entry) { return std::ranges::count(entry.second.unheard, lane) > 0; };
+  return doubts_ && (term_.state.books().eras.in_doubt || std::ranges::any_of(term_.state.battles(), awaits));
+}
+
 void Scorer::when_informed(const Ask& ask, std::function<void()> then) {
   if (!std::holds_alternative<command::Create>(ask.command) || term_.state.find(ask.battle) != nullptr)
     return then();

@@ -40,6 +40,7 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   void on_sealed(const tally::Sealed& sealed) override { finals_.on_sealed(sealed); }
   void on_outgrown(const tally::Outgrown& outgrown) override { spills_.on_outgrown(outgrown); }
   void on_vacancy(const tally::Vacancy& vacancy) override { spills_.on_vacancy(vacancy); }
+  bool doubts(const LogId& lane) const override;
   void on_lost(const LogId& lane) override;
   LaneOrders review(const tally::Holdings& holdings) override;
 

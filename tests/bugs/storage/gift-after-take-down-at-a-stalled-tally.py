@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """The tally is paused, and the stage is cut off and restarts. A second after it has confirmed a take-down, a gift is
 first sent to an edge that has not heard of that. CONTROL=1 leaves out the restart."""
-# KNOWN BUG: after the take-down is (already_)?counted
 import os, signal, threading, time
 from rig import CONTROL, drop, main, need, nft, points
 
