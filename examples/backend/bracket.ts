@@ -11,7 +11,10 @@ const settings = { voting_s: votingS, result_s: resultS, media: { codec: "h264" 
 
 /** A tie goes to its first host. If no winner can go on, as she was removed since or the result is lost, another does. */
 async function winnerOf(battle: string): Promise<Host> {
-  const { outcome, hosts, winners } = await duelcast.untilEnded(battle);
+  const { outcome, hosts, winners } = await duelcast.until(
+    battle,
+    (read) => read.phase === "ended" && read.outcome !== "pending",
+  );
   const able = hosts.filter(({ removed }) => !removed);
   const winner = able.find(({ id }) => winners.includes(id)) ?? able[0];
   if (!winner) throw new Error(`every host of ${battle} was removed`);

@@ -90,17 +90,32 @@ export class Duelcast {
   }
 
   /** Gives the battle's ID. That is a new one if the cell of `id` has been drained since it was minted. */
-  async create(id: string, settings: object, after?: string): Promise<string> {
-    for (let battle = id; ; battle = await this.mint(after)) {
+  create(id: string, settings: object, after?: string): Promise<string> {
+    return this.withLiveId(id, after, "this ID", (battle) => this.call("PUT", `battles/${battle}`, settings));
+  }
+
+  /** `subject` is what a refusal calls that ID. */
+  private async withLiveId(
+    first: string,
+    after: string | undefined,
+    subject: string,
+    use: (id: string) => Promise<unknown>,
+  ) {
+    for (let id = first; ; id = await this.mint(after)) {
       try {
-        await this.call("PUT", `battles/${battle}`, settings);
-        return battle;
+        await use(id);
+        return id;
       } catch (error) {
         const { cause, message } = error as Error;
-        if (cause !== 409 || !message.includes("draining")) throw error;
+        if (cause !== 409 || !message.includes(`${subject} is draining`)) throw error;
       }
       await sleep(250);
     }
+  }
+
+  /** Gives the ID that it has named. That is a new one if the cell of `id` has been drained since it was minted. */
+  nameNext(battle: string, id: string): Promise<string> {
+    return this.withLiveId(id, battle, "`next`", (next) => this.call("PUT", `battles/${battle}/next`, { next }));
   }
 
   /** Start the next battle's clock only when this one has let its audience go. */

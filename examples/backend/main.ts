@@ -49,11 +49,10 @@ async function openLobby(number: number, id: string, after?: string): Promise<Ro
   return round;
 }
 
-const nameNext = (battle: string, next: string) => duelcast.call("PUT", `battles/${battle}/next`, { next });
-
 /** It names the next battle before that exists, so a late webhook strands nobody. Viewers wait for it. */
-async function start({ number, battle, gift, next }: Round) {
-  await nameNext(battle, next);
+async function start(round: Round) {
+  const { number, battle, gift } = round;
+  round.next = await duelcast.nameNext(battle, round.next);
   await duelcast.call("POST", `battles/${battle}/start`);
   const vote = { id: gift, host: "ana", points: 100 * number };
   const { verdict } = await duelcast.call<{ verdict: string }>("POST", `battles/${battle}/votes`, vote);
@@ -70,8 +69,9 @@ async function follow(round: Round, { hosts, outcome, winners, unheard_voters }:
   for (const { name } of hosts.filter(({ id }) => winners.includes(id))) console.log(`${name} ${claim}`);
   if (unheard_voters) console.log(`${unheard_voters} of its voters were not heard to the end`);
   const next = await persist(() => openLobby(round.number + 1, round.next, round.battle));
-  // This is refused if the round has ended already. A real back end then sends its users the new ID itself.
-  if (next.battle !== round.next) await nameNext(round.battle, next.battle).catch(console.error);
+  // The ID changes only if its cell was down when it was named, and has been drained since. If the round has ended,
+  // a real back end then sends its users the new ID itself.
+  if (next.battle !== round.next) await duelcast.nameNext(round.battle, next.battle).catch(console.error);
   await persist(() => duelcast.untilEnded(round.battle));
   await persist(() => start(next));
 }
@@ -83,7 +83,8 @@ async function takeWebhook(request: IncomingMessage): Promise<number> {
   if (!isSigned(webhookSecret, request.headers, body)) return 401;
   const result: Battle = JSON.parse(body.toString());
   const round = rounds.get(result.id);
-  if (round && !round.settled) {
+  // A post for `feeds_url` has no outcome yet.
+  if (round && !round.settled && result.outcome !== "pending") {
     round.settled = true;
     void follow(round, result);
   }

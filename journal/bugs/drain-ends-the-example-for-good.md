@@ -5,5 +5,5 @@
 - **Cause:** the examples did not handle the new `conflict`. They also created the next battle after the end, when `next` cannot change.
 - **Fix:** `main.ts` and `bracket.ts` mint a new ID. `main.ts` opens the next lobby as soon as it has the result, and names the new ID while that shows.
 - **Tests:** `tests/bugs/api/drain-ends-the-example-for-good.py`.
-- **Still open:** if the refusal comes after the end, as in `bracket.ts` or after a late webhook, neither the audience nor the bans reach the new ID. `tests/bugs/api/drain-strands-a-named-next.py` is expected to fail. A cure needs the cell to know which of its IDs are named, or an ended battle whose `next` can change.
+- **What it left:** if the refusal came after the end, as in `bracket.ts` or after a late webhook, neither the audience nor the bans reached the new ID. That is [drain-strands-a-named-next](drain-strands-a-named-next.md).
 - **Cost:** two more calls for each round of the example.

@@ -5,4 +5,4 @@
 - **Cause:** only the minting edge looked at `draining`, and by its own fleet file.
 - **Fix:** the shard's leader refuses the creation as a `conflict` that asks for a new ID. That answer lasts, so a read through the log first shows that no other leader has created the battle. The shard also tells edges that it has no room, so one with an old file mints no ID there.
 - **Tests:** `OldFiles.ADrainingStageCellTakesNoNewBattleAndServesItsOldOnes`.
-- **Cost:** a back end must handle that `conflict`. If the ID was the `next` of a battle that has ended meanwhile, that battle's viewers are not led to the new one.
+- **Cost:** a back end must handle that `conflict`. The refusal [stranded a named `next`](drain-strands-a-named-next.md).

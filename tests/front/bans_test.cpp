@@ -3,6 +3,7 @@
 
 #include "contracts/protocol/messages.h"
 #include "front/door.h"
+#include "support/fleet_draft.h"
 
 namespace duelcast::test {
 namespace {
@@ -114,7 +115,10 @@ TEST_F(Bans, OneThatComesAfterTheEndGoesToTheNextBattleIfThereIsOne) {
 TEST_F(Bans, ACallThatCannotPassThemOnChangesNothing) {
   const std::string full = mint();
   create_at(full);
-  for (int sub = 0; sub < 1000; ++sub) ok("PUT", fmt::format("{}/bans/{}", at(full), sub));
+  command::Ban inherited{.ahead = true};
+  while (inherited.people.size() < 20'000) inherited.people.push_back(inherited.people.size());
+  edges_stage->run(parse_battle_id(full), inherited, [](const Result<BattlePtr>& ran) { EXPECT_TRUE(ran); });
+  sim.run_for(1s);
   const auto stuck = StartsWith("409 conflict: the bans have not reached battle " + full);
 
   const std::string first = mint();
@@ -145,6 +149,45 @@ TEST_F(Bans, InheritedOnesLeaveABattleItsOwnThousand) {
   create_at(third);
   EXPECT_TRUE(keeps_out(third, "troll"));
   EXPECT_TRUE(keeps_out(third, "0"));
+}
+
+TEST_F(Bans, TheNextBattlesOwnThousandBlockNoneBeforeIt) {
+  const std::string first = mint();
+  const std::string second = mint();
+  create_at(first, second);
+  create_at(second);
+  for (int sub = 0; sub < 1000; ++sub) ok("PUT", fmt::format("{}/bans/{}", at(second), sub));
+  ok("PUT", at(first) + "/bans/troll");
+  EXPECT_TRUE(keeps_out(first, "troll"));
+  EXPECT_TRUE(keeps_out(second, "troll"));
+}
+
+TEST_F(Bans, OneWaitsForNoNextBattleOfARemovedCell) {
+  const std::string id = mint();
+  BattleId gone = parse_battle_id(mint());
+  gone.shard.cell = 7;
+  create_at(id, to_string(gone));
+  EXPECT_THAT(refusal("PUT", at(id) + "/bans/troll"), StartsWith("503"));
+  sim.change_fleet(edited(sim.fleet(), [](Draft& draft) { draft.highest_removed = 7; }));
+  EXPECT_EQ(ok("PUT", at(id) + "/bans/troll").at("banned_viewers"), 1);
+}
+
+TEST_F(Bans, ADrainingCellCreatesTheNextBattlesThatWereNamedBeforeAndNoOthers) {
+  const std::string first = mint();
+  const std::string named = mint();
+  const std::string unnamed = mint();
+  create_at(first, named);
+  ok("PUT", at(first) + "/bans/troll");
+  sim.change_fleet(edited(sim.fleet(), [](Draft& draft) {
+    for (Cell& cell : draft.cells) cell.draining = cell.role == Role::stage;
+  }));
+  EXPECT_EQ(sim.node(sim.fleet().with_role(Role::stage)[0]).metrics().value("stage_battles"), 2);
+  EXPECT_THAT(refusal("PUT", at(first) + "/next", kKey, next_is(unnamed)), StartsWith("409 conflict"));
+  ok("POST", at(first) + "/end", kKey, next_is(named));
+  sim.run_for(2s);
+  ASSERT_EQ(ok("GET", at(first)).at("phase"), "ended");
+  create_at(named);
+  EXPECT_TRUE(keeps_out(named, "troll"));
 }
 
 TEST_F(Bans, BadOnesAreRefusedByNameAndChangeNothing) {

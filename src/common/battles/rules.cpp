@@ -149,6 +149,8 @@ struct Amendment {
 
   bool operator()(const command::Read& /*read*/) const { return false; }
 
+  bool operator()(const command::Reserve& /*reserve*/) const { return false; }
+
   bool operator()(const command::SeatHost& command) const {
     const HostSpec& spec = command.host;
     const Host* known = find_host(battle, spec.id);
@@ -279,10 +281,10 @@ struct Amendment {
     add_bans(all, battle.banned_here, battle.created_in);
     const size_t before = all.size();
     bool grew = add_bans(all, ban.people, battle.created_in);
-    if (grew && battle.created_in >= 10) {
+    if (grew && battle.created_in >= 10 && !ban.ahead) {
       require(battle.own_bans < kMaxOwnBans, Code::conflict, "a battle can ban ", kMaxOwnBans,
               " viewers, besides those of the battles before it");
-      battle.own_bans += ban.ahead ? 0 : all.size() - before;
+      battle.own_bans += all.size() - before;
     }
     if (!ban.here_only) grew = add_bans(battle.banned, ban.people, battle.created_in);
     battle.banned_here.clear();
@@ -432,11 +434,18 @@ bool add_bans(std::vector<uint64_t>& banned, std::span<const uint64_t> people, F
   return grew;
 }
 
+std::optional<BattleId> next_named_by(const command::Command& command) {
+  if (const auto* create = std::get_if<command::Create>(&command)) return create->next;
+  if (const auto* naming = std::get_if<command::NameNext>(&command)) return naming->next;
+  if (const auto* end = std::get_if<command::End>(&command)) return end->next;
+  return std::nullopt;
+}
+
 std::optional<command::Legacy> legacy_of(const Battle& battle, const command::Command& command) {
   const auto* ban = std::get_if<command::Ban>(&command);
-  std::optional<BattleId> heir = ban != nullptr && !ban->here_only ? battle.next : std::nullopt;
-  if (const auto* naming = std::get_if<command::NameNext>(&command)) heir = naming->next;
-  if (const auto* end = std::get_if<command::End>(&command)) heir = end->next;
+  if (std::holds_alternative<command::Create>(command)) return std::nullopt;
+  const std::optional<BattleId> heir =
+      ban != nullptr && !ban->here_only ? battle.next : next_named_by(command);
   const std::vector<uint64_t>& people = ban != nullptr ? ban->people : battle.banned;
   if (!heir || people.empty() || battle.phase == Phase::ended) return std::nullopt;
   return command::Legacy{*heir, people};

@@ -43,6 +43,8 @@ inline Error no_such_battle() { return {Code::unknown_battle, "no battle has thi
 // for a battle that is created in that format.
 bool add_bans(std::vector<uint64_t>& banned, std::span<const uint64_t> people, Format format);
 
+std::optional<BattleId> next_named_by(const command::Command& command);
+
 // Of a command that bans, or that names the next of a battle with bans. Until the caller has passed it on,
 // the shard refuses with kLegacyFirst. So no battle shows both a ban and a next battle that lacks it.
 std::optional<command::Legacy> legacy_of(const Battle& battle, const command::Command& command);

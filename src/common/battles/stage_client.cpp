@@ -19,6 +19,8 @@ using namespace stage;
 namespace {
 
 constexpr Duration kDeadline = 3s;
+// It outlasts an election. A command for another cell waits for it.
+constexpr Duration kReserveDeadline = 2 * deadline::kStageAnswer;
 // A call that a leader cannot serve just now is repeated after this, if the budget allows. It counts calls.
 constexpr Duration kRetry = 100ms;
 constexpr Budget::Limits kRetries{.share = 0.2, .per_s = 30, .most = 300};
@@ -47,11 +49,16 @@ class StageClient::Calls {
   }
 
   void run(Ask ask, std::function<void(const Ruling&)> reply) {
-    start(std::move(ask), [reply = std::move(reply)](Result<Found> result) {
-      reply(result
-                ? Ruling{result->refusal, result->battles.front(), result->tag, result->owed, result->chunk}
-                : Ruling{result.error()});
-    });
+    const Duration patience =
+        std::holds_alternative<command::Reserve>(ask.command) ? kReserveDeadline : kDeadline;
+    start(
+        std::move(ask),
+        [reply = std::move(reply)](Result<Found> result) {
+          reply(result ? Ruling{result->refusal, result->battles.front(), result->tag, result->owed,
+                                result->chunk}
+                       : Ruling{result.error()});
+        },
+        patience);
   }
 
   // A shard's long searches go one at a time, so that a backlog waits here, where it has no deadline.
@@ -158,6 +165,8 @@ class StageClient::Calls {
   }
 
   void receive(const Overdrawn& overdrawn) { watcher_.on_overdrawn(overdrawn); }
+
+  const Node& node() const { return node_; }
 
   Minter minter;
 
@@ -288,7 +297,7 @@ class StageClient::Calls {
   }
 
   template <class Request>
-  void start(Request request, Reply<Found> reply) {
+  void start(Request request, Reply<Found> reply, Duration patience = kDeadline) {
     if (!caller_.exists(shard_of(request)))
       return later([reply, why = unlisted(node_.fleet(), shard_of(request))] { reply(why); });
     if (calls_.size() >= kMaxCalls) {
@@ -299,7 +308,7 @@ class StageClient::Calls {
     call.route = Routes::any_epoch(shard_of(request));
     call.send = [this, request = std::move(request)] { caller_.send(request); };
     call.reply = std::move(reply);
-    call.deadline = node_.now() + kDeadline;
+    call.deadline = node_.now() + patience;
     call.timer.set(call.deadline);
     retries_.earn(1);
     line_for(call.route).waiting.insert(last_call_);
@@ -379,6 +388,12 @@ void StageClient::run(const BattleId& battle, command::Command command, Reply<Ba
       [reply = std::move(reply)](const Ruling& ruling) { reply(ruling.result()); });
 }
 
+void StageClient::reserve(const BattleId& battle, std::function<void(bool draining)> reply) {
+  if (calls_->node().format() < command::Reserve::kSince) return calls_->later([reply] { reply(false); });
+  run(battle, command::Reserve{}, {},
+      [reply = std::move(reply)](const Ruling& ruling) { reply(ruling.error.code == Code::conflict); });
+}
+
 void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> reply,
                        std::optional<size_t> region) {
   BattleId from;
@@ -405,6 +420,10 @@ void StageClient::count(const BattleId& battle, uint32_t viewers) { calls_->coun
 
 void StageClient::tell(const std::variant<Spent, Used, roster::Report>& notice) {
   std::visit([this](const auto& each) { calls_->tell(each); }, notice);
+}
+
+bool StageClient::is_removed(const BattleId& battle) const {
+  return calls_->node().fleet().removed(battle.shard.cell);
 }
 
 bool StageClient::has_leader(const BattleId& battle) { return calls_->has_leader(battle); }

@@ -51,6 +51,8 @@ class StageClient {
            std::function<void(const Ruling&)> reply, std::optional<command::Legacy> passed = {});
   // For a caller who needs no tag.
   void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply);
+  // See command::Reserve. If the shard is out of reach, the ID is neither reserved nor called draining.
+  void reserve(const BattleId& battle, std::function<void(bool draining)> reply);
   // The battles that have not ended, in one region or in all. A page of large ones has fewer than `limit`.
   void list(const std::string& cursor, size_t limit, Reply<Page> reply, std::optional<size_t> region = {});
   // The error is `conflict` while the battle is voting, and `out_of_window` if it has no ledger.
@@ -60,6 +62,8 @@ class StageClient {
   void watch(const BattleId& battle, uint32_t viewers = 0);
   void count(const BattleId& battle, uint32_t viewers);
   void tell(const std::variant<stage::Spent, stage::Used, roster::Report>& notice);
+  // Whether its cell has been removed from the fleet.
+  bool is_removed(const BattleId& battle) const;
   bool has_leader(const BattleId& battle);
   void unwatch(const BattleId& battle);
 

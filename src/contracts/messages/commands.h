@@ -101,8 +101,13 @@ struct ShowBanner {
   std::string text;
   uint32_t ms = 0;
 };
+// The battle is about to be named as a next, so its cell is to create it even if it is drained meanwhile. It
+// is refused as a `conflict` if the cell is draining already, and else as `unknown_battle` until it exists.
+struct Reserve {
+  static constexpr Format kSince = 10;
+};
 
 using Command = std::variant<Create, Read, SeatHost, UnseatHost, BlankHost, Close, End, TakeDown, NameNext,
-                             MuteHost, SignOff, Ban, Start, Extend, ShowBanner>;
+                             MuteHost, SignOff, Ban, Start, Extend, ShowBanner, Reserve>;
 
 }  // namespace duelcast::command

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "common/battles/rules.h"
+
 namespace duelcast::api {
 namespace {
 
@@ -43,7 +45,8 @@ void run(const Errand& errand, std::optional<command::Legacy> passed = {}) {
 }
 
 void pass_on(StageClient& stage, const command::Legacy& legacy, Path path, Reply<bool> reply) {
-  if (!path.insert(legacy.heir).second) return reply(false);
+  if (path.contains(legacy.heir) || stage.is_removed(legacy.heir)) return reply(false);
+  path.insert(legacy.heir);
   const auto ruled = [&stage, legacy, path, reply = std::move(reply)](const Ruling& ruling) {
     const auto& [code, message] = ruling.error;
     if (code == Code::unknown_battle) return reply(true);
@@ -59,11 +62,24 @@ void pass_on(StageClient& stage, const command::Legacy& legacy, Path path, Reply
   run({stage, legacy.heir, command::Ban{legacy.people, /*ahead=*/true}, {}, path, ruled});
 }
 
+// For a command that names an ID under which no battle can be created any more.
+void run_if_repeat(const Errand& errand, const BattleId& next) {
+  errand.stage.run(errand.battle, command::Read{}, {}, [errand, next](const Ruling& read) {
+    if (read.battle && read.battle->next == next) return run(errand);
+    if (is_transient(read.error.code)) return errand.reply(read);
+    errand.reply({Error{Code::conflict, "the cell of the ID in `next` is draining: name a new ID"}});
+  });
+}
+
 }  // namespace
 
 void run_with_legacy(StageClient& stage, const BattleId& battle, command::Command command,
                      const std::optional<command::Tag>& seen, std::function<void(const Ruling&)> reply) {
-  run({stage, battle, std::move(command), seen, {battle}, std::move(reply)});
+  const Errand errand{stage, battle, std::move(command), seen, {battle}, std::move(reply)};
+  const std::optional<BattleId> next = stage::next_named_by(errand.command);
+  if (!next) return run(errand);
+  stage.reserve(*next,
+                [errand, next](bool draining) { draining ? run_if_repeat(errand, *next) : run(errand); });
 }
 
 void ban_in_following(StageClient& stage, const Battle& battle, std::vector<uint64_t> people,

@@ -5,7 +5,8 @@
 
 namespace duelcast::api {
 
-// As StageClient::run, but it first passes on the bans that the shard asks for. See stage::legacy_of.
+// As StageClient::run, but it first reserves a next battle's ID, and passes on the bans that the shard asks
+// for. See stage::legacy_of.
 void run_with_legacy(StageClient& stage, const BattleId& battle, command::Command command,
                      const std::optional<command::Tag>& seen,
                      std::function<void(const StageClient::Ruling&)> reply);

@@ -191,8 +191,9 @@ void Desk::search(step::RunCommand step, Answered answered) {
     try {
       if (*found) {
         check_on_stored(**found, step.command);
+      } else if (drain_forbids(step)) {
+        return turn_away(step, answered);
       } else if (const auto* create = std::get_if<command::Create>(&step.command)) {
-        if (draining()) return turn_away(step, answered);
         admit(admitted, create->spec);
       }
     } catch (const Refusal& refusal) {
@@ -203,6 +204,14 @@ void Desk::search(step::RunCommand step, Answered answered) {
     // The members may still have its reel.
     propose(step, [=](const auto& /*result*/, uint64_t /*ticket*/) { answered(found->get(), 0); });
   }));
+}
+
+// An ended battle's audience and bans can follow only the ID that it has named.
+bool Desk::drain_forbids(const step::RunCommand& step) const {
+  const bool adds = std::holds_alternative<command::Create>(step.command) ||
+                    std::holds_alternative<command::Reserve>(step.command);
+  return adds && draining() &&
+         !term_.state.books().reservations.holds(step.battle, term_.node.world().wall_ms());
 }
 
 // The refusal lasts, so the log must confirm that no other leader has created the battle.

@@ -45,6 +45,8 @@ class Desk : public Observer {
   // Fills in what the leader picks for a new battle, or throws Refusal.
   void admit(step::RunCommand& step, const BattleSpec& spec);
   void propose(step::RunCommand step, Answered answered);
+  // For a command on a battle that does not exist.
+  bool drain_forbids(const step::RunCommand& step) const;
   void turn_away(step::RunCommand create, Answered answered);
   Result<const Battle*> confirm_take_down(const Battle& battle) const;
   bool draining() const;

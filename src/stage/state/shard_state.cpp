@@ -442,6 +442,8 @@ class ShardState::Applier {
       throw Refusal(Code::unavailable, "the stage is still gathering its stored results");
     if (const auto* ban = std::get_if<command::Ban>(&step.command); ban != nullptr && ban->ahead)
       books_.early_bans.add(step.battle, ban->people, wall_ms_, format_);
+    if (std::holds_alternative<command::Reserve>(step.command))
+      books_.reservations.add(step.battle, wall_ms_);
     const auto* command = std::get_if<command::Create>(&step.command);
     if (command == nullptr) throw Refusal(Code::unknown_battle, no_such_battle().message);
     require_passed(books_.early_bans.legacy_of(step.battle, step.command), step);
@@ -455,6 +457,7 @@ class ShardState::Applier {
     state.battle.request_hash = command->request_hash;
     state.battle.next = command->next;
     state.battle.banned = books_.early_bans.take(step.battle);
+    books_.reservations.ends_ms.erase(step.battle);
     state.battle.keep_ids_ms = step.keep_ids_ms;
     state.told = step.told;
     state.maxima.resize(step.lanes.size());

@@ -9,6 +9,7 @@
 #include "runtime/log/replica.h"
 #include "stage/state/battle_state.h"
 #include "stage/state/early_bans.h"
+#include "stage/state/reservations.h"
 #include "stage/state/retention.h"
 
 namespace duelcast::stage {
@@ -77,6 +78,8 @@ struct ShardBooks {
   wire::Since<9> since9{};
   Retention retention{};
   EarlyBans early_bans{};
+  wire::Since<10> since10{};
+  Reservations reservations{};
 
   // Whether that result is kept, even if its sequence is dropped.
   bool spares(const FinalName& name) const;

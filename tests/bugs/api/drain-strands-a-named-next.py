@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# KNOWN BUG: its creation gets conflict, and naming another gets ended
 """A battle ends with a `next` that is yet to be created, and the cell of that ID is drained. The audience must still be led on,
 under that ID or another. CONTROL=1 drains nothing."""
 from rig import CONTROL, main, need
