@@ -67,6 +67,9 @@ struct SavedLane {
     wire::Since<9> since9{};
     std::optional<HostSet> winners{};
     std::vector<GiftTime> gift_times{};
+    wire::Since<10> since10{};
+    Ending ending{};
+    uint32_t added_ms = 0;
   };
   absl::btree_map<LogId, uint64_t> marks;
   std::vector<Box> battles;

@@ -337,7 +337,8 @@ bool LaneState::sift(const LaneOrders& orders, LaneOrders& open) const {
 
 bool LaneState::obeys(const Bar& bar) const {
   const Box* box = find(bar.poll);
-  return !open(bar.poll) || (box != nullptr && (bar.hosts & ~box->barred) == 0);
+  return !open(bar.poll) ||
+         (box != nullptr && (bar.hosts & ~box->barred) == 0 && bar.added_ms <= box->added_ms);
 }
 
 bool LaneState::obeys(const Standing& seal) const {
@@ -346,8 +347,11 @@ bool LaneState::obeys(const Standing& seal) const {
 }
 
 void LaneState::bar(std::span<const Bar> bars) {
-  for (const auto& [poll, hosts] : bars) {
-    if (Box* box = box_for(poll)) box->barred |= hosts;
+  for (const Bar& bar : bars) {
+    Box* box = box_for(bar.poll);
+    if (box == nullptr) continue;
+    box->barred |= bar.hosts;
+    box->added_ms = std::max(box->added_ms, bar.added_ms);
   }
 }
 
@@ -370,7 +374,9 @@ void LaneState::obey(const LaneOrders& orders) {
   for (const Standing& order : orders.seal) {
     Box* box = box_for(order.poll);
     if (box != nullptr && box->status == Status::open) seal(*box, order);
-    if (box != nullptr && box->status == Status::sealed && !box->winners) box->winners = order.winners;
+    if (box == nullptr || box->status != Status::sealed || box->winners) continue;
+    box->winners = order.winners;
+    box->ending = order.ending;
   }
   for (const Poll& poll : orders.expire) {
     if (Box* box = box_for(poll)) drop_ids(*box);
@@ -467,8 +473,9 @@ tally::Obeyed LaneState::obeyed(const LogId& shard) const {
   for (auto at = boxes_.lower_bound({shard, 0}); at != boxes_.end() && at->first.shard == shard; ++at) {
     const auto& [poll, box] = *at;
     const bool expired = box.status == Status::expired;
-    if (expired || box.barred != 0 || box.shut || box.winners)
-      obeyed.items.push_back({poll.serial, expired, box.barred, round_of(poll), box.winners});
+    if (expired || box.barred != 0 || box.shut || box.winners || box.added_ms != 0)
+      obeyed.items.push_back(
+          {poll.serial, expired, box.barred, round_of(poll), box.winners, {}, box.ending, box.added_ms});
   }
   return obeyed;
 }
@@ -534,6 +541,8 @@ std::vector<Bytes> LaneState::snapshot(Format format) {
       saved.battles.back().spills = spill->second;
     saved.battles.back().reigns = box.reigns;
     saved.battles.back().winners = box.winners;
+    saved.battles.back().ending = box.ending;
+    saved.battles.back().added_ms = box.added_ms;
     saved.battles.back().gift_times = box.gift_times;
   }
   pieces[0] = Bytes(wire::encode_in(format, format, saved));
@@ -568,6 +577,8 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
     if (box.shut) spills_.emplace(battle.poll, battle.spills);
     box.reigns = battle.reigns;
     box.winners = battle.winners;
+    box.ending = battle.ending;
+    box.added_ms = battle.added_ms;
     box.gift_times = battle.gift_times;
     box.points.assign(battle.points.begin(), battle.points.end());
     uint32_t unknown = 0;

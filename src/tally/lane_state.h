@@ -127,6 +127,9 @@ class LaneState {
     // See Standing.
     uint8_t seal = 0;
     std::optional<HostSet> winners;
+    Ending ending;
+    // See Bar.
+    uint32_t added_ms = 0;
     std::vector<tally::GiftTime> gift_times;
     // How many limited votes have counted, by the sum of their viewer's hash and their round. A chain of
     // lanes may come here twice, and must take each off the quota once.

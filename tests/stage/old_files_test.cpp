@@ -250,6 +250,45 @@ TEST_F(Restored, ACloseThatIsLearntFromTheLanesClaimsNoReasonAndNoCountOfVoters)
                                           testing::Not(testing::Contains(History::Kind::timed_close))));
 }
 
+TEST_F(Restored, AForfeitIsLearntFromTheLanes) {
+  back_up_before_50_of_80_votes();
+  must(id_, command::Close{.forfeit = "host0"});
+  sim.run_for(1s);
+  restore();
+  sim.run_for(1s);
+  EXPECT_EQ(must(id_, command::Read{}).forfeit, 0);
+  EXPECT_TRUE(run(id_, command::Close{.forfeit = "host0"}));
+}
+
+TEST_F(Restored, ATakeDownIsLearntFromTheLanes) {
+  back_up_before_50_of_80_votes();
+  must(id_, command::TakeDown{});
+  sim.run_for(1s);
+  restore();
+  sim.run_for(1s);
+  const Battle final = must(id_, command::Read{});
+  EXPECT_TRUE(final.taken_down);
+  expect_exact(final, 80);
+}
+
+// With whether the platform repeats it.
+class RestoredExtension : public Restored, public testing::WithParamInterface<bool> {};
+
+TEST_P(RestoredExtension, ABattleThatClosesWithoutItIsNotExact) {
+  back_up_before_50_of_80_votes();
+  const command::Extend extend{{"more", 20'000}};
+  must(id_, extend);
+  sim.run_for(200ms);
+  restore();
+  if (GetParam()) must(id_, extend);
+  while (must(id_, command::Read{}).outcome == Outcome::pending) sim.run_for(1s);
+  const Battle final = must(id_, command::Read{});
+  EXPECT_EQ(final.outcome, GetParam() ? Outcome::exact : Outcome::forced);
+  EXPECT_THAT(final.points, ElementsAre(Points{80, 0}, Points{}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Restored, RestoredExtension, testing::Bool());
+
 TEST_F(OldFiles, AStartThatIsLearntFromTheLanesIsListed) {
   BattleSpec spec = small_spec();
   spec.manual_start = true;

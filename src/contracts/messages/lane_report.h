@@ -63,6 +63,12 @@ inline uint64_t position_of(std::span<const Points> points) {
   return position;
 }
 
+// What the platform's call said, if one closed the battle.
+struct Ending {
+  std::optional<HostNumber> forfeit;
+  bool taken_down = false;
+};
+
 // How far a stage has taken a battle's votes from a lane.
 struct Standing {
   // The final is capped. A lane that has answered `full` then goes on doing so.
@@ -80,6 +86,9 @@ struct Standing {
   wire::Since<9> since9{};
   // Of a seal, once no lane is unheard. A stage whose log has gone back takes them over.
   std::optional<HostSet> winners{};
+  wire::Since<10> since10{};
+  // It goes with the winners.
+  Ending ending{};
 
   // Whether a lane that has come this far did so with other votes.
   bool contradicts(std::span<const Reign> reigns) const {
@@ -112,6 +121,11 @@ struct Spill {
 struct Bar {
   Poll poll;
   uint32_t hosts = 0;
+  wire::Since<10> since10{};
+  // Battle::added_ms. The lane only keeps it, for a stage whose log has gone back.
+  uint32_t added_ms = 0;
+
+  bool operator==(const Bar&) const = default;
 };
 
 // What a stage asks of a lane. Each order states a committed fact, so it may come late, or twice.

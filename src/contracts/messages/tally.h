@@ -106,6 +106,10 @@ struct Obeyed {
     uint32_t shut_rounds = 0;
     // See Standing.
     std::optional<HostSet> winners{};
+    wire::Since<10> since10{};
+    Ending ending{};
+    // See Bar.
+    uint32_t added_ms = 0;
   };
   uint64_t forgotten_below = 0;
   // In rising order, without those that have had no such order.

@@ -3,7 +3,7 @@
 namespace duelcast::stage {
 
 Bar bar_of(const Battle& battle) {
-  Bar bar{battle.ballot.poll};
+  Bar bar{.poll = battle.ballot.poll, .added_ms = battle.created_in >= 10 ? battle.added_ms() : 0};
   for (size_t host = 0; host < battle.hosts.size(); ++host) {
     if (battle.hosts[host].removed) bar.hosts |= 1U << host;
   }
@@ -12,22 +12,23 @@ Bar bar_of(const Battle& battle) {
 
 void Bars::on_change(const Battle& battle) {
   const Bar bar = bar_of(battle);
-  if (bar.hosts == 0 || battle.phase != Phase::voting) {
+  if (bar == Bar{bar.poll} || battle.phase != Phase::voting) {
     entries_.erase(bar.poll.serial);
     return;
   }
-  if (Entry& entry = entries_[bar.poll.serial]; entry.bar.hosts != bar.hosts) entry = {bar};
+  if (Entry& entry = entries_[bar.poll.serial]; entry.bar != bar) entry = {bar};
   insist(battle);
 }
 
 void Bars::on_barred(const LogId& lane, const Bar& bar) {
   const auto found = entries_.find(bar.poll.serial);
-  if (found != entries_.end() && found->second.bar.hosts == bar.hosts) found->second.logged.insert(lane);
+  if (found != entries_.end() && found->second.bar == bar) found->second.logged.insert(lane);
 }
 
 void Bars::on_obeyed(const LogId& lane, const tally::Obeyed& obeyed) {
   for (auto& [serial, entry] : entries_) {
-    if ((entry.bar.hosts & ~obeyed.of(serial).barred) != 0) entry.logged.erase(lane);
+    const tally::Obeyed::Item has = obeyed.of(serial);
+    if ((entry.bar.hosts & ~has.barred) != 0 || has.added_ms < entry.bar.added_ms) entry.logged.erase(lane);
   }
 }
 
@@ -53,7 +54,7 @@ bool Bars::insist(const Battle& battle) {
   for (const LogId& lane : battle.ballot.lanes) {
     if (!logged.contains(lane)) lanes_.orders_for(lane).bar.push_back(bar);
   }
-  return logged.size() == battle.ballot.lanes.size();
+  return bar.hosts == 0 || logged.size() == battle.ballot.lanes.size();
 }
 
 }  // namespace duelcast::stage

@@ -7,7 +7,7 @@ namespace duelcast::stage {
 Bar bar_of(const Battle& battle);
 
 // Has the lanes of each voting battle refuse new votes for its removed hosts. Only a lane can tell those
-// from the repeats of votes that have counted.
+// from the repeats of votes that have counted. A bar also tells them of added time.
 class Bars {
  public:
   Bars(Term& term, LaneWatcher& lanes) : term_(term), lanes_(lanes) {}
@@ -18,7 +18,7 @@ class Bars {
   void on_obeyed(const LogId& lane, const tally::Obeyed& obeyed);
   // Those that the lane may still lack.
   std::vector<Bar> due_in(const LogId& lane) const;
-  // Whether every lane has logged the battle's bar, if it has one. The others are sent it again.
+  // Whether every lane has logged the battle's bar, if that names a host. The others are sent it again.
   bool insist(const Battle& battle);
   // The hosts whom every lane is known to refuse.
   HostSet logged(const Battle& battle) const;

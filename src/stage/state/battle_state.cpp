@@ -193,12 +193,13 @@ uint32_t BattleState::round_of(const LogId& lane) const {
 
 Standing BattleState::standing(size_t lane) const {
   uint8_t flags = capped ? Standing::kCapped : 0;
-  if (unheard.empty()) flags |= forced ? Standing::kForced : Standing::kInTime;
+  if (unheard.empty()) flags |= may_lack_timely_votes() ? Standing::kForced : Standing::kInTime;
   return {.poll = battle.ballot.poll,
           .position = position_of(maxima[lane]),
           .flags = flags,
           .reign = lane < reigns.size() ? reigns[lane] : 0,
-          .winners = unheard.empty() ? winners_of_close() : std::nullopt};
+          .winners = unheard.empty() ? winners_of_close() : std::nullopt,
+          .ending = {battle.forfeit, battle.taken_down}};
 }
 
 void BattleState::trace(const LogId& id, const LaneReport& report) {
@@ -265,7 +266,7 @@ void BattleState::finalize() {
   roll.reset();
   battle.points = sum();
   battle.outcome = capped ? Outcome::capped : Outcome::exact;
-  if (forced) battle.outcome = Outcome::forced;
+  if (may_lack_timely_votes()) battle.outcome = Outcome::forced;
   if (lost) battle.outcome = Outcome::lost;
   if (lost) battle.points.clear();
   fix_winners();

@@ -72,6 +72,8 @@ struct BattleState {
   std::optional<std::vector<CellNumber>> told{};
   // Empty once it is settled.
   UsageBook usage{};
+  // See step::RecallTime.
+  uint32_t recalled_ms = 0;
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }
@@ -124,6 +126,10 @@ struct BattleState {
   // By the counts so far. Empty if it closed before format 9.
   std::optional<HostSet> winners_of_close() const;
   void fix_winners();
+  // Its close was forced, or the clock has closed it without time that the log has forgotten.
+  bool may_lack_timely_votes() const {
+    return forced || (battle.voter_count && !recalled_winners && battle.added_ms() < recalled_ms);
+  }
   HostSet all_but(HostSet hosts) const { return (only_host(battle.hosts.size()) - 1) & ~hosts; }
   HostSet cannot_win() const;
   // The voting time from the clock's start, in whole periods.

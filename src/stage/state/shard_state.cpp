@@ -184,6 +184,18 @@ class ShardState::Applier {
     if (staged == nullptr || !shard_.doubts(*staged)) return;
     (*this)(step::CloseVoting{.serial = step.serial, .recalled = format_ >= 10});
     staged->recall(step);
+    const auto& [forfeit, taken_down] = step.ending;
+    if (forfeit && !staged->battle.forfeit && *forfeit < staged->battle.hosts.size()) {
+      staged->battle.forfeit = forfeit;
+      ++staged->battle.version;
+      changed(*staged);
+    }
+    if (taken_down && run(*staged, command::TakeDown{})) note(*staged, History::Kind::taken_down);
+  }
+
+  void operator()(const step::RecallTime& step) {
+    if (Staged* staged = find(step.serial))
+      staged->recalled_ms = std::max(staged->recalled_ms, step.added_ms);
   }
 
   void operator()(const step::NoteUsage& step) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "contracts/messages/commands.h"
+#include "contracts/messages/lane_report.h"
 #include "contracts/messages/roster.h"
 #include "stage/state/eras.h"
 #include "stage/state/final_name.h"
@@ -217,6 +218,8 @@ struct RecallClose {
   HostSet barred = 0;
   // See Standing.
   std::optional<HostSet> winners{};
+  wire::Since<10> since10{};
+  Ending ending{};
 };
 // Only in format 9. It has the sum of the reports since the leader's last.
 struct NoteUsage {
@@ -233,15 +236,21 @@ struct TakeUsage {
   static constexpr Format kSince = 10;
   Used report;
 };
+// A lane knows that the battle has had so much more time. See Bar.
+struct RecallTime {
+  static constexpr Format kSince = 10;
+  uint64_t serial = 0;
+  uint32_t added_ms = 0;
+};
 
 }  // namespace step
 
-using Step =
-    std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
-                 step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
-                 step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes, step::SkipResults,
-                 step::BeginEra, step::SkipSerials, step::DoubtCounts, step::HearLane, step::PostAgain,
-                 step::NoteVoters, step::MakeDatedCut, step::NoteSocketVoters, step::DropThrough,
-                 step::NoteRoster, step::RecallClose, step::NoteUsage, step::SetEfforts, step::TakeUsage>;
+using Step = std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
+                          step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
+                          step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes,
+                          step::SkipResults, step::BeginEra, step::SkipSerials, step::DoubtCounts,
+                          step::HearLane, step::PostAgain, step::NoteVoters, step::MakeDatedCut,
+                          step::NoteSocketVoters, step::DropThrough, step::NoteRoster, step::RecallClose,
+                          step::NoteUsage, step::SetEfforts, step::TakeUsage, step::RecallTime>;
 
 }  // namespace duelcast::stage
