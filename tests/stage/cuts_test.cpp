@@ -101,6 +101,23 @@ TEST_F(Cuts, OfAnEndedBattleOutliveARestartOnAClockThatIsAhead) {
   EXPECT_EQ(mixers[1]->live[id].size(), 1U);
 }
 
+TEST_F(Cuts, OfAnEndedBattleOutliveARestartThoughTheirLeadersClockWasBehind) {
+  const BattleId id = create();
+  sim.step_wall_clock(leader(id), -5min);
+  sim.run_for(5s);
+  must(id, command::End{});
+  sim.run_for(10s);
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) {
+    sim.crash(member);
+    start_stage(member);
+    sim.run_for(5s);
+  }
+  mixers[1]->source.follow(id);
+  sim.run_for(3s);
+  EXPECT_THAT(mixers[1]->refusals, ElementsAre());
+  EXPECT_EQ(mixers[1]->live[id].size(), 1U);
+}
+
 TEST_F(Cuts, ATakeDownWithdrawsThemFromEveryMember) {
   const BattleId id = create();
   part(mixers[1]->node.id(), leader(id));

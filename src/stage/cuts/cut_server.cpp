@@ -36,6 +36,7 @@ void CutServer::on_take_down(const BattleId& id) {
 }
 
 void CutServer::on_cut(const Staged& staged) {
+  reels_[staged.battle.id].reel.latest_ms = staged.cut_latest_ms;
   add(staged.battle, staged.timeline.cuts.rbegin()->second, proposed_);
   catch_up(staged.battle.id);
 }
@@ -55,8 +56,9 @@ void CutServer::note_undated(const BattleId& id, WallMs cut_ms) {
   const Duration wait =
       deadline::kYoungestBridge - std::chrono::milliseconds(now_ms - std::min(now_ms, cut_ms));
   if (wait > 0s) hold_.set(held_until_ = std::max(held_until_, node_.now() + wait));
-  if (!reels_.at(id).reel.over) return;
-  undated_[id] = cut_ms;
+  const Reel& reel = reels_.at(id).reel;
+  if (!reel.over) return;
+  undated_[id] = std::max(cut_ms, reel.latest_ms);
   drop_.set_by(node_.now());
 }
 

@@ -107,6 +107,7 @@ void Cutter::propose_cut(const Staged& staged, Clock& clock) {
       term_.propose(step::SetEfforts{staged.serial(), std::move(efforts)});
   }
   step::MakeCut cut{staged.serial(), scorer_.stale(staged.battle), pick_skips(staged, clock)};
+  if (!clock.voting) cut.latest_ms = uses_.clocks.archive.latest_time();
   term_.propose(clock.voting ? clock.voting->stamped(cut) : cut);
 }
 

@@ -21,6 +21,7 @@ class Archive : public Part {
   const Ages& ages() const { return ages_; }
   Ledgers& ledgers() { return ledgers_; }
   const CellTime& time() const { return time_; }
+  WallMs latest_time() const { return board_.latest_time(); }
   WallMs reached_time() const { return board_.reached_time(); }
 
   // The sequence up to which this node, and a majority of the cell, have stored the shard's results.

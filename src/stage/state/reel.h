@@ -32,6 +32,10 @@ struct Reel {
   Style style{};
   // Cut::bars, by the index from which they hold.
   absl::btree_map<Index, std::vector<uint8_t>> bars{};
+  wire::Since<10> since10{};
+  // The newest cut's time by the cell's latest clock, or 0. The cut's own time is by one, which may be
+  // behind.
+  WallMs latest_ms = 0;
 
   void add(const Battle& battle, const KeptCut& kept);
   // Its pages were read in that format.

@@ -389,6 +389,7 @@ class ShardState::Applier {
     const bool shows_zero = showed_time && staged->battle.on_air.countdown == 0;
     staged->note_cut(now_, shows_zero || staged->battle.newest == staged->clock_start.cut);
     staged->cut_proposed = proposed_;
+    staged->cut_latest_ms = step.latest_ms;
     tell(&Observer::on_cut, *staged);
     if (staged->battle.version != version) changed(*staged);
   }

@@ -84,6 +84,9 @@ struct MakeCut {
   uint64_t age_ms = 0;
   // Only if it has changed.
   std::optional<Roll> roll{};
+  wire::Since<10> since10{};
+  // Once voting has closed: the time by the cell's latest clock. See Reel.
+  WallMs latest_ms = 0;
 };
 // A cut after a gap that its entry's wall time would hide from viewers, since that clock is behind the one of
 // the cut before.
