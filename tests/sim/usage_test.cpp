@@ -1,4 +1,5 @@
 #include "sim/live_battle.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -55,6 +56,15 @@ class UsageUnderFaults : public testing::Test {
     EXPECT_THAT(result->usage.viewer_ms / result->spec.media.segment_ms,
                 testing::AllOf(testing::Ge(pictures), testing::Le(pictures + most_undelivered)));
   }
+  void close_viewers() {
+    for (SimViewer* viewer : viewers_) viewer->close();
+  }
+  void crash_and_restart_edges() {
+    for (const NodeId edge : cluster.with_role(Role::edge)) {
+      cluster.crash(edge);
+      cluster.restart(edge);
+    }
+  }
 
   Cluster cluster{shape()};
   const BattleId battle = cluster.create();
@@ -99,6 +109,35 @@ TEST_F(UsageUnderFaults, TheLastReportsOutlastAnOutageOfTheStage) {
   cluster.run_for(40s);
   for (const NodeId member : cluster.with_role(Role::stage)) cluster.pause(member, false);
   expect_all_after_the_end();
+}
+
+// With the length of the outage, which sets how long ago the edges last repeated their reports.
+class UsageAfterAnOutage : public UsageUnderFaults, public testing::WithParamInterface<int> {};
+
+TEST_P(UsageAfterAnOutage, EdgesThatStopAtOnceLoseNone) {
+  for (const NodeId member : cluster.with_role(Role::stage)) cluster.crash(member);
+  cluster.run_for(1ms * GetParam());
+  close_viewers();
+  for (const NodeId member : cluster.with_role(Role::stage)) cluster.restart(member);
+  ASSERT_TRUE(cluster.command(battle, command::Read{}));
+  std::vector<Part*> parts;
+  for (const NodeId edge : cluster.with_role(Role::edge))
+    std::ranges::copy(cluster.sim().node(edge).parts(), std::back_inserter(parts));
+  std::ranges::for_each(parts, &Part::on_drain);
+  std::ranges::for_each(parts, &Part::on_leave);
+  cluster.await("the edges are done", [&] { return std::ranges::all_of(parts, &Part::drained); });
+  crash_and_restart_edges();
+  cluster.end(battle);
+  expect_all_after_the_end();
+}
+
+INSTANTIATE_TEST_SUITE_P(Usage, UsageAfterAnOutage, testing::Values(6000, 6300, 6600));
+
+TEST_F(UsageUnderFaults, EdgesThatCrashLoseNone) {
+  close_viewers();
+  crash_and_restart_edges();
+  cluster.end(battle);
+  EXPECT_KNOWN_BUG(expect_all_after_the_end(20), "viewer_ms");
 }
 
 }  // namespace

@@ -10,6 +10,7 @@ constexpr Duration kRepeatUsageAfter = 1s;
 constexpr Duration kGiveUpUsageAfter = 1h;
 // A silent stage must not keep a stopping edge from its restart.
 constexpr Duration kLastUsageWait = 500ms;
+constexpr Duration kRepeatLastUsageAfter = kLastUsageWait / 5;
 
 }  // namespace
 
@@ -31,7 +32,7 @@ void UsageReporter::report(const BattleId& id, bool at_once) {
   Account& account = accounts_.at(id);
   const Time now = node_.now();
   if (account.open) {
-    if (now < account.sent + kRepeatUsageAfter) return;
+    if (now < account.sent + (leaving_ == kNever ? kRepeatUsageAfter : kRepeatLastUsageAfter)) return;
     account.sent = now;
     return source_.tell(*account.open);
   }
@@ -81,6 +82,7 @@ void UsageReporter::take(stage::UsageTaken taken) {
 void UsageReporter::on_leave() {
   leaving_ = std::min(leaving_, node_.now());
   for (const BattleId& id : std::views::keys(accounts_)) report(id, true);
+  if (!drained()) repeat_last_.set_in(kRepeatLastUsageAfter);
 }
 
 bool UsageReporter::drained() const {

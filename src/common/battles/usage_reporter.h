@@ -47,6 +47,7 @@ class UsageReporter : public Part {
   uint64_t last_number_ = 0;
   // When the process was first about to stop.
   Time leaving_ = kNever;
+  Timer repeat_last_{node_, [this] { on_leave(); }};
   stage::Outbox<stage::UsageReplies> replies_{node_};
 };
 
