@@ -22,7 +22,8 @@ class Rest {
 
  private:
   static constexpr Duration kUsual = 30s;
-  static constexpr Duration kAfterRelapse = 2min;
+  // A machine is to take work again within a minute of its recovery.
+  static constexpr Duration kAfterRelapse = 55s;
   static constexpr Duration kRemembered = 10min;
 
   Time until_ = kLongAgo;
