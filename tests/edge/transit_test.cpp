@@ -49,8 +49,8 @@ class Path : private Socket {
   bool chained() const { return chained_; }
   void fall_behind(Duration span) { slot_ -= span; }
   Duration behind() const { return now_ - slot_; }
-  protocol::Terms terms(bool late = false, bool pooled = false) {
-    return terms_for(now_, outlet.transit(), outlet.steering(), media_.segment(), bytes(), late, pooled);
+  protocol::Terms terms(Risk risk = Risk::none, bool pooled = false) {
+    return terms_for(now_, outlet.transit(), outlet.steering(), media_.segment(), bytes(), risk, pooled);
   }
   size_t bytes() const { return media_.segment_budget(3); }
   // A chain's viewer joins, and then taps, just after a keyframe.
@@ -735,10 +735,16 @@ TEST(Terms, LossesLengthenTheSilenceUntilTheyStop) {
   Path path(80ms);
   path.resends_of_each = 1;
   path.play(2s);
-  EXPECT_EQ(waits_of(path.terms()), std::pair(1380, 0));
+  EXPECT_EQ(waits_of(path.terms()), std::pair(1200, 0));
   path.resends_of_each = 0;
   path.play(6s);
   EXPECT_EQ(waits_of(path.terms()), std::pair(800, 0));
+}
+
+TEST(Terms, AStepUpInSizeLengthensTheSilenceAsALossDoes) {
+  Path path(80ms);
+  path.play(2s);
+  EXPECT_EQ(waits_of(path.terms(Risk::larger_size)), std::pair(1200, 0));
 }
 
 TEST(Terms, OnlyAViewerBeyondTheSightOfTcpReportsThatItWaits) {
@@ -752,8 +758,8 @@ TEST(Terms, OnlyAViewerBeyondTheSightOfTcpReportsThatItWaits) {
 TEST(Terms, AnEdgeUnderPressureAsksForPatienceAndThenForPooledVotes) {
   Path path(0ms);
   path.play(1s);
-  EXPECT_EQ(waits_of(path.terms(/*late=*/true)), std::pair(1300, 0));
-  EXPECT_EQ(waits_of(path.terms(/*late=*/true, /*pooled=*/true)), std::pair(1300, 600));
+  EXPECT_EQ(waits_of(path.terms(Risk::pressure)), std::pair(1300, 0));
+  EXPECT_EQ(waits_of(path.terms(Risk::pressure, /*pooled=*/true)), std::pair(1300, 600));
 }
 
 }  // namespace

@@ -452,9 +452,9 @@ TEST_P(ASlowMember, LeadsAgainOnlyOnceItHasItsCoreAndRestsLongerEachTime) {
   cluster->run_for(40s);
   EXPECT_EQ(led_by(victim), 2);
   waits_for_core(victim, 5s);
-  cluster->run_for(100s);
+  cluster->run_for(50s);
   EXPECT_EQ(led_by(victim), 0);
-  cluster->run_for(40s);
+  cluster->run_for(15s);
   EXPECT_EQ(led_by(victim), 2);
 }
 

@@ -72,5 +72,44 @@ TEST_F(Taps, ThatAreOpenWhenTheirEdgeDiesShowInTheFirstSegmentAtTheNext) {
   cluster->cut(node_id("edge0"), false);
 }
 
+// The other edges then have a gap in their segments too, while the stage elects a leader.
+TEST_F(Taps, OfViewersWhoseBattlesMachineDiesShowWithinASecond) {
+  BattleSpec spec = thin_battle(6);
+  spec.media.segment_ms = 250;
+  start({.edges = 3, .relays = 3, .mixers = 3, .stage_cells = 1, .tally_cells = 1, .machines = 3}, spec);
+  std::vector<SimViewer*> people = crowd(60);
+  cluster->run_for(12s);
+  const std::vector<NodeId> home = cluster->beside(cluster->stage_leader(battle));
+  std::erase_if(people, [&](const SimViewer* viewer) {
+    return std::ranges::count(home, cluster->with_role(Role::edge)[viewer->client().edge()]) == 0;
+  });
+  ASSERT_FALSE(people.empty());
+  for (const NodeId id : home) cluster->crash(id, Crash::power);
+  for (SimViewer* viewer : people) viewer->switch_to({seat_focus(3), 0});
+  cluster->run_for(1s - deadline::kPlayerBuffer);
+  for (const SimViewer* viewer : people) EXPECT_THAT(viewer->switches, testing::ElementsAre(Code::ok));
+  for (const NodeId id : home) cluster->restart(id);
+}
+
+// Taken for its round trip, that wait would leave no time for a large picture.
+TEST_F(Taps, OfAViewerWhoHasWaitedForReadyAreServed) {
+  BattleSpec spec = thin_battle(6);
+  spec.media.segment_ms = 250;
+  spec.media.rung_bits_per_s = Media().rung_bits_per_s;
+  start(kSmallCluster, spec);
+  const std::vector<SimViewer*> people = crowd(9, {kGridFocus, 3});
+  cluster->run_for(12s);
+  const auto movers = std::span(people).first(3);
+  for (SimViewer* viewer : movers) {
+    viewer->line().lose_address();
+    viewer->switch_to({seat_focus(3), 3});
+  }
+  for (const bool paused : {true, false}) {
+    for (const NodeId id : cluster->with_role(Role::stage)) cluster->pause(id, paused);
+    cluster->run_for(paused ? 450ms : 2000ms);
+  }
+  for (const SimViewer* viewer : movers) EXPECT_THAT(viewer->switches, testing::ElementsAre(Code::ok));
+}
+
 }  // namespace
 }  // namespace duelcast::test

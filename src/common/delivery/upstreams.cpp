@@ -129,8 +129,7 @@ void Upstreams::note_late() {
 }
 
 void Upstreams::put_off_steady_if_late() {
-  if (dry() || segments_.dry(node_.now(), deadline::kLateUpstream))
-    steady_from_ = node_.now() + kUpstreamPatience / 2;
+  if (!on_time()) steady_from_ = node_.now() + kUpstreamPatience / 2;
 }
 
 void Upstreams::note_segment() {

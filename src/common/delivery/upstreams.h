@@ -55,6 +55,7 @@ class Upstreams : public Part {
   // Whether it has for a while had segments on time. After an outage further up, other nodes may take a
   // little longer to get theirs.
   bool steady() const { return node_.now() >= steady_from_ && !dry(); }
+  bool on_time() const { return !dry() && !segments_.dry(node_.now(), deadline::kLateUpstream); }
   void note_late();
   void note_segment();
   void note_none_healthy() { none_healthy_ = true; }

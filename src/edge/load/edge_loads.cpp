@@ -151,6 +151,22 @@ bool EdgeLoads::misses_a_machine() const {
   return heard.size() < all.size();
 }
 
+void EdgeLoads::on_peer_health(NodeId peer) {
+  failed_at_.erase(peer);
+  if (node_.healthy(peer) || node_.fleet().find(peer) == nullptr) return;
+  const Homes& homes = node_.fleet().homes();
+  const MachineNumber machine = homes.machine_of(peer);
+  const auto may_share_its_fate = [&](NodeId edge) {
+    return edge == peer || (homes.machine_of(edge) == machine && machine != homes.machine_of(node_.id()));
+  };
+  if (std::ranges::any_of(peers_, may_share_its_fate)) failed_at_[peer] = node_.now();
+}
+
+bool EdgeLoads::just_lost_a_neighbour() const {
+  const auto is_recent = [this](Time failed) { return node_.now() < failed + deadline::kQuietAfterLoss; };
+  return !node_.in_doubt() && std::ranges::any_of(std::views::values(failed_at_), is_recent);
+}
+
 bool EdgeLoads::others_closed() const {
   const auto heard = [this](NodeId peer) { return node_.healthy(peer); };
   return std::ranges::any_of(peers_, heard) &&

@@ -32,6 +32,8 @@ class EdgeLoads : public Part {
   bool another_is_open() const;
   // One of these machines has no edge that is heard.
   bool misses_a_machine() const;
+  // A node on one of these machines has just failed, so the edges there may have too.
+  bool just_lost_a_neighbour() const;
   // Other edges are heard, and each says that it takes no clients.
   bool others_closed() const;
   // This edge's links to most machines keep failing, and those of another that is open do not.
@@ -50,6 +52,7 @@ class EdgeLoads : public Part {
   // Sends each of the other machines a packet.
   void knock();
 
+  void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override { posts_.erase(peer); }
   void on_fleet_change() override;
 
@@ -66,6 +69,8 @@ class EdgeLoads : public Part {
   std::function<double()> own_;
   std::vector<NodeId> peers_;
   absl::btree_map<NodeId, double> posts_;
+  // When each node of these machines failed, unless it is back.
+  absl::btree_map<NodeId, Time> failed_at_;
   // By machine: what its wall clock read, and when.
   absl::btree_map<MachineNumber, std::pair<WallMs, Time>> clocks_;
   // What this machine's wall clock read at the start, or when it last agreed with another's, and when.

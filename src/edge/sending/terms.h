@@ -8,22 +8,29 @@
 
 namespace duelcast {
 
+// What may make the next segments late: nothing that is known, a step up in size, or the edge's own load.
+enum class Risk : uint8_t { none, larger_size, pressure };
+
 // For a run whose segments have so many bytes. The shorter the silence, the sooner a viewer leaves a dead
-// edge, so it is long only where a live one may be `late`. A lone vote takes four packets and a segment two,
+// edge, so it is long only where a live one may be late. A lone vote takes four packets and a segment two,
 // so votes are `pooled` where packets or CPU run short.
 //
 // A report of a wait goes into a path that may be dead, and would leave the viewer's next tap in TCP's
 // back-off. So it is asked for only where the edge has no other sign of the wait.
 inline protocol::Terms terms_for(Time now, const Transit& transit, const Steering& losses, Duration period,
-                                 size_t bytes, bool late, bool pooled) {
+                                 size_t bytes, Risk risk, bool pooled) {
   const Duration hold_after = period + deadline::kHoldAfter;
   const std::optional<Duration> delay = transit.pace().delay_of(bytes);
   const Duration longest =
       deadline::kLongestSilence + transit.sure_round_trip() * (1 + transit.slow_start(bytes));
-  const bool calm =
-      delay && !late && now > std::max(losses.lost_at(), transit.late_at()) + kTroubleRemembered;
-  const Duration silence =
-      calm ? std::min(longest, hold_after + std::max(deadline::kLeastSlack, 2 * *delay)) : longest;
+  const bool calm = risk == Risk::none && now > std::max(losses.lost_at(), transit.late_at()) + kTroubleRemembered;
+  Duration silence = longest;
+  if (delay && risk != Risk::pressure) {
+    // Otherwise a packet may have to be sent twice more, or TCP's window may have to double twice.
+    const Duration slack = calm ? std::max(deadline::kLeastSlack, 2 * *delay)
+                                : 2 * std::max(deadline::kTransit, *delay + transit.sure_round_trip());
+    silence = std::min(longest, hold_after + slack);
+  }
   const uint8_t every = transit.report_every(now, period, losses.lost_at(), pooled);
   return {static_cast<uint16_t>(std::min<int64_t>(silence / 1ms, UINT16_MAX)),
           static_cast<uint16_t>(pooled ? hold_after / 1ms : 0), every,

@@ -90,8 +90,8 @@ void Audience::remove(uint32_t number) {
   unwelcomed_.erase(number);
 }
 
-void Audience::welcome(uint32_t number, Socket& socket) {
-  unwelcomed_[number] = &socket;
+void Audience::welcome(uint32_t number) {
+  unwelcomed_.insert(number);
   if (!welcome_.pending()) welcome_waiting();
 }
 
@@ -105,10 +105,15 @@ std::optional<size_t> Audience::connections_per_s() const {
   return static_cast<size_t>(std::max(ration, kSmallAudience - runs));
 }
 
+// After a gap that all edges have shared, viewers are about to hear from their own. A lost edge's are not.
+bool Audience::is_worth_moving_to() const {
+  return upstreams_.steady() || (upstreams_.on_time() && directions_.loads().just_lost_a_neighbour());
+}
+
 void Audience::welcome_waiting() {
-  while (!unwelcomed_.empty() && !node_.hearing().deaf() && upstreams_.steady() && !worse_off() &&
-         !draining_ && has_room(1, 0, Newcomer::resuming)) {
-    unwelcomed_.extract(unwelcomed_.begin()).mapped()->send(protocol::framed(protocol::Ready{}));
+  while (!unwelcomed_.empty() && supplied() && is_worth_moving_to() && !draining_ &&
+         has_room(1, 0, Newcomer::resuming)) {
+    find(unwelcomed_.extract(unwelcomed_.begin()).value())->say_ready();
   }
   if (!unwelcomed_.empty()) welcome_.set_in(kWelcomeEvery);
 }

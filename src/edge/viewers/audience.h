@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "common/delivery/subscriber.h"
 #include "edge/close/voters.h"
 #include "edge/load/allowance.h"
@@ -88,7 +90,7 @@ class Audience : public Part {
   std::optional<size_t> connections_per_s() const;
   Duration door_rest() const { return turnstile_.rest(); }
   // Says Ready to the viewer, as soon as this edge would take it.
-  void welcome(uint32_t number, Socket& socket);
+  void welcome(uint32_t number);
 
   bool draining() const { return draining_; }
   void on_drain() override;
@@ -102,6 +104,7 @@ class Audience : public Part {
 
  private:
   void carry(int runs, int64_t bits_per_s);
+  bool is_worth_moving_to() const;
   void welcome_waiting();
   void send_away();
   double sending_load() const;
@@ -120,7 +123,7 @@ class Audience : public Part {
   double connection_share_ = 0;
   double handshake_share_ = 0;
   const delivery::Upstreams& upstreams_;
-  absl::btree_map<uint32_t, Socket*> unwelcomed_;
+  absl::btree_set<uint32_t> unwelcomed_;
   Timer welcome_{node_, [this] { welcome_waiting(); }};
   Turnstile turnstile_;
   Shedding shedding_;

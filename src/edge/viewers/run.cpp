@@ -165,7 +165,7 @@ void Run::end_in(Layout layout, Code code) {
     if (*next_ == *battle().newest + 1 && !std::exchange(started_, true)) {
       const protocol::Terms terms =
           terms_for(audience_.node().now(), outlet_.transit(), outlet_.steering(), media().segment(),
-                    media().segment_budget(layout.rung()), false, false);
+                    media().segment_budget(layout.rung()), Risk::none, false);
       outlet_.queue(terms);
       outlet_.stated(terms);
       outlet_.queue(protocol::Joined{join_.request, layout, media()});
@@ -609,10 +609,10 @@ bool Run::sends_soon(Time now) const {
 protocol::Terms Run::terms_at(Time now, size_t rung) const {
   const Pressure& pressure = audience_.pressure();
   const Duration since = now - pressure.overloaded_at(outlet_.steering().lost_at());
-  const bool may_be_late =
-      rung > current_.layout().rung() || pressure.step() != Pressure::none || since < 2 * kTroubleRemembered;
+  Risk risk = rung > current_.layout().rung() ? Risk::larger_size : Risk::none;
+  if (pressure.step() != Pressure::none || since < 2 * kTroubleRemembered) risk = Risk::pressure;
   return terms_for(now, outlet_.transit(), outlet_.steering(), media().segment(),
-                   media().segment_budget(rung), may_be_late, pooled(now));
+                   media().segment_budget(rung), risk, pooled(now));
 }
 
 // The path has no room for the next segment. Returns when to look again.

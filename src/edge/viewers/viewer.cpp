@@ -39,7 +39,13 @@ Viewer::Viewer(Audience& audience, Socket& socket, Grant grant, const TokenCheck
       keys_(keys),
       uses_tokens_(std::move(uses_tokens)) {
   wake_.set(std::min(last_heard_ + kIdleLimit, idle_at_));
-  audience.welcome(number_, socket);
+  audience.welcome(number_);
+}
+
+// A racing client speaks only now, so its wait so far is no part of the round trip.
+void Viewer::say_ready() {
+  ready_at_ = audience_.node().now();
+  outlet_.socket().send(protocol::framed(protocol::Ready{}));
 }
 
 Viewer::~Viewer() {
@@ -59,8 +65,8 @@ Viewer::~Viewer() {
 
 void Viewer::on_message(std::string_view message) {
   if (closed_) return;
-  const Time before = std::exchange(last_heard_, audience_.node().now());
-  if (!std::exchange(spoken_, true)) outlet_.transit().answered_in(last_heard_ - before);
+  last_heard_ = audience_.node().now();
+  if (!std::exchange(spoken_, true)) outlet_.transit().answered_in(last_heard_ - ready_at_);
   outlet_.receipts().count_message();
   audience_.voters.note_message(last_heard_);
   if (message.size() > kMostMessageBytes && message[0] != protocol::NewToken::kType)

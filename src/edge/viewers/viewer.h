@@ -37,6 +37,7 @@ class Viewer : public Session, private Prefetching {
   Ping ping(bool urgent);
   // 0 if its client has shown none.
   protocol::Visit visit() const { return visit_; }
+  void say_ready();
   Time opened() const { return opened_; }
   // Any message or pong.
   Time last_heard() const { return std::max(last_heard_, last_pong_); }
@@ -130,6 +131,8 @@ class Viewer : public Session, private Prefetching {
   Edge::UsesTokens uses_tokens_;
   Time ask_for_token_from_;
   Time opened_ = last_heard_;
+  // Or when it opened, until Ready has been said.
+  Time ready_at_ = opened_;
   Time last_pong_ = kLongAgo;
   // If its run is a resumed one: when it last had a picture.
   std::optional<Time> pictured_;
