@@ -23,7 +23,8 @@ inline protocol::Terms terms_for(Time now, const Transit& transit, const Steerin
   const std::optional<Duration> delay = transit.pace().delay_of(bytes);
   const Duration longest =
       deadline::kLongestSilence + transit.sure_round_trip() * (1 + transit.slow_start(bytes));
-  const bool calm = risk == Risk::none && now > std::max(losses.lost_at(), transit.late_at()) + kTroubleRemembered;
+  const bool calm =
+      risk == Risk::none && now > std::max(losses.lost_at(), transit.late_at()) + kTroubleRemembered;
   Duration silence = longest;
   if (delay && risk != Risk::pressure) {
     // Otherwise a packet may have to be sent twice more, or TCP's window may have to double twice.
