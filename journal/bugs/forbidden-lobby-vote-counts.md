@@ -1,5 +1,7 @@
 # A vote that was refused in the lobby counted after the start
 
+*[Refusals that lanes store](refused-vote-counts.md) have replaced this fix.*
+
 - **Found by** a model-made test of regions.
 - **Showed:** three votes were answered `forbidden`, and the final was 3:0 for their host.
 - **Cause:** a cut-off edge kept its copy of each vote, and cast it once the battle had started. A vote for a guest who was seated later, or for a battle that was created later, could do the same.

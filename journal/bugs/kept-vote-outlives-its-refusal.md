@@ -1,5 +1,7 @@
 # A kept vote counted after `unknown_host` or `forbidden`
 
+*[Refusals that lanes store](refused-vote-counts.md) have replaced this fix.*
+
 - **Found by** a model-made test of the fixes to kept votes.
 - **Showed:** three votes for a guest, or with her room's tokens, were refused before she was seated. They decided the battle once a cut had healed.
 - **Cause:** the cut-off edge judged its kept copies by the battle as it was after the cut.

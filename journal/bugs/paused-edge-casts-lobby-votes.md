@@ -1,6 +1,6 @@
 # A paused edge cast lobby votes after the start
 
-**Fixed for a stall of the edge. Open for a delay on the viewer's link.**
+*[Refusals that lanes store](refused-vote-counts.md) have replaced this fix, and cover what it left open.*
 
 - **Found by** a model-made test of the fix for kept lobby votes.
 - **Showed:** three votes lay unread at a paused edge, and another edge answered their retries `forbidden`. The first woke after the start and cast them, which decided the battle.

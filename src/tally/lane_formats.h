@@ -7,6 +7,7 @@
 #include <map>
 
 #include "contracts/messages/lane_report.h"
+#include "contracts/model/vote.h"
 
 namespace duelcast::tally {
 
@@ -50,6 +51,14 @@ struct GiftTime {
   WallMs wall_ms = 0;
 };
 
+// Of a vote that was refused on an objection.
+struct Refused {
+  VoteId id;
+  HostNumber host = 0;
+  Objection objection = Objection::none;
+  uint32_t sender = 0;
+};
+
 // A snapshot's first piece is the format and this. The others are the ID records of these battles, in order.
 // All formats read those with IdSet::insert_records, so a record may gain tag bits but not change.
 struct SavedLane {
@@ -70,6 +79,7 @@ struct SavedLane {
     wire::Since<10> since10{};
     Ending ending{};
     uint32_t added_ms = 0;
+    std::vector<Refused> refused{};
   };
   absl::btree_map<LogId, uint64_t> marks;
   std::vector<Box> battles;

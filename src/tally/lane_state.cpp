@@ -37,6 +37,7 @@ tally::EntryHead LaneState::apply(const Bytes& entry, std::vector<VoteAnswer>& a
   wire::Reader reader(entry);
   const auto format = reader.get<Format>();
   tally::EntryHead head = read_head(format, reader);
+  format_ = format;
   answers.clear();
   bar(head.orders.bar);
   count(format <= 4 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head, answers);
@@ -129,6 +130,11 @@ inline VoteAnswer LaneState::decide(const Step& step, const tally::EntryHead& he
   if (box == nullptr || box->status >= Status::expired) return {Verdict::expired};
   const bool barred = (box->barred >> vote.host & 1U) != 0;
   const Spill* spill = box->shut ? spill_of(box->poll, head.round) : nullptr;
+  const bool spilled =
+      spill != nullptr && (!spill->to.empty() || (!spill->everywhere && box->status == Status::open));
+  if (box->has_refusals || vote.objection != Objection::none) {
+    if (const auto answer = decide_objection(step, spilled, head.round)) return *answer;
+  }
   const bool taking = box->status == Status::open && !barred && spill == nullptr && !box->full &&
                       box->ids.size() < step.most && ids_ < head.pause.lane;
   const bool over_quota = kLimited && box->quota_left(vote, head.round) == 0;
@@ -136,9 +142,10 @@ inline VoteAnswer LaneState::decide(const Step& step, const tally::EntryHead& he
                                : kLimited ? box->ids.insert_limited(vote.id, step.hash, vote.host, head.round)
                                           : box->ids.insert(vote.id, step.hash, vote.host, vote.gift);
   if (first.host != kNoHost) return repeated(first, vote);
-  if (spill != nullptr && (!spill->to.empty() || (!spill->everywhere && box->status == Status::open)))
-    return kSpilled;
+  if (spilled) return kSpilled;
   if (barred && box->status == Status::open) return {Verdict::unknown_host};
+  // It would not have counted with room either, so it must not cap the battle.
+  if (over_quota && box->status == Status::open && format_ >= 10) return {Verdict::forbidden};
   if (!taking) return {refuse(*box, head.share, spill != nullptr)};
   if (over_quota) return {Verdict::forbidden};
 
@@ -158,6 +165,33 @@ inline VoteAnswer LaneState::decide(const Step& step, const tally::EntryHead& he
                                                                      const tally::EntryHead& head) {
   if (later.box != nullptr) later.box->spent.prefetch(Box::key_of(later.vote.id, head.round));
   return decide<true>(step, head);
+}
+
+// Gives nothing if the vote has no objection, and no refusal holds for it. A refusal that is not stored would
+// bind no later copy, so without room the vote gets no lasting answer until the close.
+[[gnu::noinline]] std::optional<VoteAnswer> LaneState::decide_objection(const Step& step, bool spilled,
+                                                                        uint32_t round) {
+  Box& box = *step.box;
+  const Vote& vote = step.vote;
+  const std::optional<Verdict> earlier = refusals_.find(box.poll, vote);
+  if (!earlier && vote.objection == Objection::none) return std::nullopt;
+  if (const auto first = box.ids.find(vote.id, step.hash); first.host != kNoHost)
+    return repeated(first, vote);
+  if (earlier) return VoteAnswer{*earlier};
+  if (spilled) return kSpilled;
+  if (box.status == Status::open) {
+    if ((round & Spill::kLookOnly) != 0) return VoteAnswer{Verdict::retry};
+    // `retry` would tell the close that votes are being held up.
+    if (!refusals_.has_room(box.poll, vote.sender)) return VoteAnswer{Verdict::rate_limited};
+    refusals_.add(box.poll, {vote.id, vote.host, vote.objection, vote.sender});
+    box.has_refusals = true;
+  }
+  return VoteAnswer{verdict_on(vote.objection)};
+}
+
+bool LaneState::has_decided(const Box& box, const Vote& vote) const {
+  return box.ids.find(vote.id, box.ids.prepare(vote.id)).host != kNoHost ||
+         (box.has_refusals && refusals_.find(box.poll, vote));
 }
 
 // Becoming full is a change like a count, so no voter is told until the stage has committed it.
@@ -217,7 +251,7 @@ std::map<LaneState::Place, LaneState::Part> LaneState::split(std::string_view ba
       box = leaving ? find(poll) : nullptr;
     }
     Place next = kNowhere;
-    if (!leaving || (box != nullptr && box->ids.find(vote.id, box->ids.prepare(vote.id)).host != kNoHost)) {
+    if (!leaving || (box != nullptr && has_decided(*box, vote))) {
       next = own;
     } else if (spill != nullptr) {
       next = {spill->to[lane_of_vote(vote, spill->key, spill->to.size())],
@@ -417,6 +451,7 @@ void LaneState::drop_ids(Box& box) {
   ids_ -= box.ids.size();
   box.ids = IdSet(key_);
   box.spent = {};
+  refusals_.drop(box.poll);
   box.gift_times = std::vector<tally::GiftTime>();
   box.status = Status::expired;
   box.reigns = std::vector<Reign>();
@@ -544,6 +579,7 @@ std::vector<Bytes> LaneState::snapshot(Format format) {
     saved.battles.back().ending = box.ending;
     saved.battles.back().added_ms = box.added_ms;
     saved.battles.back().gift_times = box.gift_times;
+    saved.battles.back().refused = refusals_.of(poll);
   }
   pieces[0] = Bytes(wire::encode_in(format, format, saved));
   return pieces;
@@ -555,6 +591,7 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
   marks_.clear();
   spills_.clear();
   refused_.clear();
+  refusals_ = {};
   reign_ = 0;
   changed_.clear();
   unrestored_.clear();
@@ -580,6 +617,8 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
     box.ending = battle.ending;
     box.added_ms = battle.added_ms;
     box.gift_times = battle.gift_times;
+    box.has_refusals = !battle.refused.empty();
+    for (const tally::Refused& refused : battle.refused) refusals_.add(battle.poll, refused);
     box.points.assign(battle.points.begin(), battle.points.end());
     uint32_t unknown = 0;
     for (size_t host = 0; version == 1 && host < std::min(box.points.size(), kMaxHosts); ++host) {

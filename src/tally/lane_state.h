@@ -14,6 +14,7 @@
 #include "contracts/messages/vote_batch.h"
 #include "tally/id_set.h"
 #include "tally/lane_formats.h"
+#include "tally/refusals.h"
 
 namespace duelcast {
 
@@ -114,7 +115,8 @@ class LaneState {
     static uint64_t key_of(const VoteId& id, uint32_t round) { return id.low + round; }
 
     Status status = Status::open;
-    bool changed = false;
+    bool changed : 1 = false;
+    bool has_refusals : 1 = false;
     // It has a Spill, and has answered `full`.
     bool shut = false;
     bool full = false;
@@ -160,6 +162,8 @@ class LaneState {
   template <bool kLimited>
   VoteAnswer decide(const Step& step, const tally::EntryHead& head);
   VoteAnswer decide_limited(const Step& step, const Step& later, const tally::EntryHead& head);
+  std::optional<VoteAnswer> decide_objection(const Step& step, bool spilled, uint32_t round);
+  bool has_decided(const Box& box, const Vote& vote) const;
   Verdict refuse(Box& box, uint32_t share, bool capped);
   void finish_restoring();
   void note_change(Box& box);
@@ -178,7 +182,9 @@ class LaneState {
   // By round.
   std::map<Poll, std::vector<Spill>> spills_;
   std::set<Poll> refused_;
+  Refusals refusals_;
   // Of the last entry.
+  Format format_ = kFormat;
   uint32_t reign_ = 0;
   bool tracking_ = false;
   std::vector<Box*> changed_;

@@ -1,4 +1,4 @@
-// Votes that are tapped in a lobby.
+// Votes that are tapped in a lobby, or even earlier.
 #include <fmt/format.h>
 
 #include "front/door.h"
@@ -18,8 +18,22 @@ TEST_F(Door, ALobbyVoteThatWasRefusedDoesNotCountByACopyThatItsLinkHeldUp) {
   EXPECT_EQ(call("POST", battle + "/votes", viewer, vote).result_int(), 403);
   ok("POST", battle + "/start");
   sim.run_for(1s);
-  EXPECT_KNOWN_BUG(EXPECT_THAT(slow.call(request.substr(10)).body(), testing::HasSubstr("forbidden")),
-                   "counted");
+  EXPECT_THAT(slow.call(request.substr(10)).body(), testing::HasSubstr("forbidden"));
+}
+
+TEST_F(Door, AVoteFromBeforeTheCreationDoesNotCountByACopyThatItsLinkHeldUp) {
+  const std::string battle = "/v1/battles/" + std::string(ok("POST", "/v1/battle-ids").at("id").as_string());
+  const std::string viewer = token({id_of(battle)});
+  const std::string vote = fmt::format(R"({{"id": "{}", "host": "bo"}})", to_string(VoteId{1, 1}));
+  const std::string request = request_text("POST", battle + "/votes", viewer, vote);
+  Peer slow(loop, door->endpoint());
+  slow.send(request.substr(0, 10));
+  EXPECT_EQ(call("POST", battle + "/votes", viewer, vote).result_int(), 404);
+  ok("PUT", battle, kKey, R"({"hosts": [{"id": "ana"}, {"id": "bo"}]})");
+  sim.run_for(1s);
+  EXPECT_KNOWN_BUG(
+      EXPECT_THAT(slow.call(request.substr(10)).body(), testing::Not(testing::HasSubstr("counted"))),
+      "counted");
 }
 
 }  // namespace

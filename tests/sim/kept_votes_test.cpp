@@ -1,6 +1,5 @@
 // Votes that an edge keeps while it is cut off, and whose retries another edge may refuse meanwhile.
 #include "sim/contest.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -71,7 +70,7 @@ TEST_F(AKeptVote, ThatLayUnreadAtAPausedEdgeDoesNotCountAfterTheStart) {
   ASSERT_FALSE(late);
   cluster.sim().pause(paused, false);
   cluster.run_for(4s);
-  EXPECT_EQ(late, Verdict::retry);
+  EXPECT_EQ(late, Verdict::forbidden);
   EXPECT_EQ(vote("edge0", 2, 1), Verdict::counted);
   EXPECT_EQ(points(0), 0);
 }
@@ -100,11 +99,49 @@ TEST_F(AKeptVote, FromAGuestsRoomDoesNotCountOnceSheIsSeated) {
   EXPECT_EQ(points(1), 1);
 }
 
+// A client shows its earlier token again if a vote is `forbidden` under a new one.
+TEST_F(AKeptVote, ThatAnotherRoomsTokenHasSentStillCountsUnderItsOwn) {
+  create(false);
+  const Grant foreign{.room = "elsewhere", .token = 9, .person = 1};
+  EXPECT_EQ(vote("edge1", foreign, 0), Verdict::forbidden);
+  EXPECT_EQ(vote("edge1", 1), Verdict::counted);
+  EXPECT_EQ(vote("edge1", foreign, 0), Verdict::forbidden);
+}
+
+TEST_F(AKeptVote, ThatCameJustAfterTheStartToAPausedEdgeCountsWithoutARetry) {
+  create(true);
+  cluster.run_for(1s);
+  const NodeId paused = node_id("edge0");
+  const Grant grant{.battle = battle, .token = 1, .person = 1};
+  cluster.sim().pause(paused, true);
+  cluster.run_for(1s);
+  ASSERT_TRUE(cluster.command(battle, command::Start{}));
+  cluster.sim().after(1ms, paused, [&] {
+    cluster.edge(paused)->edge.vote(
+        battle, {{1, 1}, 0}, [](VoteAnswer) {}, &grant);
+  });
+  cluster.run_for(1s);
+  cluster.sim().pause(paused, false);
+  cluster.run_for(4s);
+  EXPECT_EQ(points(0), 1);
+}
+
+TEST_F(AKeptVote, IsNotToldToRetryIfItsEdgeOnlyDoubtsItsBans) {
+  create(false);
+  cluster.sim().pause(node_id("edge0"), true);
+  cluster.run_for(600ms);
+  cluster.sim().pause(node_id("edge0"), false);
+  EXPECT_EQ(vote("edge0", 1), Verdict::counted);
+}
+
 TEST_F(AKeptVote, ThatHasCountedIsNotRefusedAfterABan) {
   create(false);
   EXPECT_EQ(vote("edge0", 1), Verdict::counted);
   ASSERT_TRUE(cluster.command(battle, command::Ban{{1}}));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(vote("edge1", 1), Verdict::already_counted), "already_counted");
+  EXPECT_EQ(vote("edge1", 1), Verdict::already_counted);
+  ASSERT_TRUE(cluster.command(battle, command::Close{}));
+  cluster.run_for(2s);
+  EXPECT_EQ(vote("edge1", 1), Verdict::already_counted);
 }
 
 TEST_F(AKeptVote, DoesNotCountIfItsVoterWasBannedMeanwhile) {
@@ -143,9 +180,9 @@ TEST_F(AKeptVote, FromTheFirstMomentOfACutIsNotBothRefusedAndCounted) {
   for (const Role role : kAllRoles) contest.part({node_id("edge0")}, cluster.with_role(role));
   EXPECT_EQ(vote("edge0", 1), Verdict::retry);
   ASSERT_TRUE(cluster.command(battle, command::Ban{{1}}));
-  const bool refused = vote("edge1", 1) == Verdict::forbidden;
+  EXPECT_EQ(vote("edge1", 1), Verdict::forbidden);
   cut_off(false);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(points(0), refused ? 0 : 1), "refused");
+  EXPECT_EQ(points(0), 0);
 }
 
 // Its edge has never had the battle.
@@ -165,10 +202,13 @@ class AFirstVote : public AKeptVote {
     for (uint64_t round = 0; round < 5; ++round) {
       cluster.sim().after(1ms, edge, [&] {
         for (uint64_t number = 0; number < 20'000; ++number)
-          cluster.edge(edge)->edge.keep_vote(id, {number, round}, "host0", greedy);
+          cluster.edge(edge)->edge.vote(
+              id, {{number, round}}, [](VoteAnswer) {}, &greedy, "host0");
       });
       cluster.run_for(10ms);
     }
+    // They are kept once they have waited for the stage.
+    cluster.run_for(3s);
   }
   Verdict gift() {
     std::optional<Verdict> verdict;
@@ -193,6 +233,15 @@ TEST_F(AFirstVote, ForAGuestCountsOnlyIfSheWasSeatedBeforeIt) {
   EXPECT_EQ(vote("edge0", 3, 2), Verdict::retry);
   cut_off(false);
   EXPECT_EQ(points(0), 1);
+  EXPECT_EQ(points(2), 1);
+}
+
+TEST_F(AFirstVote, ForAGuestCountsThoughTheBattleChangesAgain) {
+  ASSERT_TRUE(cluster.command(battle, command::SeatHost{{"guest", "Guest", "guest"}}));
+  cut_off(true);
+  EXPECT_EQ(vote("edge0", 1, 2), Verdict::retry);
+  ASSERT_TRUE(cluster.command(battle, command::Ban{{2}}));
+  cut_off(false);
   EXPECT_EQ(points(2), 1);
 }
 

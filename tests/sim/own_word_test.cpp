@@ -143,7 +143,7 @@ TEST_F(OwnWord, ClearsNoVoterWhoseLastVoteIsThenHandedBack) {
   cut_off(false);
   const BattlePtr result = final();
   EXPECT_GE(result->points.at(2).total() + result->voter_count.value().unheard, 1);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(result->points.at(2).total(), 1), "points");
+  EXPECT_EQ(result->points.at(2).total(), 1);
 }
 
 TEST_F(OwnWord, IsNotNeededFromABannedViewer) {

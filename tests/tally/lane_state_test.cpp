@@ -154,6 +154,69 @@ TEST(LaneState, ARefusalForAQuotaStandsOnlyOnConfirmedVotes) {
   EXPECT_EQ(revised(true), Verdict::closed);
 }
 
+TEST(LaneState, AVoteBeyondItsQuotaCapsNoBattle) {
+  LaneState state(1);
+  cast_limited(state, 7, 1, 1);
+  state.obey({.spill = {{.poll = kPoll, .everywhere = true}}});
+  EXPECT_EQ(cast_limited(state, 7, 2, 1), Verdict::forbidden);
+  EXPECT_EQ(reports(state).at(0).state, LaneReport::State::open);
+}
+
+Verdict cast(LaneState& state, const Vote& vote, const Poll& poll = kPoll) {
+  BatchWriter writer;
+  writer.add(poll, vote);
+  std::vector<VoteAnswer> answers;
+  state.count(writer.take().view(), {}, answers);
+  return answers.at(0).verdict;
+}
+
+Vote banned(uint64_t id, uint32_t sender = 1) {
+  return {.id = {id, 0}, .objection = Objection::not_allowed, .sender = sender};
+}
+
+TEST(LaneState, TheFirstCopyOfAVoteDecidesThroughASnapshotASpillAndASeal) {
+  const LaneState::Place own{{9, 101, 0}, 0};
+  const LogId further{9, 102, 0};
+  LaneState first(1);
+  EXPECT_EQ(cast(first, {{1, 0}}), Verdict::counted);
+  EXPECT_EQ(cast(first, banned(2)), Verdict::forbidden);
+  LaneState state(2);
+  state.restore(first.snapshot());
+  const auto decides_here = [&](const Vote& vote) {
+    BatchWriter writer;
+    writer.add(kPoll, vote);
+    return !state.split(writer.take().view(), own, {}).contains({further, 0});
+  };
+  for (const LaneOrders& orders : {LaneOrders{}, {.spill = {{kPoll, {further}}}}, {.seal = {{kPoll, 1}}}}) {
+    state.obey(orders);
+    EXPECT_TRUE(decides_here(banned(1)) && decides_here({{2, 0}}));
+    EXPECT_EQ(cast(state, banned(1)), Verdict::already_counted);
+    EXPECT_EQ(cast(state, {{2, 0}}), Verdict::forbidden);
+  }
+  // The further lane may have counted it.
+  EXPECT_FALSE(decides_here(banned(3)));
+  EXPECT_EQ(cast(state, banned(3)), Verdict::retry);
+}
+
+TEST(LaneState, AFloodOfRefusedVotesShutsOutOnlyItsSender) {
+  LaneState state(1);
+  uint64_t id = 0;
+  while (cast(state, banned(++id)) == Verdict::forbidden) ASSERT_LT(id, Refusals::kMost / 100);
+  EXPECT_EQ(cast(state, banned(id)), Verdict::rate_limited);
+  EXPECT_EQ(cast(state, banned(1)), Verdict::forbidden);
+  EXPECT_EQ(cast(state, banned(++id, 2)), Verdict::forbidden);
+  for (++id; cast(state, banned(id, id)) == Verdict::forbidden; ++id) ASSERT_LT(id, Refusals::kMost / 2);
+  EXPECT_EQ(cast(state, banned(1), {kShard, 6}), Verdict::forbidden);
+  EXPECT_EQ(state.ids(), 0);
+  EXPECT_EQ(cast(state, {{id, 0}}), Verdict::counted);
+
+  state.obey({.spill = {{.poll = kPoll, .everywhere = true}}});
+  cast(state, banned(++id));
+  EXPECT_EQ(reports(state).at(0).state, LaneReport::State::open);
+  state.obey({.seal = {{kPoll, 1}}});
+  EXPECT_EQ(cast(state, banned(id)), Verdict::forbidden);
+}
+
 // The values are those of the release that brought them.
 TEST(VoteNames, NeverChange) {
   const Ballot ballot{.key = 12345, .kinds_apart = true};

@@ -4,7 +4,8 @@
 //
 // A vote is a tag byte, [shard], [serial], its ID, [gift]. The tag has the host in its low five bits, and a
 // bit for each optional field. A shard or serial holds until the next, so most votes take 17 bytes. A limited
-// vote has a gift of 0, and then its quota.
+// vote has a gift of 0, and then its quota. One with an objection or a sender has a gift of 0 and the quota
+// Vote::kUnlimited, and then its true gift and quota and those two.
 #pragma once
 
 #include "base/hash.h"
@@ -40,14 +41,18 @@ class BatchWriter {
     uint8_t tag = vote.host;
     if (size_ == 0 || poll.shard != last_.shard) tag |= VoteTag::kShard | VoteTag::kSerial;
     if (poll.serial != last_.serial) tag |= VoteTag::kSerial;
-    if (vote.gift != 0 || vote.limited()) tag |= VoteTag::kGift;
+    const bool long_form = vote.objection != Objection::none || vote.sender != 0;
+    if (vote.gift != 0 || vote.limited() || long_form) tag |= VoteTag::kGift;
     last_ = poll;
     if (bytes_.size() - size_ < kLongestVote) bytes_.resize(4 * (size_ + kLongestVote));
     char* next = put(&bytes_[size_], tag);
     if ((tag & VoteTag::kShard) != 0) next = put(next, poll.shard);
     if ((tag & VoteTag::kSerial) != 0) next = std::ranges::copy(wire::encode(poll.serial), next).out;
     next = put(next, vote.id);
-    if ((tag & VoteTag::kGift) != 0) {
+    if (long_form) {
+      next = put(put(next, uint32_t{0}), Vote::kUnlimited);
+      next = put(put(put(put(next, vote.gift), vote.quota), vote.objection), vote.sender);
+    } else if ((tag & VoteTag::kGift) != 0) {
       next = put(next, vote.gift);
       if (vote.gift == 0) next = put(next, vote.quota);
     }
@@ -61,8 +66,9 @@ class BatchWriter {
   }
 
  private:
-  static constexpr size_t kLongestVote =
-      1 + sizeof(LogId) + 10 + sizeof(VoteId) + sizeof(Vote::gift) + sizeof(Vote::quota);
+  static constexpr size_t kLongestVote = 1 + sizeof(LogId) + 10 + sizeof(VoteId) +
+                                         2 * (sizeof(Vote::gift) + sizeof(Vote::quota)) +
+                                         sizeof(Vote::objection) + sizeof(Vote::sender);
 
   static char* put(char* at, const wire::Raw auto& value) {
     std::memcpy(at, &value, sizeof value);
@@ -98,9 +104,15 @@ class BatchReader {
     vote.host = tag & VoteTag::kHost;
     vote.gift = 0;
     vote.quota = Vote::kUnlimited;
+    vote.objection = Objection::none;
+    vote.sender = 0;
     if ((tag & VoteTag::kGift) != 0) {
       reader_.get(vote.gift);
       if (vote.gift == 0) reader_.get(vote.quota);
+      if (vote.gift == 0 && !vote.limited()) {
+        auto long_form = std::tie(vote.gift, vote.quota, vote.objection, vote.sender);
+        reader_.get(long_form);
+      }
     }
     return named;
   }

@@ -4,6 +4,18 @@
 
 namespace duelcast {
 
+// Why an edge would refuse a vote of which another copy may count, or may have counted. The vote goes to its
+// lane all the same, which refuses it unless it has counted. The numbers are stored.
+enum class Objection : uint8_t {
+  none = 0,
+  // It came in the lobby, or its voter is banned. No later copy counts.
+  not_allowed = 1,
+  // Its host was not seated. Vote::host is then the number of hosts, and no copy counts for a later one.
+  no_host = 2,
+  // Its token's room was not in the battle. No later copy counts under that room.
+  other_room = 3,
+};
+
 struct Vote {
   static constexpr uint16_t kUnlimited = UINT16_MAX;
 
@@ -14,6 +26,10 @@ struct Vote {
   // Only on the way to the tally, for a free vote in a battle with a limit for each viewer: so many of that
   // viewer's votes may count from here on. Its `id.low` then stands for the viewer. See vote_names.h.
   uint16_t quota = kUnlimited;
+  // These two are also only for the tally, and only in battles that were created in format 10 or later.
+  Objection objection = Objection::none;
+  // Stands for a viewer and its token's room, if there is an objection or the room is a guest's. Otherwise 0.
+  uint32_t sender = 0;
 
   bool limited() const { return quota != kUnlimited; }
   uint64_t points() const { return gift == 0 ? 1 : gift; }
@@ -35,6 +51,10 @@ enum class Verdict : uint8_t {
   // The battle has used up its room for IDs, so this one is not in the final, and never will be.
   full = 9,
 };
+
+constexpr Verdict verdict_on(Objection objection) {
+  return objection == Objection::no_host ? Verdict::unknown_host : Verdict::forbidden;
+}
 
 struct VoteAnswer {
   Verdict verdict = Verdict::retry;

@@ -9,31 +9,49 @@
 namespace duelcast::api {
 namespace {
 
-std::string why_forbidden(std::optional<uint16_t> limit) {
-  if (!limit) return "this vote is not allowed";
+// A vote as its caller sent it.
+struct Sent {
+  Vote vote;
+  std::string host;
+  // Empty for the platform.
+  std::optional<Grant> grant;
+};
+
+// A lane keeps no reason with a refusal, so a repeat may be told several.
+std::string why_forbidden(const Battle* battle, const std::optional<Grant>& grant) {
+  if (battle == nullptr || (grant && !grant->opens(*battle))) return "the token does not open this battle";
+  if (battle->in_lobby()) return "the battle has not started";
+  const std::optional<uint16_t> limit = battle->spec.free_votes_per_viewer;
+  constexpr const char* kEarlier = "a vote with this ID was refused before";
+  if (!limit) return kEarlier;
   if (limit == 0) return "this battle takes only gifts";
   return fmt::format(
-      "free_votes_per_viewer is {}: a free vote needs a viewer's token with a sub that has some left",
-      *limit);
+      "free_votes_per_viewer is {}: a free vote needs a viewer's token with a sub that has some left, or "
+      "else {}",
+      *limit, kEarlier);
 }
 
-HttpResponse response_to(VoteAnswer answer, const Battle& battle, const Vote& vote = {}) {
-  if (battle.in_lobby() && answer.verdict == Verdict::forbidden)
-    return HttpResponse::error({Code::forbidden, "the battle has not started"});
-  if (battle.in_lobby() && answer.verdict == Verdict::retry)
-    return HttpResponse::error(
-        {Code::unavailable, "send the vote again under the same ID, once the battle has started"});
+std::string why_unknown(const Battle* battle, const std::string& id) {
+  const Host* host = battle != nullptr ? stage::find_host(*battle, id) : nullptr;
+  if (host == nullptr) return "no host of this battle has this ID";
+  return host->removed ? "this host was removed from the battle, so the vote does not count"
+                       : "a vote with this ID was refused before this host was seated";
+}
+
+// `battle` is null if this edge lacks it.
+HttpResponse response_to(VoteAnswer answer, const Battle* battle, const Sent& sent) {
   switch (answer.verdict) {
     case Verdict::retry:
       return HttpResponse::error(
-          {Code::unavailable, "the vote may not be saved: send it again under the same ID"});
+          {Code::unavailable, battle != nullptr && battle->in_lobby()
+                                  ? "send the vote again under the same ID, once the battle has started"
+                                  : "the vote may not be saved: send it again under the same ID"});
     case Verdict::unknown_host:
-      return HttpResponse::error(
-          {Code::unknown_host, "this host was removed from the battle, so the vote does not count"});
+      return HttpResponse::error({Code::unknown_host, why_unknown(battle, sent.host)});
     case Verdict::unknown_battle:
       return HttpResponse::error({Code::unknown_battle, "no battle has this ID"});
     case Verdict::forbidden:
-      return HttpResponse::error({Code::forbidden, why_forbidden(battle.spec.free_votes_per_viewer)});
+      return HttpResponse::error({Code::forbidden, why_forbidden(battle, sent.grant)});
     case Verdict::rate_limited:
       return HttpResponse::error(
           {Code::rate_limited, "too many votes: send it again later under the same ID"});
@@ -42,18 +60,14 @@ HttpResponse response_to(VoteAnswer answer, const Battle& battle, const Vote& vo
   }
   boost::json::object body{{"verdict", name_of(answer.verdict)}, {"host", nullptr}, {"points", nullptr}};
   if (answer.saved()) {
+    const bool named = battle != nullptr && answer.host < battle->hosts.size();
     // The ID was first sent for a host who is too new for this copy of the battle.
-    if (answer.host >= battle.hosts.size()) return response_to({Verdict::retry}, battle);
-    body["host"] = battle.hosts[answer.host].spec.id;
-    if (const uint64_t points = answer.other_points ? answer.points : vote.points(); points != 0)
+    if (!named && answer.verdict != Verdict::counted) return response_to({Verdict::retry}, battle, sent);
+    body["host"] = named ? battle->hosts[answer.host].spec.id : sent.host;
+    if (const uint64_t points = answer.other_points ? answer.points : sent.vote.points(); points != 0)
       body["points"] = points;
   }
   return HttpResponse::json(std::move(body));
-}
-
-bool may_yet_seat(const Battle& battle, const std::string& host) {
-  return battle.phase == Phase::voting && battle.hosts.size() < kMaxHosts && !host.empty() &&
-         host.size() <= stage::kMaxIdBytes;
 }
 
 void cast(const Call& call) {
@@ -68,31 +82,13 @@ void cast(const Call& call) {
     vote.gift = points->whole(1, std::numeric_limits<uint32_t>::max());
   }
   if (!call.from_platform() && !call.edge.admit_vote(call.claims->grant, call.battle_id(), vote.id))
-    return call.respond(response_to({Verdict::rate_limited}, {}));
-  const std::string id = reader.at("host").text();
-  const auto send = [&edge = call.edge, respond = call.respond, vote, id,
-                     claims = call.claims](const BattlePtr& battle) {
-    const Host* host = stage::find_host(*battle, id);
-    // She may yet be seated, and an earlier attempt then count. So nothing may invite a refund.
-    if (host == nullptr && vote.gift != 0 && may_yet_seat(*battle, id)) {
-      throw Refusal(Code::unavailable,
-                    "no host of this battle has this ID so far: seat her, and send the gift again");
-    }
-    if (host == nullptr) throw Refusal(Code::unknown_host, "no host of this battle has this ID");
-    edge.vote(
-        battle->id, {vote.id, static_cast<HostNumber>(host - battle->hosts.data()), vote.gift},
-        [respond, battle, vote](VoteAnswer answer) { respond(response_to(answer, *battle, vote)); },
-        claims ? &claims->grant : nullptr);
-  };
-  call.edge.battle(
-      call.battle_id(), call.claims ? &call.claims->grant : nullptr,
-      [id](const Battle& battle) { return stage::find_host(battle, id) != nullptr; },
-      [&edge = call.edge, claims = call.claims, battle = call.battle_id(), vote, id,
-       next = then<BattlePtr>(call.respond, send)](const Result<BattlePtr>& copy) {
-        if (claims && !copy && copy.error().code == Code::unavailable && id.size() <= stage::kMaxIdBytes)
-          edge.keep_vote(battle, vote.id, id, claims->grant);
-        next(copy);
-      });
+    return call.respond(response_to({Verdict::rate_limited}, nullptr, {}));
+  // An ID that is too long stays so, and takes little room while its vote is kept.
+  const Sent sent{vote, reader.at("host").text().substr(0, stage::kMaxIdBytes + 1),
+                  call.claims ? std::optional(call.claims->grant) : std::nullopt};
+  const auto answered = [&edge = call.edge, respond = call.respond, id = call.battle_id(),
+                         sent](VoteAnswer answer) { respond(response_to(answer, edge.copy_of(id), sent)); };
+  call.edge.vote(call.battle_id(), vote, answered, sent.grant ? &*sent.grant : nullptr, sent.host);
 }
 
 }  // namespace

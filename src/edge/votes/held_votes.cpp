@@ -58,7 +58,8 @@ HeldVotes::Key HeldVotes::key_of(Ticket ticket) const {
 }
 
 HeldVotes::Key HeldVotes::key_of(Ticket ticket, const Poll& poll) const {
-  return {poll, vote(ticket).id.low, vote(ticket).id.high, vote(ticket).host};
+  const Vote& held = vote(ticket);
+  return {poll, held.id, held.host, held.objection, held.sender};
 }
 
 bool HeldVotes::join_indexed(Ticket ticket, const Poll& poll) {

@@ -77,8 +77,8 @@ class HeldVotes {
     absl::InlinedVector<VoteAnswer, 1> answers;
     absl::InlinedVector<Run, 1> runs;
   };
-  // The host is part of it, since a vote may be refused for its host alone.
-  using Key = std::tuple<Poll, uint64_t, uint64_t, HostNumber>;
+  // Beside the ID it has all for which one copy of a vote may be refused, and another not.
+  using Key = std::tuple<Poll, VoteId, HostNumber, Objection, uint32_t>;
   struct Indexed {
     Ticket ticket;
     std::vector<Ticket> joined;

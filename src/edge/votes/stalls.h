@@ -14,14 +14,13 @@ class Stalls {
     tick();
   }
 
-  // How long input that is read now may have lain unread. It is 0 unless a stall has just ended.
-  Duration unread() const {
+  bool just_ended() const {
     const Time now = node_.now();
     for (size_t i = 0; i < ticks_.size(); ++i) {
       const Time next = i + 1 < ticks_.size() ? ticks_[i + 1] : now;
-      if (next - ticks_[i] > 2 * kTick) return now - ticks_[i];
+      if (next - ticks_[i] > 2 * kTick) return true;
     }
-    return 0us;
+    return false;
   }
 
  private:

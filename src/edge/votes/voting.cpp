@@ -3,11 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
-#include "common/battles/rules.h"
 #include "common/battles/unlisted.h"
-#include "common/votes/vote_names.h"
 #include "contracts/model/deadlines.h"
 #include "edge/votes/late_gifts.h"
+#include "edge/votes/vote_rules.h"
 
 namespace duelcast {
 namespace {
@@ -18,6 +17,7 @@ void answer_all(size_t count, Verdict verdict, const VoteRouter::Answered& answe
 
 Verdict verdict_for(Code code) {
   if (code == Code::forbidden) return Verdict::forbidden;
+  if (code == Code::rate_limited) return Verdict::rate_limited;
   return code == Code::unknown_battle ? Verdict::unknown_battle : Verdict::retry;
 }
 
@@ -37,12 +37,8 @@ bool can_route(const Battle& battle, std::span<const Vote> votes) {
   return !awaits_final(battle) && !battle.in_lobby() && all_hosts_below(battle.hosts.size(), votes);
 }
 
-// An earlier attempt at a gift may count after the start, so nothing may invite a refund.
-std::vector<VoteAnswer> answers_in_lobby(std::span<const Vote> votes) {
-  std::vector<VoteAnswer> answers;
-  answers.reserve(votes.size());
-  for (const Vote& vote : votes) answers.push_back({vote.gift != 0 ? Verdict::retry : Verdict::forbidden});
-  return answers;
+bool admits(const Battle& battle, const Grant* grant, std::span<const Vote> votes) {
+  return (grant == nullptr || grant->opens(battle)) && can_route(battle, votes);
 }
 
 bool hears_tally(Node& node, const Battle& battle) {
@@ -77,11 +73,8 @@ class Gathering {
 
 }  // namespace
 
-std::optional<Vote> Voting::Unchecked::vote_in(const Battle& battle) const {
-  if (!host_id) return vote.host < battle.hosts.size() ? std::optional(vote) : std::nullopt;
-  const Host* host = stage::find_host(battle, *host_id);
-  if (host == nullptr) return std::nullopt;
-  return Vote{vote.id, static_cast<HostNumber>(host - battle.hosts.data())};
+Vote Voting::Unchecked::vote_in(const Battle& battle) const {
+  return host_id ? Vote{vote.id, host_number(battle, *host_id)} : vote;
 }
 
 Voting::Voting(Node& node, Leaders& leaders, Battles& battles)
@@ -96,40 +89,62 @@ Voting::Voting(Node& node, Leaders& leaders, Battles& battles)
 void Voting::cast(const BattleId& id, const Grant* grant, std::span<const Vote> votes,
                   VoteRouter::Answered answered, VoteRouter::Asker asker, Enrol enrol) {
   const Battle* battle = battles_.find(id);
-  const uint64_t person = grant != nullptr ? grant->person : 0;
-  const Duration unread = asker != VoteRouter::Asker::other ? stalls_.unread() : 0us;
-  if (battle != nullptr && (grant == nullptr || grant->opens(*battle)) && can_route(*battle, votes)) {
-    if (may_predate(*battle, unread)) return answer_all(1, Verdict::retry, answered);
-    if (asker == VoteRouter::Asker::other || !may_lack_ban(*battle, *grant))
-      return cast_in(*battle, person, votes, std::move(answered), asker);
-    const bool waits = keep_unchecked(id, {votes.front(), *grant, node_.now(), {}});
-    return waits ? answer_all(1, Verdict::retry, answered)
-                 : cast_in(*battle, person, votes, std::move(answered), asker);
-  }
+  if (battle == nullptr || !admits(*battle, grant, votes) || may_lack_ban(*battle, grant))
+    return await_stage(id, grant, votes, {}, std::move(answered), asker, std::move(enrol));
+  cast_in(*battle, grant, votes, std::move(answered), asker);
+}
+
+void Voting::cast_for(const BattleId& id, const Grant* grant, Vote vote, const std::string& host_id,
+                      VoteRouter::Answered answered, VoteRouter::Asker asker, Enrol enrol) {
+  const Battle* battle = battles_.find(id);
+  if (battle != nullptr) vote.host = host_number(*battle, host_id);
+  if (battle != nullptr && vote.host < battle->hosts.size())
+    return cast(id, grant, {&vote, 1}, std::move(answered), asker, std::move(enrol));
+  await_stage(id, grant, {&vote, 1}, host_id, std::move(answered), asker, std::move(enrol));
+}
+
+// For votes that this edge's copy cannot decide, as it may be out of date.
+void Voting::await_stage(const BattleId& id, const Grant* grant, std::span<const Vote> votes,
+                         const std::optional<std::string>& host_id, VoteRouter::Answered answered,
+                         VoteRouter::Asker asker, Enrol enrol) {
   std::optional<Unchecked> viewers;
-  if (asker != VoteRouter::Asker::other)
-    viewers = Unchecked{.vote = votes.front(),
-                        .grant = *grant,
-                        .arrived = node_.now(),
-                        .enrol = std::move(enrol),
-                        .unread = unread};
+  if (grant != nullptr) viewers = Unchecked{votes[0], *grant, node_.now(), std::move(enrol), host_id};
+  // In an outage, resends would use up the room.
+  if (const auto same = unchecked_.find(id);
+      viewers && same != unchecked_.end() && same->second.contains(key_of(votes[0], *grant)))
+    return answer_all(1, Verdict::retry, answered);
   if (!router_.reserve(votes.size())) {
     if (viewers) keep_unchecked(id, *viewers);
     look_up(id, grant);
     return answer_all(votes.size(), Verdict::retry, answered);
   }
-  const auto kept = std::make_shared<const std::vector<Vote>>(votes.begin(), votes.end());
+  const auto kept = std::make_shared<std::vector<Vote>>(votes.begin(), votes.end());
+  const auto votes_in = [kept, host_id](const Battle& battle) {
+    if (host_id) kept->front().host = host_number(battle, *host_id);
+    return std::span<const Vote>(*kept);
+  };
+  const Battle* here = battles_.find(id);
+  const bool doubted = here != nullptr && may_lack_ban(*here, grant);
+  const auto place = awaiting_stage_.emplace(id, node_.now());
   battles_.get(
-      id, grant, [kept](const Battle& copy) { return can_route(copy, *kept); },
-      [this, id, person, kept, asker, viewers,
+      id, grant,
+      [votes_in, doubted](const Battle& copy) { return !doubted && can_route(copy, votes_in(copy)); },
+      [this, id, count = votes.size(), votes_in, place, asker, viewers,
        answered = std::move(answered)](const Result<Battles::Held>& copy) {
-        router_.release(kept->size());
-        if (copy && viewers && viewers->enrol) viewers->enrol();
-        if (copy && viewers && may_predate(*(*copy)->battle, viewers->waited(node_.now())))
-          return answer_all(1, Verdict::retry, answered);
-        if (copy) return cast_in(*(*copy)->battle, person, *kept, answered, asker);
-        if (viewers && copy.error().code == Code::unavailable) keep_unchecked(id, *viewers);
-        answer_all(kept->size(), verdict_for(copy.error().code), answered);
+        router_.release(count);
+        awaiting_stage_.erase(place);
+        const Grant* grant = viewers ? &viewers->grant : nullptr;
+        const Battle* battle = copy ? (*copy)->battle.get() : nullptr;
+        // A token for another battle is refused without a look at this one.
+        if (!copy && copy.error().code == Code::forbidden && viewers && grant->battle.value_or(id) == id)
+          battle = battles_.find(id);
+        if (battle == nullptr) {
+          const Verdict verdict = verdict_for(copy.error().code);
+          if (viewers && verdict == Verdict::retry) keep_unchecked(id, *viewers);
+          return answer_all(count, verdict, answered);
+        }
+        if (viewers && viewers->enrol) viewers->enrol();
+        cast_in(*battle, grant, votes_in(*battle), answered, asker);
       });
 }
 
@@ -192,9 +207,12 @@ VoteRouter::Progress Voting::progress(const BattleId& id) {
   VoteRouter::Progress progress = router_.progress(battle->ballot);
   if (const auto found = unchecked_.find(id); found != unchecked_.end()) {
     for (const Unchecked& each : std::views::values(found->second)) {
-      if (each.grant.opens(*battle)) progress.oldest = std::min(progress.oldest, each.arrived);
+      if (!each.grant.banned_in(*battle)) progress.oldest = std::min(progress.oldest, each.arrived);
     }
   }
+  const auto first = awaiting_stage_.lower_bound({id, Time::min()});
+  if (first != awaiting_stage_.end() && first->first == id)
+    progress.oldest = std::min(progress.oldest, first->second);
   return progress;
 }
 
@@ -206,56 +224,35 @@ void Voting::keep(const Battle& battle) {
 
 // Nothing can call a vote back once it is on its way. So while no vote gets through anyway, or news may lie
 // unread, one whose voter can be banned waits for the stage's word.
-bool Voting::may_lack_ban(const Battle& battle, const Grant& grant) const {
-  return grant.person != 0 && battle.phase == Phase::voting &&
-         (node_.hearing().deaf() || stalls_.unread() > 0us || router_.stalled(battle.ballot) ||
+bool Voting::may_lack_ban(const Battle& battle, const Grant* grant) const {
+  return grant != nullptr && grant->person != 0 && battle.phase == Phase::voting &&
+         (node_.hearing().deaf() || stalls_.just_ended() || router_.stalled(battle.ballot) ||
           (battles_.cut_off(battle.id) && !hears_tally(node_, battle)));
 }
 
-// Another edge may have refused the retry of a vote that came before the start, or before the creation. The
-// countdown tells without any wall clock, but it leaves out the time in which it stood still.
-bool Voting::came_after_start(const Battle& battle, Duration waited, bool in_lobby) const {
-  const Duration left = battle.spec.media.segment() * static_cast<int64_t>(battle.on_air.countdown);
-  if (waited <= 1ms * (battle.spec.voting_ms + battle.added_ms()) - left) return true;
-  return !in_lobby &&
-         node_.world().wall_ms() - waited / 1ms >= std::max(battle.created_ms, battle.started_ms);
-}
-
-// Such a vote is told to retry, and so counts only if its client still has it open.
-bool Voting::may_predate(const Battle& battle, Duration waited) const {
-  return waited > 0us && battle.phase == Phase::voting && !battle.in_lobby() &&
-         !came_after_start(battle, waited, false);
-}
-
-// Another edge may have refused a vote that needs a guest, as its host or for her room, before she was
-// seated. That was no later than the battle's last change.
-bool Voting::may_predate_guest(const Battle& battle, const Unchecked& unchecked) const {
-  if (unchecked.fitted || battle.hosts.size() <= battle.spec.hosts.size() ||
-      node_.world().wall_ms() - unchecked.waited(node_.now()) / 1ms >= battle.changed_ms)
-    return false;
-  Battle without_guests;
-  without_guests.id = battle.id;
-  without_guests.spec.rooms = battle.spec.rooms;
-  without_guests.hosts.assign(battle.hosts.begin(), battle.hosts.begin() + std::ssize(battle.spec.hosts));
-  return !unchecked.grant.opens(without_guests) || !unchecked.vote_in(without_guests);
-}
-
-// No answer ever comes from a shard that the fleet lacks.
-bool Voting::keep_unchecked(const BattleId& id, Unchecked unchecked) {
-  const Battle* battle = battles_.find(id);
-  // Its retry may be answered `unknown_host`, and nothing would tell whether she was seated only afterwards.
-  if (battle != nullptr && !unchecked.vote_in(*battle)) return false;
-  unchecked.in_lobby = battle != nullptr && battle->in_lobby();
-  unchecked.fitted = battle != nullptr && unchecked.grant.opens(*battle);
-  if (!stage::is_listed(node_.fleet(), id.shard) || unchecked_votes_ == kMostUnchecked) return false;
-  size_t& own = unchecked_by_viewer_[viewer_of(unchecked.grant)];
-  if (own > (kMostUnchecked - unchecked_votes_) / kShares) return false;
+// No answer ever comes from a shard that the fleet lacks. Without room, the copy here must do.
+void Voting::keep_unchecked(const BattleId& id, const Unchecked& unchecked) {
+  if (!stage::is_listed(node_.fleet(), id.shard)) return;
+  const auto own = unchecked_by_viewer_.find(viewer_of(unchecked.grant));
+  const size_t left = kMostUnchecked - unchecked_votes_;
+  if (left == 0 || (own != unchecked_by_viewer_.end() && own->second > left / kShares)) {
+    if (const Battle* battle = battles_.find(id)) cast_kept(*battle, unchecked);
+    return;
+  }
   if (unchecked_[id].emplace(key_of(unchecked.vote, unchecked.grant), unchecked).second) {
-    ++own;
+    ++unchecked_by_viewer_[viewer_of(unchecked.grant)];
     ++unchecked_votes_;
   }
   if (!review_kept_.pending()) review_kept_.set_in(deadline::kVoteRetry);
-  return true;
+}
+
+// Nobody waits for its answer, so one that the battle does not admit needs no refusal.
+void Voting::cast_kept(const Battle& battle, const Unchecked& unchecked) {
+  if (unchecked.enrol) unchecked.enrol();
+  const std::array votes{unchecked.vote_in(battle)};
+  if (admits(battle, &unchecked.grant, votes))
+    cast_in(
+        battle, &unchecked.grant, votes, [](auto /*answers*/) {}, new_asker());
 }
 
 void Voting::release(const Unchecked& unchecked) {
@@ -298,14 +295,7 @@ void Voting::check(const BattleId& id) {
         if (unchecked_[id].empty()) unchecked_.erase(id);
         for (const Unchecked& unchecked : due) {
           release(unchecked);
-          if (!copy || !unchecked.grant.opens(*(*copy)->battle)) continue;
-          const Battle& battle = *(*copy)->battle;
-          if (unchecked.enrol) unchecked.enrol();
-          if (const auto vote = unchecked.vote_in(battle);
-              vote && came_after_start(battle, unchecked.waited(node_.now()), unchecked.in_lobby) &&
-              !may_predate_guest(battle, unchecked))
-            cast_in(
-                battle, unchecked.grant.person, {&*vote, 1}, [](auto /*answers*/) {}, new_asker());
+          if (copy) cast_kept(*(*copy)->battle, unchecked);
         }
       });
 }
@@ -367,42 +357,53 @@ const Voting::Route* Voting::route_for(const BattleId& id, std::span<const Vote>
                                        battle->spec.free_votes_per_viewer.has_value()});
 }
 
-// If a vote names a host that `battle` lacks, the stage has confirmed that.
-void Voting::cast_in(const Battle& battle, uint64_t person, std::span<const Vote> votes,
+// The vote has counted under another token, of which a stranger learns nothing, unless its room has joined
+// the battle meanwhile.
+VoteRouter::Answered Voting::if_let_in(const BattleId& id, const Grant& grant,
+                                       VoteRouter::Answered answered) {
+  return [this, id, grant, answered = std::move(answered)](std::span<const VoteAnswer> answers) {
+    if (!answers[0].saved()) return answered(answers);
+    battles_.get(id, &grant, {}, [answered, saved = answers[0]](const Result<Battles::Held>& copy) {
+      answered(std::array{copy ? saved : VoteAnswer{verdict_for(copy.error().code)}});
+    });
+  };
+}
+
+// If `battle` does not let a vote in, the stage has confirmed that.
+void Voting::cast_in(const Battle& battle, const Grant* grant, std::span<const Vote> votes,
                      VoteRouter::Answered answered, VoteRouter::Asker asker) {
+  const VoteRules rules(battle, grant);
+  if (rules.shuts_out()) return answer_all(votes.size(), Verdict::forbidden, answered);
   // A cell that the fleet file lacks may also be new, and still have the IDs. Gifts are in the ledger anyway.
   if (is_final_without_tally(battle) && (outlived_its_ids(battle) || all_gifts(votes)))
     return answer_all(votes.size(), Verdict::expired, answered);
   if (awaits_final(battle)) return answer_all(votes.size(), Verdict::retry, answered);
-  if (battle.in_lobby()) return answered(answers_in_lobby(votes));
+  if (rules.is_stranger()) answered = if_let_in(battle.id, *grant, std::move(answered));
   if (asker != VoteRouter::Asker::other) keep(battle);
-  const std::optional<uint16_t> quota = battle.spec.free_votes_per_viewer;
-  if (!votes.empty() && all_hosts_below(battle.hosts.size(), votes) && (!quota || all_gifts(votes)))
+  if (!votes.empty() && rules.pass_unchanged(votes))
     return router_.cast(battle.ballot, votes, std::move(answered), asker);
 
-  std::vector<VoteAnswer> answers(votes.size(), {Verdict::unknown_host});
-  std::vector<Vote> valid;
+  std::vector<VoteAnswer> answers(votes.size());
+  std::vector<Vote> passed;
   std::vector<size_t> places;
   for (size_t place = 0; place < votes.size(); ++place) {
-    const Vote& vote = votes[place];
-    if (vote.host >= battle.hosts.size()) {
-      // She may yet be seated, and an earlier attempt then count. So nothing may invite a refund.
-      if (vote.gift != 0 && vote.host < kMaxHosts && battle.phase == Phase::voting)
-        answers[place] = {Verdict::retry};
-      continue;
+    const std::variant<Vote, Verdict> judged = rules.judge(votes[place]);
+    if (const Verdict* verdict = std::get_if<Verdict>(&judged)) {
+      answers[place] = {*verdict};
+    } else {
+      passed.push_back(std::get<Vote>(judged));
+      places.push_back(place);
     }
-    const bool limited = quota && vote.gift == 0;
-    answers[place] = {Verdict::forbidden};
-    if (limited && (person == 0 || quota == 0)) continue;
-    valid.push_back(limited ? limited_vote(battle.ballot, vote, person, *quota) : vote);
-    places.push_back(place);
   }
-  if (valid.empty()) return answered(answers);
+  if (passed.empty()) return answered(answers);
   router_.cast(
-      battle.ballot, valid,
-      [places = std::move(places), answers = std::move(answers),
+      battle.ballot, passed,
+      [from_platform = grant == nullptr, places = std::move(places), answers = std::move(answers),
        answered = std::move(answered)](std::span<const VoteAnswer> given) mutable {
         for (size_t i = 0; i < given.size(); ++i) answers[places[i]] = given[i];
+        // The platform has no rate limit, so it expects no such verdict.
+        if (from_platform)
+          std::ranges::replace(answers, VoteAnswer{Verdict::rate_limited}, VoteAnswer{Verdict::retry});
         answered(answers);
       },
       asker);

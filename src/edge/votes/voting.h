@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/hash.h"
 #include "common/battles/battles.h"
 #include "edge/votes/stalls.h"
@@ -18,7 +20,7 @@ class Voting {
   };
   // Enters a vote's voter in its battle's roster, which can be done only once the battle is here.
   using Enrol = std::function<void()>;
-  // A viewer's vote that was told to retry before this edge could check it against its battle.
+  // A viewer's vote that this edge has yet to check against its battle.
   struct Unchecked {
     Vote vote;
     Grant grant;
@@ -26,15 +28,8 @@ class Voting {
     Enrol enrol;
     // In place of the vote's host number.
     std::optional<std::string> host_id{};
-    // By this edge's copy when it came: the battle had not started, and it had the vote's host and room.
-    bool in_lobby = false;
-    bool fitted = false;
-    // It may have come so much earlier.
-    Duration unread{};
 
-    Duration waited(Time now) const { return now - arrived + unread; }
-    // Nothing if the battle lacks its host.
-    std::optional<Vote> vote_in(const Battle& battle) const;
+    Vote vote_in(const Battle& battle) const;
   };
 
   Voting(Node& node, Leaders& leaders, Battles& battles);
@@ -44,12 +39,13 @@ class Voting {
   void cast(const BattleId& id, const Grant* grant, std::span<const Vote> votes,
             VoteRouter::Answered answered, VoteRouter::Asker asker = VoteRouter::Asker::other,
             Enrol enrol = {});
+  // The same for one vote that names its host by the platform's ID.
+  void cast_for(const BattleId& id, const Grant* grant, Vote vote, const std::string& host_id,
+                VoteRouter::Answered answered, VoteRouter::Asker asker, Enrol enrol);
   // The platform's votes for many battles. `answered` may be called before this returns.
   void cast(std::span<const Group> groups, std::span<const Vote> votes, VoteRouter::Answered answered);
   // For a viewer's vote that no resend shares an answer with. Sockets' askers have lower numbers.
   VoteRouter::Asker new_asker() { return VoteRouter::Asker{uint64_t{1} << 63U | ++askers_}; }
-  // Says whether it is kept.
-  bool keep_unchecked(const BattleId& id, Unchecked unchecked);
   // So many votes come one by one that a packet for each answer matters.
   bool in_rush() const { return router_.casts() >= kRushCasts; }
   // Whether votes go by the ballot of a battle that is too recent to have been dropped.
@@ -75,13 +71,16 @@ class Voting {
     size_t operator()(const BattleId& id) const { return mix64(std::bit_cast<uint64_t>(id.shard), id.nonce); }
   };
 
+  void await_stage(const BattleId& id, const Grant* grant, std::span<const Vote> votes,
+                   const std::optional<std::string>& host_id, VoteRouter::Answered answered,
+                   VoteRouter::Asker asker, Enrol enrol);
+  void keep_unchecked(const BattleId& id, const Unchecked& unchecked);
+  void cast_kept(const Battle& battle, const Unchecked& unchecked);
+  VoteRouter::Answered if_let_in(const BattleId& id, const Grant& grant, VoteRouter::Answered answered);
   void look_up(const BattleId& id, const Grant* grant);
   void keep(const Battle& battle);
   void review_kept();
-  bool may_lack_ban(const Battle& battle, const Grant& grant) const;
-  bool came_after_start(const Battle& battle, Duration waited, bool in_lobby) const;
-  bool may_predate(const Battle& battle, Duration waited) const;
-  bool may_predate_guest(const Battle& battle, const Unchecked& unchecked) const;
+  bool may_lack_ban(const Battle& battle, const Grant* grant) const;
   void check(const BattleId& id);
   void release(const Unchecked& unchecked);
   void renew_routes();
@@ -89,8 +88,7 @@ class Voting {
   bool outlived_its_ids(const Battle& battle) const;
   bool is_final_without_tally(const Battle& battle) const;
   const Route* route_for(const BattleId& id, std::span<const Vote> votes);
-  // `person` is 0 for the platform, and for a token that names none.
-  void cast_in(const Battle& battle, uint64_t person, std::span<const Vote> votes,
+  void cast_in(const Battle& battle, const Grant* grant, std::span<const Vote> votes,
                VoteRouter::Answered answered, VoteRouter::Asker asker);
 
   Node& node_;
@@ -105,6 +103,8 @@ class Voting {
   // The battles whose viewers' votes the router may hold.
   absl::btree_map<BattleId, Poll> kept_;
   absl::btree_map<BattleId, absl::btree_map<VoteId, Unchecked>> unchecked_;
+  // When the votes came that wait for the stage's word, by battle.
+  std::multiset<std::pair<BattleId, Time>> awaiting_stage_;
   size_t unchecked_votes_ = 0;
   absl::flat_hash_map<uint64_t, size_t> unchecked_by_viewer_;
   uint64_t askers_ = 0;
