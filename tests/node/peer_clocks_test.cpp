@@ -114,6 +114,20 @@ TEST_F(TwoClocks, TheWaitOfASessionsFirstMomentShowsIfThePeerWasMet) {
   EXPECT_LE(at_a.errors_ms.back(), 5);
 }
 
+TEST_F(TwoClocks, AFirstQuestionThatWasHeldUpAddsNothingToLaterAgesInALag) {
+  at_b.timer.cancel();
+  sim.network().lag = 300ms;
+  sim.run_for(4s);
+  at_a.clocks.on_peer_reset(b);
+  sim.pause(b, true);
+  sim.after(0ms, a, [&] { at_a.clocks.meet(b); });
+  sim.run_for(1200ms);
+  sim.pause(b, false);
+  sim.after(10ms, b, [&] { at_b.timer.set_soon(); });
+  sim.run_for(2s);
+  EXPECT_LE(at_a.errors_ms.back(), 5);
+}
+
 TEST_F(TwoClocks, AMomentFromBeforeALongPauseIsOld) {
   const Time before = sim.node(a).now();
   pause_vm(a, 3s);

@@ -84,7 +84,32 @@ TEST_F(HardPaths, ALagOfAThirdOfASecondLeavesNoViewerLongWithoutAPicture) {
     viewers[tap % viewers.size()]->switch_to({seat_focus(cluster.draw(6)), 0});
   cluster.lag(0s);
   cluster.run_for(5s);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(cluster.finish().way_back.example, ""), "had no live picture");
+  const check::Findings findings = cluster.finish();
+  EXPECT_EQ(findings.way_back.example, "");
+  EXPECT_EQ(findings.scores.examples(), "");
+}
+
+TEST_F(HardPaths, RunsThatBridgeInALagOfAThirdOfASecondGetPicturesAgain) {
+  const BattleId battle = cluster.create();
+  std::vector<SimViewer*> viewers(3);
+  for (size_t i = 0; i < viewers.size(); ++i) viewers[i] = &cluster.join(battle, {}, i);
+  cluster.lag(333ms);
+  for (const bool offline : {true, false}) {
+    cluster.run_for(4s);
+    for (SimViewer* viewer : viewers) viewer->go_offline(offline);
+  }
+  cluster.run_for(8s);
+  for (const SimViewer* viewer : viewers) EXPECT_LT(cluster.now() - viewer->last_picture, 2s);
+  cluster.lag(0s);
+  expect_every_promise();
+}
+
+TEST_F(HardPaths, ASteadyLagMakesNoLinkSeemToKeepFailing) {
+  cluster.join(cluster.create());
+  cluster.lag(250ms);
+  cluster.run_for(15s);
+  for (const NodeId edge : cluster.with_role(Role::edge))
+    EXPECT_EQ(cluster.sim().node(edge).hearing().footing(cluster.now()), Hearing::Footing::firm);
 }
 
 // The tap waits behind a vote that TCP has yet to resend, and no mixer can serve it.

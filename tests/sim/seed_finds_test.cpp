@@ -1,4 +1,4 @@
-// The causes behind random seeds that still fail. Each story is played at many moments, as few of them show
+// The causes behind random seeds that have failed. Each story is played at many moments, as few of them show
 // it.
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
@@ -31,7 +31,7 @@ TEST(SeedFinds, ABattleThatBeginsAsAnOutageEndsClosesInTime) {
     EXPECT_EQ(findings.scores.examples(), "");
     late += findings.close_delay.example;
   }
-  EXPECT_KNOWN_BUG(EXPECT_EQ(late, ""), "ms late, where its spells allow 1000 ms");
+  EXPECT_EQ(late, "");
 }
 
 TEST(SeedFinds, ARelayThatWakesInTheGraceAndMissesAChildDelaysNoClose) {
@@ -98,7 +98,7 @@ TEST(SeedFinds, AViewerWhoResumesInALagOf150MsIsLiveInTime) {
       late += viewer.last_picture < back ? 1 : 0;
     }
   }
-  EXPECT_KNOWN_BUG(EXPECT_EQ(late, 0), "late");
+  EXPECT_EQ(late, 0);
 }
 
 // Viewers join at `edges` and vote, and the first edge may pause. Leaves in `edges` where they ended up.

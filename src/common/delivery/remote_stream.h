@@ -82,6 +82,8 @@ class RemoteStream : public Stream {
   Walk walk_;
   NodeId upstream_ = NodeId::none;
   NodeId second_ = NodeId::none;
+  // The upstream that served it until its last reader left.
+  NodeId former_ = NodeId::none;
   // The second was asked only to relieve the upstream.
   bool relieving_ = false;
   // The upstream has said that it is about to stop.

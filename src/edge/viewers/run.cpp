@@ -14,6 +14,8 @@ using Occasion = SizeChoice::Occasion;
 constexpr Duration kBridgedAhead = 4s;
 // On a new link from another region, later ones would queue behind pictures.
 constexpr Duration kBridgedAheadAbroad = 16s;
+// A picture that a lag has held up may wait so long for its turn.
+constexpr Duration kLateTurn = 500ms;
 // Segments in flight are looked at this often in a period, when the next one depends on them.
 constexpr int kLooksInPeriod = 8;
 // A viewer that has not got a segment in this time seems gone. A live one has raced other edges long before.
@@ -383,20 +385,39 @@ Code Run::obstacle(Index index) const {
   return waits_out_trouble() && is_transient(code) ? Code::ok : code;
 }
 
+const delivery::Stored* Run::picture_of(Index index) const {
+  const delivery::Stored* wanted = target_.stream() != nullptr ? target_.stream()->find(index) : nullptr;
+  return wanted != nullptr ? wanted : current_.stream()->find(index);
+}
+
+// Only a picture that has come late may be older than usual, so a run catches up as soon as a lag is over.
 // The messages that begin a run delay its second picture, which must not grow too old for that.
-Duration Run::oldest_picture() const { return deadline::kOldestPicture - (started_ ? 0us : Beat::kMoment); }
+Duration Run::oldest_picture(Duration age_on_arrival) const {
+  return std::clamp(age_on_arrival + kLateTurn, deadline::kOldestPicture,
+                    current_.stream()->oldest_picture()) -
+         (started_ ? 0us : Beat::kMoment);
+}
+
+// A stream on a new link may date a cut too early, which must not cost a picture that is in hand.
+Time Run::cut_at(Index index) const {
+  if (const delivery::Stored* picture = current_.stream()->find(index); picture != nullptr && started_)
+    return picture->cut_at;
+  Time cut = kNever;
+  for (const Feed* feed : {&current_, &bridge_, &target_}) {
+    if (feed->stream() != nullptr) cut = std::min(cut, feed->stream()->cut_at(index));
+  }
+  return cut;
+}
 
 // From when an index goes as a bridge. A run that has begun to bridge goes on for as long as it may.
 Time Run::too_old_at(Index index) const {
   const delivery::Stream& pictures = *current_.stream();
   if (pictures.refusal(index) == Code::out_of_window && pictures.find(index) == nullptr) return Time();
-  const delivery::Stream* bridges = bridge_.stream();
-  Time cut = pictures.cut_at(index);
-  for (const delivery::Stream* other : std::array<const delivery::Stream*, 2>{bridges, target_.stream()}) {
-    if (other != nullptr) cut = std::min(cut, other->cut_at(index));
-  }
+  const Time cut = cut_at(index);
   if (cut == kNever) return kNever;
-  return cut + (bridges != nullptr ? deadline::kYoungestBridge : oldest_picture());
+  if (bridge_.stream() != nullptr) return cut + deadline::kYoungestBridge;
+  const delivery::Stored* picture = picture_of(index);
+  return cut + oldest_picture(picture != nullptr ? picture->arrived - cut : 0us);
 }
 
 void Run::prefetch_parts(Prefetching::Reach reach) const {
@@ -527,6 +548,12 @@ Time Run::try_bridge(Time now, Index index) {
   const auto most = static_cast<Index>((span + grown) / media().segment());
   for (Index ahead = index; ahead <= index + most && horizon >= too_old_at(ahead); ++ahead)
     bridge_.stream()->get(ahead);
+  // In a lag, each next picture would grow too old while the run waits for the bridge before it.
+  const delivery::Stream& known = *(bridge_.stream()->head() ? bridge_ : current_).stream();
+  if (const Index early = known.bridges_ahead(); early > 0) {
+    for (Index ahead = index; ahead <= std::min(index + most, known.head()->newest + early); ++ahead)
+      bridge_.stream()->get(ahead);
+  }
   // From another region it would take a round trip to see that the chain is of no use.
   if (started_ && current_.chained() && is_foreign(audience_.node(), join_.battle))
     follow(current_.layout(), Need::running);
@@ -534,10 +561,14 @@ Time Run::try_bridge(Time now, Index index) {
   // comes.
   const delivery::Stored* bridge = bridge_.stream()->get(index);
   const Time due = bridge != nullptr ? bridge->cut_at + deadline::kYoungestBridge : kNever;
+  const delivery::Stored* picture = picture_of(index);
+  const Time cut = too_old_at(index) - deadline::kYoungestBridge;
+  const Time shown_until = cut + oldest_picture((picture != nullptr ? picture->arrived : now) - cut);
+  // No bridge leads to a younger picture than the newest.
+  const bool newest = cut_at(index + 1) == kNever;
+  if (newest && now < shown_until) return std::min(shown_until, try_picture(now, index));
   // A run that waited for each bridge to be old enough would find each next picture too old.
-  const bool showable = now - (oldest_picture() - deadline::kYoungestBridge) < too_old_at(index);
-  if (due > now && showable && current_.stream()->find(index) != nullptr)
-    return std::min(due, try_picture(now, index));
+  if (due > now && now < shown_until && picture != nullptr) return std::min(due, try_picture(now, index));
   return bridge != nullptr ? try_send(now, index, *bridge, bridge_, due) : kNever;
 }
 

@@ -115,7 +115,9 @@ class Run {
   void step_down(Time now);
   void resize();
   Code obstacle(Index index) const;
-  Duration oldest_picture() const;
+  const delivery::Stored* picture_of(Index index) const;
+  Duration oldest_picture(Duration age_on_arrival) const;
+  Time cut_at(Index index) const;
   Time too_old_at(Index index) const;
   Time advance(Time now);
   void renew_slot(Time now, Index index);

@@ -69,6 +69,8 @@ class Link : public LinkEnd::Listener {
   void time_way(Duration round_trip);
   // Whether the peer is on another machine.
   bool is_afar() const;
+  // Whether the peer's cell has no majority within this node's reach.
+  bool is_missed() const;
   // False if one is due, but has to wait for its turn.
   bool dial_if_due(Time now);
   void forget(const Dial& dial);
