@@ -1,9 +1,13 @@
 # A gift for a mistyped host gets 503 until the close
 
+**Open,** but for the cases that an edge can decide.
+
 - **Found by** a model-made review of [the journal](../conditional-calls.md), which had it as a price.
-- **First fix:** a gift is `unknown_host` at once if nobody can ever be seated under that ID, as it is empty or too long, or the battle has had its 32 hosts. `Door.AGiftForAHostWhoCanNeverBeSeatedIsRefusedAtOnce` was seen to fail.
-- **What that left:** a gift for `anna` looks the same whether `ana` was meant or Anna's seating is on its way. In the second case an earlier copy of the gift may arrive after the seating and count, so a lasting refusal would invite a wrong refund.
+- **Fixed:** a gift is `unknown_host` at once if nobody can ever be seated under that ID, as it is empty or too long, or the battle has had its 32 hosts. `Door.AGiftForAHostWhoCanNeverBeSeatedIsRefusedAtOnce` was seen to fail.
+- **What is left:** a gift for `anna` looks the same whether `ana` was meant or Anna's seating is on its way. In the second case an earlier copy of the gift may arrive after the seating and count, so a lasting refusal would invite a wrong refund.
   A gift in a lobby is the same case, with the start in place of the seating.
-- **Fix:** [its lane stores the refusal](refused-vote-counts.md), so the gift is `unknown_host` at once and no copy counts for a later guest. A gift in a lobby still waits for the start, as the manual promises.
-- **Test:** `Door.AGiftForAMistypedHostIsRefusedBeforeTheClose`, which was marked as failing.
-- **Cost:** a gift that overtakes its guest's seating is refused, where it used to wait. A back end must send her gifts only once the seating has been answered.
+- **Tried and undone:** [the lane stored the refusal](refused-vote-counts.md), as it does for a free vote. The gift was then `unknown_host` at once, and no copy of it counted later.
+  But a paid gift that overtook its guest's seating was refused too, which 0.9.0 promises to count.
+- **Why no fix keeps that promise:** take two histories with a gift for `anna`. In one she is never seated, and in the other just before the close. The fleet gets the same calls in both until then, so a refusal in the first is one in the second.
+  The 503 names the ID as one that no host has, so a back end can see its mistake at once.
+- **Test:** `Door.AGiftForAMistypedHostIsRefusedBeforeTheClose` is expected to fail.

@@ -15,7 +15,7 @@
   | Objection | Later copies that it refuses | Why not all |
   |---|---|---|
   | The lobby, or a ban | All | |
-  | No such host | Those for a host who was seated afterwards | A back end may correct a mistyped host under the payment's ID |
+  | A free vote's host is not seated | Those for a host who was seated afterwards | A sender may correct the host under the same ID, as it can after a removal |
   | The token's room is not in the battle | Those of that viewer under that room | A client that has changed rooms tries its earlier token next |
 
 - **Room:** refusals have room of their own in each lane, shared out by battle and by sender. Without room the answer is `rate_limited`, which is not lasting. `retry` would have let a banned viewer hold up the close.

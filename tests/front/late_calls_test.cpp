@@ -74,14 +74,14 @@ TEST_F(Door, AnETagWorksAsProxiesAndLibrariesPassItOn) {
     EXPECT_EQ(status(form, blanked()), 400) << form;
 }
 
-TEST_F(Door, NoSeatingMakesARefusedGiftCount) {
+TEST_F(Door, AGiftIsRefusedForGoodOnlyOnceNoSeatingCanMakeItCount) {
   const std::string battle = create();
   const auto gift = [](uint64_t number, std::string_view host) {
     return fmt::format(R"({{"id": "{}", "host": "{}", "points": 10}})", to_string(VoteId{number, 1}), host);
   };
-  EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift(3, "cy")), StartsWith("404 unknown_host"));
+  EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift(1, "cy")),
+              StartsWith("503 unavailable: no host"));
   ok("PUT", battle + "/hosts/cy");
-  EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift(3, "cy")), StartsWith("404 unknown_host"));
   EXPECT_EQ(ok("POST", battle + "/votes", kKey, gift(1, "cy")).at("verdict"), "counted");
   ok("POST", battle + "/close");
   EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift(2, "di")), StartsWith("404 unknown_host"));

@@ -38,14 +38,22 @@ std::string why_unknown(const Battle* battle, const std::string& id) {
                        : "a vote with this ID was refused before this host was seated";
 }
 
+std::string why_retry(const Battle* battle, const Sent& sent) {
+  if (battle != nullptr && sent.vote.gift != 0 && stage::find_host(*battle, sent.host) == nullptr) {
+    return fmt::format(
+        "no host of this battle has the ID \"{}\" so far: seat her or correct it, and send the gift again",
+        sent.host);
+  }
+  if (battle != nullptr && battle->in_lobby())
+    return "send the vote again under the same ID, once the battle has started";
+  return "the vote may not be saved: send it again under the same ID";
+}
+
 // `battle` is null if this edge lacks it.
 HttpResponse response_to(VoteAnswer answer, const Battle* battle, const Sent& sent) {
   switch (answer.verdict) {
     case Verdict::retry:
-      return HttpResponse::error(
-          {Code::unavailable, battle != nullptr && battle->in_lobby()
-                                  ? "send the vote again under the same ID, once the battle has started"
-                                  : "the vote may not be saved: send it again under the same ID"});
+      return HttpResponse::error({Code::unavailable, why_retry(battle, sent)});
     case Verdict::unknown_host:
       return HttpResponse::error({Code::unknown_host, why_unknown(battle, sent.host)});
     case Verdict::unknown_battle:
@@ -83,9 +91,9 @@ void cast(const Call& call) {
   }
   if (!call.from_platform() && !call.edge.admit_vote(call.claims->grant, call.battle_id(), vote.id))
     return call.respond(response_to({Verdict::rate_limited}, nullptr, {}));
-  // An ID that is too long stays so, and takes little room while its vote is kept.
-  const Sent sent{vote, reader.at("host").text().substr(0, stage::kMaxIdBytes + 1),
-                  call.claims ? std::optional(call.claims->grant) : std::nullopt};
+  Sent sent{vote, reader.at("host").text(), call.claims ? std::optional(call.claims->grant) : std::nullopt};
+  // No host has an empty ID either, and that takes no room while its vote is kept.
+  if (sent.host.size() > stage::kMaxIdBytes) sent.host = std::string();
   const auto answered = [&edge = call.edge, respond = call.respond, id = call.battle_id(),
                          sent](VoteAnswer answer) { respond(response_to(answer, edge.copy_of(id), sent)); };
   call.edge.vote(call.battle_id(), vote, answered, sent.grant ? &*sent.grant : nullptr, sent.host);

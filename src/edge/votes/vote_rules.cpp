@@ -43,8 +43,8 @@ std::variant<Vote, Verdict> VoteRules::judge(Vote vote) const {
   const bool unseated = vote.host >= battle_.hosts.size();
   const bool for_good = unseated && (vote.host >= kMaxHosts || battle_.phase != Phase::voting);
   if (for_good && objection_ == Objection::none) return Verdict::unknown_host;
-  // A gift waits for the start.
-  if (battle_.in_lobby() && vote.gift != 0) return Verdict::retry;
+  // A gift is paid for, so it waits for the start and for its guest's seating.
+  if (vote.gift != 0 && (battle_.in_lobby() || unseated)) return Verdict::retry;
   Objection objection = objection_;
   if (objection == Objection::none && battle_.in_lobby()) objection = Objection::not_allowed;
   if (objection != Objection::none) {
@@ -54,9 +54,7 @@ std::variant<Vote, Verdict> VoteRules::judge(Vote vote) const {
     objection = Objection::no_host;
     vote.host = static_cast<HostNumber>(battle_.hosts.size());
   }
-  // Another copy may yet count, so nothing may invite a gift's refund.
-  if (objection != Objection::none && !lanes_refuse(battle_))
-    return vote.gift != 0 ? Verdict::retry : verdict_on(objection);
+  if (objection != Objection::none && !lanes_refuse(battle_)) return verdict_on(objection);
 
   if (const std::optional<uint16_t> quota = battle_.spec.free_votes_per_viewer; quota && vote.gift == 0) {
     if (grant_ == nullptr || grant_->person == 0 || quota == 0) return verdict_on(objection);

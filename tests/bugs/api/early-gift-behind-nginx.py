@@ -31,13 +31,12 @@ def case(cluster):
         heal()
         if CONTROL:
             send()
-        answer = json.load(link.getresponse())
-        first = answer.get("verdict") or answer["error"]
+        first = json.load(link.getresponse()).get("verdict")
         return retry, first, cluster.final(battle, "close")["hosts"][2]["points"]
 
     seen = [play(closed) for closed in (False, True)]
     return (
-        seen == [("unknown_host", "unknown_host", 0), ("unknown_host", "closed", 0)],
+        seen == [("unavailable", "counted", 1000), ("unknown_host", "closed", 0)],
         f"the retry, the first attempt and the guest's points are {seen[0]} before the close, and {seen[1]} after it",
     )
 
