@@ -8,7 +8,6 @@
 #include "sim/bottleneck.h"
 #include "sim/partition.h"
 #include "sim/steady_load.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -176,11 +175,7 @@ class Hiccups : public testing::TestWithParam<Hiccup> {};
 
 TEST_P(Hiccups, Heal) {
   const char* seed = std::getenv("DUELCAST_HICCUP_SEED");
-  const auto heal = [&] { expect_healing(GetParam(), seed != nullptr ? std::stoull(seed) : 1); };
-  // The story of BusyMixers, which heals only by luck.
-  if (GetParam().name() == "mixer_cpu_and_mixer_loses_stage_for_1s" && thin_battle().media.has_chains())
-    return EXPECT_KNOWN_BUG(heal(), "use.busiest");
-  heal();
+  expect_healing(GetParam(), seed != nullptr ? std::stoull(seed) : 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Tight, Hiccups, testing::ValuesIn(hiccups()),
@@ -191,7 +186,7 @@ TEST(BusyMixers, HealAfterAnOutageOfASecondWithShortSegments) {
   setenv("DUELCAST_SEGMENT_MS", "250", 1);
   const Hiccup hiccup{
       {"mixer_cpu", Role::mixer, Resource::cpu}, apart(Role::mixer, Role::stage), kUsualPercent};
-  EXPECT_KNOWN_BUG(expect_healing(hiccup, 3, /*check_promises=*/false), "use.busiest");
+  for (const uint64_t seed : {3, 8, 12}) expect_healing(hiccup, seed, /*check_promises=*/false);
   setenv("DUELCAST_SEGMENT_MS", usual_ms.c_str(), 1);
 }
 

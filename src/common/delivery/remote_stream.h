@@ -42,6 +42,7 @@ class RemoteStream : public Stream {
   void on_rest_changed() override { tell_interest(); }
   Time source_returned() const override { return upstreams_.last_return(); }
   void tell_interest();
+  void send_fetch();
   void fetch_between(Index from, Index to);
 
   // The battle is in another region, so its trouble says nothing of this one's relays and mixers.
@@ -97,6 +98,9 @@ class RemoteStream : public Stream {
   std::optional<Race> race_;
   Index raced_ = 0;
   Timer deadline_;
+  // It waits for the end of the turn, in which its neighbours are asked for.
+  std::optional<Fetch> unsent_;
+  Timer send_{node_, [this] { send_fetch(); }};
 };
 
 }  // namespace duelcast::delivery

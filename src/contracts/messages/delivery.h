@@ -62,11 +62,14 @@ struct Unsubscribe {
   static constexpr uint16_t kType = 401;
   Rendition rendition;
 };
-// One earlier segment of a subscribed rendition.
+// An earlier segment of a subscribed rendition.
 struct Fetch {
   static constexpr uint16_t kType = 402;
   Rendition rendition;
   Index index = 0;
+  wire::Since<10> since10{};
+  // So many that follow it are wanted too.
+  uint8_t more = 0;
 };
 // Sent when a segment is late, and answered at once. It finds an upstream that is worth asking. One at a time
 // is under way to each, so a slow one gets fewer.
