@@ -184,15 +184,7 @@ TEST_F(HardPaths, AJoinIsAnsweredInTimeByAnEdgeThatWasDeafAsItsMixerFailed) {
 
 TEST_F(HardPaths, TenVotesASecondAreAnsweredInTimeOnAThinRungWithLongSegments) {
   const Duration longest_wait = vote_on_long_segments(thin_battle(), 100ms);
-  EXPECT_KNOWN_BUG(EXPECT_LE(longest_wait, 1500ms), "longest_wait");
-}
-
-TEST_F(HardPaths, ThreeVotesASecondAreAnsweredInTimeOnARungOf3Kbit) {
-  BattleSpec spec = thin_battle();
-  spec.media.fps = 2;
-  spec.media.rung_bits_per_s[0] = 3000;
-  const Duration longest_wait = vote_on_long_segments(spec, 333ms);
-  EXPECT_KNOWN_BUG(EXPECT_LE(longest_wait, 1500ms), "longest_wait");
+  EXPECT_LE(longest_wait, 1500ms);
 }
 
 // The path of rough-phones.toml. After a long burst of losses, TCP resends only at its timeout.

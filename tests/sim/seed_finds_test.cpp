@@ -75,7 +75,7 @@ TEST(SeedFinds, AViewerWhoVotesAndSwitchesOnAThinRungGetsNoBridgeLongAfterItsHic
     cluster.await("the answers", [&] { return viewer.client().open_votes() == 0; });
     viewer.close();
   }
-  EXPECT_KNOWN_BUG(EXPECT_EQ(cluster.finish().scores.examples(), ""), "was sent a bridge");
+  EXPECT_EQ(cluster.finish().scores.examples(), "");
 }
 
 TEST(SeedFinds, AViewerWhoResumesInALagOf150MsIsLiveInTime) {

@@ -15,7 +15,6 @@
 
 #include "sim/level.h"
 #include "sim/mischief.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -215,13 +214,6 @@ void name_seed_on_death(uint64_t seed) {
   setitimer(ITIMER_VIRTUAL, &most_cpu, nullptr);
 }
 
-// A viewer who votes on a thin rung with 1 s segments is live too late after its stall, and nothing else is
-// wrong.
-bool is_known_bug(uint64_t seed, const Ending& ending) {
-  return seed == 78 && ending.problems.starts_with("back to live") &&
-         std::ranges::count(ending.problems, '\n') == 1;
-}
-
 class Seeds : public testing::Test {
   void SetUp() override {
     spdlog::set_level(spdlog::level::critical);
@@ -245,10 +237,6 @@ TEST_F(Seeds, KeepEveryPromiseAndRecover) {
     name_seed_on_death(seed);
     const Ending ending = play(seed);
     total.merge(ending.scores);
-    if (is_known_bug(seed, ending)) {
-      EXPECT_KNOWN_BUG(ADD_FAILURE() << ending.problems, "back to live");
-      continue;
-    }
     EXPECT_TRUE(ending.problems.empty())
         << fmt::format("DUELCAST_SEEDS={} fails ({}): {}Its faults, by the second:\n{}", seed, describe(seed),
                        ending.problems, ending.story);

@@ -11,7 +11,9 @@ constexpr size_t kBridgePercent = 8;
 }  // namespace
 
 size_t segment_room(const Media& media, Layout layout, Index index) {
-  const size_t budget = media.segment_budget(layout, index) * (layout.is_bridge() ? kBridgePercent : 95) / 95;
+  const size_t whole = media.segment_percent(layout.rung());
+  const size_t budget =
+      media.segment_budget(layout, index) * (layout.is_bridge() ? kBridgePercent : whole) / whole;
   size_t room = budget;
   while (room > 0 && room + protocol::frame_header_size(room) > budget) --room;
   return room;

@@ -15,7 +15,6 @@ constexpr double kCatchUp = 1.05;
 constexpr double kMessageBurstS = 0.07;
 // Of what segments leave over, a bucket keeps this in each gear.
 constexpr std::array kGearShares = {1.0, 0.8, 0.3};
-constexpr uint32_t kLowestBitsPerS = 10'000;
 // The opening share of a bitrate holds an answer in a frame of its own, with room to spare.
 constexpr uint32_t kBitsPerVote = 320;
 
@@ -26,7 +25,7 @@ Duration cost(size_t bytes, double bits_per_s) {
 }  // namespace
 
 Pacer::Pacer(Time opened, uint32_t votes_per_s)
-    : least_bits_per_s_(std::max(kLowestBitsPerS, votes_per_s * kBitsPerVote)),
+    : least_bits_per_s_(std::max(Media::kLowestBitsPerS, votes_per_s * kBitsPerVote)),
       messages_paid_until_(opened + message_depth()),
       opened_(opened) {}
 
@@ -34,11 +33,13 @@ void Pacer::set_rendition(const Media& media, size_t rung) {
   bits_per_s_ = media.rung_bits_per_s[rung];
   least_bits_per_s_ = std::min(least_bits_per_s_, bits_per_s_);
   segment_ms_ = media.segment_ms;
+  segment_percent_ = media.segment_percent(rung);
 }
 
 void Pacer::keep_beside(const Media& media) {
   if (bits_per_s_ != 0) return;
   segment_ms_ = media.segment_ms;
+  segment_percent_ = media.segment_percent(0);
   const double spare = spare_rate() * media.rung_bits_per_s[0] / least_bits_per_s_;
   opening_share_ = std::min(opening_share_, static_cast<float>(spare));
 }
@@ -92,7 +93,7 @@ Duration Pacer::at_the_cap(size_t bytes, size_t plain_bytes, Duration period) {
                       static_cast<double>(plain_bytes));
 }
 
-double Pacer::burst_s() const { return kSegmentShare * segment_ms_ / 1000 + kMessageBurstS; }
+double Pacer::burst_s() const { return segment_share() * segment_ms_ / 1000 + kMessageBurstS; }
 
 // A window holds the bucket's depth, which is a segment and a burst, and what it drains meanwhile.
 double Pacer::full_rate() const {
@@ -100,10 +101,10 @@ double Pacer::full_rate() const {
 }
 
 double Pacer::rate_in(uint8_t gear) const {
-  return kSegmentShare + kGearShares[gear] * (full_rate() - kSegmentShare);
+  return segment_share() + kGearShares[gear] * (full_rate() - segment_share());
 }
 
-double Pacer::spare_rate() const { return 0.9 * (full_rate() - kSegmentShare); }
+double Pacer::spare_rate() const { return 0.9 * (full_rate() - segment_share()); }
 
 double Pacer::message_rate() const { return started_ ? spare_rate() : opening_share_; }
 

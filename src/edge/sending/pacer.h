@@ -69,6 +69,7 @@ class Pacer {
  private:
   static constexpr uint8_t kLowGears = 2;
 
+  double segment_share() const { return segment_percent_ / 100.0; }
   // As multiples of the bitrate: the first bucket's rate, what segments leave of it, and the second's rate.
   double full_rate() const;
   double rate_in(uint8_t gear) const;
@@ -93,6 +94,7 @@ class Pacer {
   std::array<uint32_t, 2> sent_bits_per_s_{};
   uint32_t last_bytes_ = 0;
   uint16_t segment_ms_ = 1000;
+  uint8_t segment_percent_ = 95;
   bool started_ = false;
   // Above 0 while a long window may begin with late bytes. The later they were, the more slowly the first
   // bucket then drains, to pay for them.

@@ -226,6 +226,10 @@ void Desk::turn_away(step::RunCommand create, Answered answered) {
 }
 
 void Desk::admit(step::RunCommand& step, const BattleSpec& spec) {
+  // Earlier releases took less, and a repeat of their battles' creation must not be refused.
+  if (spec.media.rung_bits_per_s[0] < Media::kLowestBitsPerS)
+    throw Refusal(Code::malformed,
+                  "rungs_kbit must be at least 10, or answers to votes have no room under the bitrate cap");
   if (term_.state.books().unnotified.size() >= ShardState::kMaxUnnotified) {
     ++refused_;
     throw Refusal(Code::overloaded,
