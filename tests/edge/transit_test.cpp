@@ -205,12 +205,17 @@ class Path : private Socket {
     received_ += write.segment ? 1 : 0;
   }
   void report(const client::Reporter::Report& report) {
-    if (!report || (omits_rare_reports && heard_.report_every > 1)) return;
+    if (!report) return;
+    if (omits_rare_reports && heard_.report_every > 1 && now_ >= omitted_ + 7s) {
+      omitted_ = now_;
+      return;
+    }
     up_.emplace_back(now_ + one_way_ + way_up, *report);
     ++reports;
   }
 
   Kind kind_;
+  Time omitted_;
   Duration one_way_;
   Media media_;
   Bytes zeros_{std::string(2 * bytes(), 0)};
@@ -566,7 +571,7 @@ TEST_P(AnyPath, ALinkThatIsTooSlowHoldsTwoSegmentsAtMost) {
   EXPECT_EQ(path.most_in_flight, 2);
 }
 
-TEST(Reports, AFastPathSendsOneForSixteenSegmentsAndASlowOneForEach) {
+TEST(Reports, AFastPathSendsOneForFiveSegmentsAndASlowOneForEach) {
   Path path(80ms, Kind::behind_a_proxy);
   const auto reports_in = [&](Duration span) {
     path.reports = 0;
@@ -574,13 +579,26 @@ TEST(Reports, AFastPathSendsOneForSixteenSegmentsAndASlowOneForEach) {
     return path.reports;
   };
   EXPECT_EQ(reports_in(9s), 4 + 4);
-  EXPECT_EQ(reports_in(32s), 4);
+  EXPECT_EQ(reports_in(30s), 12);
   path.delay_of = [](size_t) { return 300ms; };
   path.play(2s);
   EXPECT_EQ(reports_in(10s), 20);
   path.delay_of = [](size_t) { return 0ms; };
   path.play(61s);
-  EXPECT_EQ(reports_in(32s), 4);
+  EXPECT_EQ(reports_in(10s), 4);
+}
+
+// Its edge is too busy to probe it, and its delays are too uneven to prove a narrow link.
+TEST(Reports, ASlowReaderIsSentNoMoreBetweenThemThanItReadsInASecond) {
+  std::mt19937 random(1);
+  Path path(0ms, Kind::behind_a_proxy, thin(kShort));
+  path.play(10s);
+  path.may_probe = false;
+  EXPECT_EQ(path.terms(false, /*pooled=*/true).report_every, 11);
+  path.delay_of = [&](size_t) { return 170ms + static_cast<int>(random() % 5) * 20ms; };
+  path.play(3s);
+  for (int second = 0; second < 20; ++second, path.play(1s))
+    EXPECT_LE((path.terms(false, /*pooled=*/true).report_every + 1) * 170, 1000);
 }
 
 TEST(Reports, SmallSegmentsAreEachReportedOnANarrowLinkButNotByABusyClient) {

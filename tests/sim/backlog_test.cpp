@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/cluster.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -61,7 +60,7 @@ TEST(Backlog, ASlowReaderThatDoesNotStallKeepsEveryPromise) { EXPECT_EQ(violatio
 TEST(Backlog, ASlowReaderKeepsTheCapAndAFreshBarAfterAStall) {
   std::string violations;
   for (const Duration slow_before : {1s, 3s, 10s}) violations += violations_after(4s, slow_before);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(violations, ""), "bitrate");
+  EXPECT_EQ(violations, "");
 }
 
 }  // namespace

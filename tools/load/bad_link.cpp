@@ -23,6 +23,7 @@ void BadLink::make_slow(uint32_t bits_per_s) {
 void BadLink::make_stalling(Duration phase) {
   witness_.set_impaired();
   stall_phase_ = phase;
+  viewer_.keep_backlogs();
 }
 
 void BadLink::on_segment(Time now, bool bridge) {

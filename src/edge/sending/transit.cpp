@@ -13,7 +13,8 @@ using deadline::kJitter;
 using deadline::kLongestSegment;
 using deadline::kPlayerBuffer;
 
-constexpr uint8_t kRarely = 16;
+// A connection is new for so many segments.
+constexpr uint8_t kNewFor = 16;
 constexpr Duration kRoughFor = 60s;
 // A segment that is so much later than usual holds the next one back.
 constexpr Duration kSlack = kJitter / 2;
@@ -52,7 +53,7 @@ void Transit::sent_segment(Time now, size_t bytes, bool picture, Duration paced,
   }
   sent_.push_back(sent);
   if (picture && reporting_) pace_.expect(shape.plain_bytes);
-  age_ = std::min<uint8_t>(age_ + 1, kRarely);
+  age_ = std::min<uint8_t>(age_ + 1, kNewFor);
   missing_ += bytes;
   looked_ = now;
 }
@@ -207,8 +208,11 @@ bool Transit::take(Time now, const protocol::Report& report, Pacer& pacer,
       sent_, [&](const Sent& sent) { return behind(sent.count) >= behind(report.count); });
   const Time slow_before = slow_at_;
   const bool heeded = heeds(now, next, said - waited, pacer.period(), may_probe);
-  if (heeded && next > 0 && sent_[next - 1].count == report.count)
-    take_arrival(sent_[next - 1], next > open_, said - waited, now - waited, pacer);
+  if (next > 0 && sent_[next - 1].count == report.count) {
+    Sent& sent = sent_[next - 1];
+    note_reading(sent, said - waited);
+    if (heeded) take_arrival(sent, next > open_, said - waited, now - waited, pacer);
+  }
   open_ = std::max<uint8_t>(open_, next);
   return heeded && next < sent_.size() && reopen(next, said, slow_at_ != slow_before);
 }
@@ -221,9 +225,18 @@ bool Transit::heeds(Time now, size_t next, Time arrived, Duration period,
   const Sent& sent = sent_[std::max<size_t>(next, 1) - 1];
   if (rich_ || now < slow_at_ + kTroubleRemembered) return true;
   if (!sent.acknowledged || arrived - sent.at - round_trip_ <= sent.hop_delay + period / 4) return true;
-  if (age_ == kRarely && !may_probe()) return false;
+  if (age_ == kNewFor && !may_probe()) return false;
   slow_at_ = now;
   return true;
+}
+
+// A picture that took far longer than it plays has waited in a stall or a jam, which says nothing of the
+// pace.
+void Transit::note_reading(const Sent& sent, Time arrived) {
+  const Duration unseen = arrived - sent.at - round_trip_ - sent.hop_delay;
+  if (!sent.picture || !sent.acknowledged || unseen > 2 * sent.period) return;
+  const Duration as_plain = unseen * sent.plain_bytes / std::max(sent.bytes, sent.plain_bytes / 2);
+  reading_ = std::clamp<Duration>(as_plain, 0us, sent.period);
 }
 
 void Transit::take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pacer& pacer) {
@@ -311,7 +324,15 @@ int Transit::slow_start(size_t bytes) const {
   return pace_.last_bytes() > 0 ? 0 : static_cast<int>(std::bit_width(bytes / Steering::kFirstFlightBytes));
 }
 
-Duration Transit::sure_round_trip() const { return age_ == kRarely ? round_trip() : hop_round_trip_; }
+Duration Transit::sure_round_trip() const { return age_ == kNewFor ? round_trip() : hop_round_trip_; }
+
+// A stalled viewer's receive buffer takes all that is sent until a report is missed. If that plays for 3 s at
+// most, no speed of reading it breaks the bitrate cap. For a fresh bar, it must also be read within a second.
+uint8_t Transit::most_unreported(Duration period) const {
+  const int64_t backlog = std::min(3s / period, 1s / std::max<Duration>(reading_, 1ms));
+  // One more follows the segment whose report is missed.
+  return static_cast<uint8_t>(std::max<int64_t>(backlog - 1, 1));
+}
 
 // Many viewers are late at once if their edge or its network is short of something, and reports would add to
 // that. They add little to a large picture, but a small one needs them only on a narrow link.
@@ -319,15 +340,15 @@ uint8_t Transit::report_every(Time now, Duration period, Time lost_at, bool scar
   if (!reporting_) return 0;
   if (!measured_) return 1;
   // A few more tell a proxy from a client that was busy as it joined.
-  constexpr uint8_t kOften = kRarely / 4;
-  uint8_t seldom = proxied() && age_ < kRarely ? kOften : kRarely;
+  const uint8_t often = std::min<uint8_t>(most_unreported(period), 4);
+  uint8_t seldom = proxied() && age_ < kNewFor ? often : most_unreported(period);
   // The terms that ask for reports of waits may be held up with their segment, so that one must be awaited.
   if (proxied() && reports_each_ && (rich_ || !scarce))
-    seldom = (sent_.back().count + 1) % kOften == 0 ? kOften : 1;
+    seldom = static_cast<uint8_t>(sent_.back().count + 1) % often == 0 ? often : 1;
   const size_t bytes = pace_.last_bytes();
   // The report of a wait has to come before the next segment goes.
   const bool far = proxied() && round_trip_ + usual() + deadline::kReportAfter > period * 9 / 10;
-  if (far && !scarce && age_ == kRarely) return 1;
+  if (far && !scarce && age_ == kNewFor) return 1;
   if (!rich_)
     return now < slow_at_ + kTroubleRemembered && hidden() && (!scarce || pace_.too_slow()) ? 1 : seldom;
   // Chasers need reports, for as long as the path may lose another packet.

@@ -132,6 +132,8 @@ class Transit {
   // `arrived` is by the viewer's clock, and `heard` by the way that its report took.
   void take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pacer& pacer);
   bool heeds(Time now, size_t next, Time arrived, Duration period, absl::FunctionRef<bool()> may_probe);
+  void note_reading(const Sent& sent, Time arrived);
+  uint8_t most_unreported(Duration period) const;
   bool reopen(size_t first, Time said, bool slow);
   void charge(const Sent& sent, Duration excess, Pacer& pacer) const;
   void keep_back(const Sent& sent, Duration stall, Pacer& pacer) const;
@@ -159,6 +161,8 @@ class Transit {
   PathPace pace_;
   ViewerClock clock_;
   Span period_{};
+  // How much longer than TCP sees the viewer takes for a plain picture, by its last report.
+  Span reading_{};
   uint32_t plain_bytes_ = 1;
   Time looked_;
   // When the player is through with the segments before `sent_`, less the way there.

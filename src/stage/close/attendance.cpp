@@ -20,6 +20,8 @@ using roster::Stamp;
 using roster::stamp_of;
 
 constexpr Stamp kTogether = stamp_of(roster::kTogether);
+// Voters who are missed within this time of each other may have gone at once, however often they report.
+constexpr Stamp kAtOnce = kTogether / 2;
 // An HLS audience asks for a playlist at least this often, also through a cache.
 constexpr Stamp kPollEvery = 2500ms;
 // Times are late by their report's way. That must not let a token meet the one that it was renewed into.
@@ -58,9 +60,10 @@ std::optional<Stamp> cut_off(std::span<const Missing> missing, std::span<const S
   std::vector<std::pair<Stamp, Kind>> events;
   for (const Span& span : heard) events.insert(events.end(), {{span.from, came}, {span.to, last_heard}});
   for (const Missing& voter : missing) {
-    events.insert(events.end(), {{voter.from, vanishing_began},
-                                 {std::clamp(voter.heard, voter.from, voter.to), fell_silent},
-                                 {voter.to, vanishing_ended}});
+    events.insert(events.end(),
+                  {{voter.from, vanishing_began},
+                   {std::max(voter.from, std::min(voter.heard, voter.to - kAtOnce)), fell_silent},
+                   {voter.to, vanishing_ended}});
   }
   std::ranges::sort(events, std::greater());
   std::optional<Stamp> first;
