@@ -106,7 +106,11 @@ TEST_F(BridgeRenditions, OnlyThoseAskedForAreMadeAndEachIsFetchedOnce) {
 
   size_t fetches = 0;
   cluster->sim().tap = [&](NodeId from, NodeId /*to*/, const Bytes& message) {
-    fetches += from == node_id("edge2") && type_in(message) == delivery::Fetch::kType;
+    wire::Reader reader(message);
+    if (from != node_id("edge2") || take_type(reader) != delivery::Fetch::kType) return;
+    delivery::Fetch fetch;
+    reader.get(fetch);
+    fetches += 1 + fetch.more;
   };
   for (int wave = 0; wave < 3; ++wave, cluster->run_for(3s)) {
     for (size_t i = 0; i < 1000; ++i) open(i % edges.size()).take(10, 20);
