@@ -19,6 +19,8 @@ export interface Battle {
   winners: string[];
   /** Voters whose timely votes may be missing. It is null after a close by a call. */
   unheard_voters?: number | null;
+  /** Unless it is true, gifts that were bought in time may be missing. */
+  signed_off?: boolean;
   hosts: (Host & { removed: boolean; points?: number; free_points?: number; gift_points?: number })[];
   teams?: { id: string; name: string; hosts: string[]; points?: number }[];
   /** The IDs of the hosts who are on air. */
@@ -27,6 +29,11 @@ export interface Battle {
   overtime?: boolean;
   forfeit?: string;
   usage: { peak_viewers: number; viewer_s: number; bytes: number };
+}
+
+/** What a result says of its `winners`. Pay without review only those who win. */
+export function claimOf({ outcome, signed_off }: Battle): string {
+  return outcome === "exact" && signed_off ? "wins" : "leads on the votes that counted";
 }
 
 /** `sub` is the user's ID. Her renewed tokens then belong to one voter, and other viewers' limits are their own. */

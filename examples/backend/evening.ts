@@ -6,7 +6,7 @@ import { once } from "node:events";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Battle, signToken } from "./duelcast.ts";
+import { type Battle, claimOf, signToken } from "./duelcast.ts";
 import { duelcast, resultS, setting, tokenKey, votingS } from "./settings.ts";
 
 const hosts = ["Ana", "Bo", "Cy", "Di"].map((name) => ({ id: name.toLowerCase(), name, room: `room-${name}` }));
@@ -20,6 +20,7 @@ const match = {
     { id: "blue", name: "Blue", hosts: ["bo", "di"] },
   ],
   start: "manual",
+  await_sign_off: true,
   voting_s: votingS,
   overtime_s: votingS,
   result_s: resultS,
@@ -39,10 +40,14 @@ const match = {
 const gift = (battle: string, host: string, points: number) =>
   duelcast.call("POST", `battles/${battle}/votes`, { id: randomUUID(), host, points });
 
-function announce({ teams = [], winners, forfeit }: Battle) {
+/** Says that every gift has its verdict. Added time voids it. */
+const signOff = (battle: string, added_s = 0) => duelcast.call("POST", `battles/${battle}/sign-off`, { added_s });
+
+function announce(result: Battle) {
+  const { teams = [], winners, forfeit } = result;
   const won = teams.filter((team) => team.hosts.some((id) => winners.includes(id)));
   const score = forfeit ? `${forfeit} gave up` : teams.map(({ name, points }) => `${name} ${points}`).join(", ");
-  console.log(`${won.length === 1 ? `${won[0].name} wins` : "No team wins"}: ${score}`);
+  console.log(`${won.length === 1 ? `${won[0].name} ${claimOf(result)}` : "No team wins"}: ${score}`);
 }
 
 /** There is none until she has sent a picture. */
@@ -98,11 +103,13 @@ const recorded = once(spawn(setting("DUELCAST", "duelcast"), recording, { stdio:
 await duelcast.call("POST", `battles/${battle}/start`);
 await duelcast.call("PUT", `battles/${battle}/extensions/power-up-1`, { seconds: 2 });
 await Promise.all([gift(battle, "ana", 1000), gift(battle, "bo", 600), gift(battle, "di", 400)]);
+await signOff(battle, 2);
 
 if ((await duelcast.until(battle, ({ overtime, phase }) => overtime || phase !== "voting")).overtime) {
   console.log("Overtime");
   await duelcast.call("PUT", `battles/${battle}/banner`, { text: "Every gift counts now", seconds: 5 });
   await gift(battle, "di", 50);
+  await signOff(battle, 2 + votingS);
 }
 announce(await duelcast.untilEnded(battle));
 const { events } = await duelcast.call<{ events: { kind: string }[] }>("GET", `battles/${battle}/events`);
@@ -113,6 +120,7 @@ console.log(`Its last gift counted at ${new Date(Math.max(...gifts.map((each) =>
 await duelcast.call("POST", `battles/${rematch}/start`);
 await gift(rematch, "bo", 100);
 await duelcast.until(rematch, ({ time_left_s }) => time_left_s <= votingS / 2);
+await signOff(rematch);
 await duelcast.call("POST", `battles/${rematch}/close`, { forfeit: "bo" });
 announce(await duelcast.untilEnded(rematch));
 

@@ -6,7 +6,7 @@ import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Battle, type Host, isSigned, signToken } from "./duelcast.ts";
+import { type Battle, claimOf, type Host, isSigned, signToken } from "./duelcast.ts";
 import { duelcast, resultS, setting, tokenKey, votingS } from "./settings.ts";
 
 const HOSTS: Host[] = [
@@ -61,12 +61,12 @@ async function start(round: Round) {
   await duelcast.call("POST", `battles/${battle}/sign-off`, {});
 }
 
-async function follow(round: Round, { hosts, outcome, winners, unheard_voters }: Battle) {
+async function follow(round: Round, result: Battle) {
+  const { hosts, outcome, winners, unheard_voters } = result;
   const points = hosts.map((host) => `${host.name} ${host.free_points} free + ${host.gift_points} gift`).join(", ");
   // The points of a capped or forced result are final too.
   console.log(`Round ${round.number}: ${outcome === "lost" ? "no result" : `${points} (${outcome})`}`);
-  const claim = outcome === "exact" ? "wins" : "leads on the votes that counted";
-  for (const { name } of hosts.filter(({ id }) => winners.includes(id))) console.log(`${name} ${claim}`);
+  for (const { name } of hosts.filter(({ id }) => winners.includes(id))) console.log(`${name} ${claimOf(result)}`);
   if (unheard_voters) console.log(`${unheard_voters} of its voters were not heard to the end`);
   const next = await persist(() => openLobby(round.number + 1, round.next, round.battle));
   // The ID changes only if its cell was down when it was named, and has been drained since. If the round has ended,

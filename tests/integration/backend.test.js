@@ -201,7 +201,9 @@ test("the evening goes from a lobby through overtime to a rematch that is given 
   const [, still] = await prints(/The moderator sees (.*)\n/);
   await prints(/Overtime\n/);
   await prints(/Blue wins: Red 1000, Blue 1050\n/);
-  await prints(/Its events: banned, unblanked, started, extended, overtime, banner, timed_close\n/);
+  await prints(
+    /Its events: banned, unblanked, started, extended, signed_off, overtime, banner, signed_off, timed_close\n/,
+  );
   await prints(/Its last gift counted at 20/);
   await prints(/Red wins: bo gave up\n/);
   const [, recording] = await prints(/The recording is (.*)\n/);
