@@ -229,10 +229,15 @@ TEST_F(Hls, ThePlaylistIsRepeatedWithoutAStageAndNoLineChanges) {
       // Only those from before the outage leave, once they are older than the window.
       EXPECT_LE(first, before_outage + 1);
       EXPECT_GE(sim.now() - began, 15s);
-      EXPECT_THAT(playlist.body(), HasSubstr("init.mp4\"\n" + last.substr(at + left.size())));
-    } else {
-      EXPECT_THAT(playlist.body(), StartsWith(last));
+      EXPECT_EQ(call("GET", fmt::format("{}/segments/grid.portrait0/{}", battle, first - 1)).result_int(),
+                410);
+      // Nothing else changes but the number of the first.
+      const std::string sequence = fmt::format("SEQUENCE:{}\n", std::stoull(addresses_in(last).at(0)));
+      const size_t segments = last.find("#EXT-X-PROGRAM-DATE-TIME");
+      last.erase(segments, at + left.size() - segments);
+      last.replace(last.find(sequence), sequence.size(), fmt::format("SEQUENCE:{}\n", first));
     }
+    EXPECT_THAT(playlist.body(), StartsWith(last));
     last = playlist.body();
   };
   reload();
@@ -250,6 +255,29 @@ TEST_F(Hls, ThePlaylistIsRepeatedWithoutAStageAndNoLineChanges) {
     for (const std::string& name : addresses_in(last)) call("GET", folder + name, "");
     reload();
   }
+  EXPECT_GE(addresses_in(last).size(), listed + 2);
+}
+
+TEST_F(Hls, ThePlaylistIsOnlyEverAppendedToThroughAnOutageThatLosesNothing) {
+  const Peer host = feed_one_chunk();
+  sim.run_for(2s);
+  const std::string folder = signed_folder(viewer);
+  std::string last;
+  const auto reload_for = [&](Duration span) {
+    for (const Time end = sim.now() + span; sim.now() < end; sim.run_for(100ms)) {
+      const Response playlist = call("GET", folder + "live.m3u8", "");
+      ASSERT_EQ(playlist.result_int(), 200) << playlist.body();
+      EXPECT_THAT(playlist.body(), StartsWith(last));
+      last = playlist.body();
+    }
+  };
+  reload_for(100ms);
+  const size_t listed = addresses_in(last).size();
+  sim.pause(node_id("stage0"), true);
+  loop.tick = [this] { sim.run_for(5ms); };
+  reload_for(8s);
+  sim.pause(node_id("stage0"), false);
+  reload_for(3s);
   EXPECT_GE(addresses_in(last).size(), listed + 2);
 }
 

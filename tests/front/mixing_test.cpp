@@ -25,13 +25,15 @@ TEST_F(Mixing, ASegmentThatCannotBeMadeIsRefusedAndTheMixerGoesOn) {
 }
 
 TEST_F(Mixing, ARungWithNoRoomForAnswersIsRefused) {
+  const std::string battle =
+      fmt::format("/v1/battles/{}", ok("POST", "/v1/battle-ids").at("id").as_string().c_str());
   const auto with_rung = [](const std::string& kbit) {
     return R"({"hosts": [{"id": "a"}, {"id": "b"}], "media": {"segment_ms": 1000, "fps": 2, "rungs_kbit": [)" +
            kbit + ", 15, 20, 40]}}";
   };
   for (const char* kbit : {"3", "9.999"})
-    EXPECT_THAT(refusal("POST", "/v1/battles", kKey, with_rung(kbit)), testing::HasSubstr("at least 10,"));
-  EXPECT_EQ(call("POST", "/v1/battles", kKey, with_rung("10")).result_int(), 201);
+    EXPECT_THAT(refusal("PUT", battle, kKey, with_rung(kbit)), testing::HasSubstr("at least 10,"));
+  ok("PUT", battle, kKey, with_rung("10"));
 }
 
 }  // namespace
