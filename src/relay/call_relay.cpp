@@ -11,6 +11,14 @@ CallRelay::CallRelay(Node& node, WatchersOf watchers_of)
           node, [this](const auto& from, const calls::Call& call) { take(from, call); },
           [this](const auto& from, const calls::Mark& mark) { take(from, mark); }) {}
 
+// The watchers of a relay that stands still notice that by their next report, and move. Whoever is lost after
+// that is missed by its new parent.
+void CallRelay::lose_watcher(const BattleId& id) {
+  constexpr Duration kMove = roster::kReportEvery + World::kLinkReset;
+  Time& lost = entry_for(id).lost;
+  lost = std::max(lost, node_.now() - std::max(stalls_.unread() - kMove, 0us));
+}
+
 CallRelay::Entry& CallRelay::entry_for(const BattleId& id) {
   if (!sweep_.pending()) sweep_.set_in(deadline::kGrace);
   return entries_.try_emplace(id, Entry{RollCall(node_, post_)}).first->second;

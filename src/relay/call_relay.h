@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/votes/roll_call.h"
+#include "common/votes/stalls.h"
 
 namespace duelcast {
 
@@ -12,7 +13,7 @@ class CallRelay {
   CallRelay(Node& node, WatchersOf watchers_of);
 
   // A watcher's session has ended.
-  void lose_watcher(const BattleId& id) { entry_for(id).lost = node_.now(); }
+  void lose_watcher(const BattleId& id);
 
  private:
   struct Entry {
@@ -32,6 +33,7 @@ class CallRelay {
   Node& node_;
   WatchersOf watchers_of_;
   CallPost post_;
+  Stalls stalls_{node_};
   std::map<BattleId, Entry> entries_;
   Timer sweep_{node_, [this] { sweep(); }};
 };

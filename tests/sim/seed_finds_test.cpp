@@ -53,7 +53,7 @@ TEST(SeedFinds, ARelayThatWakesInTheGraceAndMissesAChildDelaysNoClose) {
     contest.judge();
     late += cluster.finish().close_delay.example;
   }
-  EXPECT_KNOWN_BUG(EXPECT_EQ(late, ""), "ms late, where its spells allow 1000 ms");
+  EXPECT_EQ(late, "");
 }
 
 TEST(SeedFinds, AViewerWhoVotesAndSwitchesOnAThinRungGetsNoBridgeLongAfterItsHiccup) {

@@ -4,7 +4,7 @@
 
 #include "base/hash.h"
 #include "common/battles/battles.h"
-#include "edge/votes/stalls.h"
+#include "common/votes/stalls.h"
 #include "edge/votes/vote_router.h"
 #include "runtime/http/session.h"
 

@@ -14,13 +14,15 @@ class Stalls {
     tick();
   }
 
-  bool just_ended() const {
+  bool just_ended() const { return unread() > 0us; }
+  // How long input that is read now may have lain unread.
+  Duration unread() const {
     const Time now = node_.now();
     for (size_t i = 0; i < ticks_.size(); ++i) {
       const Time next = i + 1 < ticks_.size() ? ticks_[i + 1] : now;
-      if (next - ticks_[i] > 2 * kTick) return true;
+      if (next - ticks_[i] > 2 * kTick) return now - ticks_[i];
     }
-    return false;
+    return 0us;
   }
 
  private:
