@@ -9,3 +9,5 @@
 - **Not taken:**
   - Adding the gap to the last cut's time. After a whole cell's restart the age can catch up a few cuts later than a right clock does, and that cut would be dated in the future.
   - Having clients forgive a delay that stays through live pictures. Behind a proxy such a delay can be real, and they would then show time that the battle does not have.
+
+Both limits of 0.75 s are now 80 ms, since a dated cut costs only a few bytes (`VotingClock.ShowsViewersNoLessTimeUnderALeaderWhoseClockIsALittleEarlier`).

@@ -203,7 +203,7 @@ Duration shortfall_after_a_leader(std::chrono::milliseconds ahead) {
 
 TEST(VotingClock, ShowsViewersNoLessTimeUnderALeaderWhoseClockIsALittleEarlier) {
   const Duration early = shortfall_after_a_leader(700ms) - shortfall_after_a_leader(0ms);
-  EXPECT_KNOWN_BUG(EXPECT_LE(early / 1ms, 100), "early");
+  EXPECT_LE(early / 1ms, 100);
 }
 
 TEST(VotingClock, OfABattleCreatedWithoutATallyStandsStillFromItsFirstCut) {
@@ -241,7 +241,7 @@ TEST(VotingClock, StopsASecondIntoATallyOutageThoughTheStageChangesItsLeader) {
     }
     ASSERT_TRUE(viewer.segments.back().header.has(CutHeader::kClockStopped));
   }
-  EXPECT_KNOWN_BUG(EXPECT_LE(longest, 1200ms) << "it ran on", "it ran on");
+  EXPECT_LE(longest / 1ms, 1200);
 }
 
 TEST(VotingClock, TakesNoHeartbeatFromBeforeTheStagesPauseForNew) {

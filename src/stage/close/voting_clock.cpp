@@ -60,6 +60,7 @@ VotingClock::VotingClock(Term& term, const Uses& uses, const Staged& staged, con
   if (missed_cuts || (!staged.roll && staged.battle.newest > 0))
     close_->lose(now, {calls::Blame::Cause::leader});
   if (!missed_cuts && !newest_cut(staged).has(CutHeader::kClockStopped)) listens_from_ = now;
+  if (!newest_cut(staged).has(CutHeader::kStale)) lanes_known_ = created_ + staged.age();
   step_.set_soon();
 }
 
@@ -68,7 +69,7 @@ Step VotingClock::stamped(step::MakeCut cut) {
   // The next cut is on time again, so a countdown that began with a late one would run short.
   const bool begins_late =
       *staged_.battle.newest + 1 == staged_.clock_start.cut && term_.node.now() > slot_ + kLateCut;
-  cut.stopped = (look() || begins_late) && staged_.may_stop();
+  cut.stopped = (look() || begins_late || may_be_in_break()) && staged_.may_stop();
   cut.age_ms = (term_.node.now() - created_) / 1ms;
   Roll roll = staged_.roll.value_or(Roll());
   roll.watchers = close_->staked();
@@ -82,8 +83,8 @@ Step VotingClock::stamped(step::MakeCut cut) {
   // Viewers tell a late cut from a late delivery by its time. One cut shows them the gap, and the next may go
   // back to this leader's clock.
   const WallMs paced_ms = born_by_cuts_ + cut.age_ms;
-  const bool after_gap = cut.age_ms > staged_.age_ms + staged_.period() / 1ms + kClockErrorMs;
-  if (after_gap && paced_ms > term_.node.world().wall_ms() + kClockErrorMs)
+  const bool after_gap = cut.age_ms > staged_.age_ms + (staged_.period() + kLateCut) / 1ms;
+  if (after_gap && paced_ms > term_.node.world().wall_ms() + kLateCut / 1ms)
     return step::MakeDatedCut{std::move(cut), paced_ms};
   return cut;
 }
@@ -129,6 +130,13 @@ void VotingClock::on_cut(Time next_slot) {
 void VotingClock::take(const CallPost::Address& from, const calls::Mark& mark) {
   close_->take(from, mark);
   step_.set_soon();
+}
+
+// A new leader that has yet to hear a lane cannot tell for how long the last had missed it.
+bool VotingClock::may_be_in_break() const {
+  const Time now = term_.node.now();
+  return now <= listens_from_ + kBreak && now > lanes_known_ + kBreak &&
+         !uses_.lanes.current_within(staged_.battle.ballot, kBreak);
 }
 
 bool VotingClock::look() {

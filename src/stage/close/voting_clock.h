@@ -45,6 +45,7 @@ class VotingClock {
   void date();
   // Says whether a break is on.
   bool look();
+  bool may_be_in_break() const;
   bool no_edge_works();
   void step();
 
@@ -61,6 +62,8 @@ class VotingClock {
   bool awaits_tally_;
   // A leader that takes over a running clock gets a second from then to hear the lanes and the edges.
   Time listens_from_ = kLongAgo;
+  // When the last leader made its newest cut, if it still heard the lanes then.
+  Time lanes_known_ = kLongAgo;
   bool past_zero_ = false;
   // The periods since zero whose cuts were missed without a break. They delay no screen's countdown.
   Duration uncut_grace_ = 0s;
