@@ -3,15 +3,29 @@
 const PREFIX = "duelcast.";
 
 /**
- * A browser may deny an embedded page its storage, or have no room. The page then remembers only until a reload.
- * @template T
- * @param {(storage: Storage) => T} use
+ * A browser may deny a page its storage. Its entry in the history outlasts its own reload, but not its parent's.
+ * @type {Record<string, string>}
  */
+const inHistory = history.state ?? {};
+
+function saveInHistory() {
+  try {
+    history.replaceState(inHistory, "");
+  } catch {
+    // The browser limits the rate of these calls, and the next one has this change too.
+  }
+}
+
+// A new token in the address makes a new entry.
+addEventListener("hashchange", () => Object.keys(inHistory).length > 0 && saveInHistory());
+
+/** @param {(storage: Record<string, string>) => unknown} use */
 function withStorage(use) {
   try {
-    return use(sessionStorage);
+    use(sessionStorage);
   } catch {
-    return undefined;
+    use(inHistory);
+    saveInHistory();
   }
 }
 
@@ -49,12 +63,12 @@ export class Kept {
    */
   set(key, value) {
     this.#entries.set(key, value);
-    withStorage((storage) => storage.setItem(this.#prefix + key, JSON.stringify(value)));
+    withStorage((storage) => Object.assign(storage, { [this.#prefix + key]: JSON.stringify(value) }));
   }
 
   /** @param {string} key */
   delete(key) {
     this.#entries.delete(key);
-    withStorage((storage) => storage.removeItem(this.#prefix + key));
+    withStorage((storage) => delete storage[this.#prefix + key]);
   }
 }

@@ -7,3 +7,4 @@
 - **Test:** "votes that wait outlast a reload..." in `tests/web/page.test.js`, which fails on 0.9.0.
 - **Cost:** a token lies in `sessionStorage` while its vote is open. Where a browser denies the page its storage, a reload still drops them.
 - **A mistake on the way:** a kept vote without a `sub` was sent under each new load's, and so could count twice. A model-made test of the fix found that. It now stays with the first.
+- **Without storage** the page now keeps them in its entry of the history ("a vote that waits outlasts the player's own reload without storage"). In a trial in Chromium, that and `window.name` outlasted a frame's own reload, and neither outlasted its parent's. That case stays open.
