@@ -4,7 +4,6 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 
 ## Votes and the close
 
-- *Seen:* five banned viewers who only vote on sockets force the close if their edge then restarts. Such sockets also stay unheard after their edge's SIGTERM. Both are in 0.9.0 too.
 - *Seen:* the spectators of an edge that is killed and restarted at once count as unheard voters. Each reload of the player adds one to `voters`.
 - *Seen once:* a calm close came 1.6 s late near the tally's limit of IDs, in the checker's `spill` with `MATCHES=1 SEED=25386`.
 - *Seen once:* two timely votes were `closed` in a calm battle whose `token` listener failed one time in five.
@@ -41,8 +40,7 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - A private track that outlasts the first could air once the demuxer opens anew. A data track before the sound is refused. A sender with only sound keeps its place without end.
 - `duelcast host --video pipe:0` counts as a file, so its backlog may air the break.
 - The hosts' client prefers a later battle's token to asking the app for a new one.
-- A second player in a tab takes the first one's kept votes. `personOf` reads a numeric `sub` as a double.
-- The JavaScript client appends `?token=` also to a path that has a query.
+- A second player in a tab takes the first one's kept votes.
 - `examples/backend/main.ts` takes a post for `feeds_url` for the result, and `bracket.ts` may read `winners` while they are pending.
 - A full edge answers a real audience's oldest fetches `overloaded`, and an HLS request does not try again.
 

@@ -29,7 +29,22 @@ These are the 3,600 battles of `RandomCloses`. None stated too few unheard voter
 
 The fourth row cures `VotersWhoVanishOneByOne.DoNotHoldTheCloseIfTheRestLeaveAtZero`, but loses votes in 46 more battles. So it was not kept, and nor was the fifth.
 Voters who put their phones away send the same packets as voters who are cut off and tap, which is none. Any rule that waits for the second forces the first.
-The last row gives the stage more to go by, but loses votes with today's thresholds. It was not tried with wider ones.
+The last row gives the stage more to go by, but loses votes unless the thresholds are wider.
+
+## Quicker pings
+
+One run judged each battle's roster under 1,728 sets of thresholds. These rows are estimates from it, but for the first two and the one in bold, which were played.
+
+| Pings in the last minute | An outage spreads over | A goodbye counts from | Lack a vote | Calm and `forced` |
+|---|---|---|---|---|
+| After 9 s | 6.5 s | 6.5 s before | 865 | 65 |
+| After 2 s | 6.5 s | 6.5 s | 914 | 13 |
+| The same | 6.5 s | 13 s | 872 | 15 |
+| The same | 9.5 s | 9 s | 877 | 19 |
+| **The same** | **9.5 s** | **13 s** | **854** | **17** |
+| The same | 11 s | 13 s | 845 | 19 |
+
+With pings after 9 s, no set brought the last column under 59. The last row was not taken, since a longer spread lets a steady trickle outnumber those who stay.
 
 ## One silent edge
 
@@ -39,7 +54,18 @@ The first needs a wait of 30 s. In the second the close may be 7.5 s late at mos
 The third row above is that wait. It saved votes in 14 battles, and made 29 more a minute late and `forced`. In a large battle some voter of a lost machine always stays away, so it would force every such close.
 The rule therefore stays at four voters and a quarter. A silent region is always awaited, since its loss may delay a close for as long as it lasts.
 
-## Full doors without a loss
+## What no rule can tell apart
 
-An edge that turns a client away does not learn its battle. If that held every close at that edge, one crowded battle would delay all calm ones, which must close within a second.
-So doors count only within a minute of a loss, and a first vote that meets full edges with no fault can still miss the result.
+In each row, every node that the stage can reach gets the same packets in both histories until the close is due. The first needs a wait of up to a minute, and the second forbids it. So no rule is right in both.
+
+| A timely vote is held up | Its twin, with no vote missing | The close |
+|---|---|---|
+| Some number of people send their first votes to a cut-off edge that never had the battle | That edge is dead, and nobody votes | Does not wait. Otherwise any dead edge would force every close in the fleet. No count is true either, since the number can be any |
+| Spectators or HLS viewers sign in and vote in a region that is cut off | The region is dead, and they have gone | Waits |
+| A minority, a late returner or an idle HLS audience is cut off | They put their phones away | Does not wait, and counts them |
+| A majority is cut off | It falls silent on purpose | Waits, and counts them |
+
+For the second row we weighed passing over spectators who show a visit, since the protocol tells their pages to offer no vote before a sign-in is answered. But the client sends a vote that its app casts regardless, and an app may vote over HTTP.
+[That case](bugs/cut-region-hides-new-voters.md) would lose its votes again.
+
+Outside this proof lies a dead region whose viewers have all moved, but are too many to be listed. Listing all would only help if not one of them had gone.

@@ -1,7 +1,7 @@
 /* A roster's count of unheard voters is never too low, whenever the close comes. See src/stage/state/roster.h.
  *
  * One phone uses two edges. Visits tie no two phones together, so what holds for one holds for their sum. It watches
- * as a spectator or a voter, signs in, taps once, and may hold that vote back. It moves, leaves and joins a second time.
+ * as a spectator or a voter, signs in, taps once, and may hold that vote back or give it up. It moves, leaves and joins a second time.
  * A proxy answers pings and closes its sockets. The phone's countdown may run out while the stage's clock has stopped.
  * An edge refuses votes, reports late or never, and dies. The log may drop a visit.
  * The wait is left out, since the count must hold at every moment.
@@ -14,6 +14,7 @@
  *   CLEARS_BEFORE_SETTLED  a clearing is reported while the edge still holds the vote
  *   IGNORES_REFUSALS       a voter is cleared while its vote stands refused
  *   LEAVES_WITH_A_VOTE     the phone says that it is done while it holds its vote back
+ *   FORGETS_A_VOTE         or once it has given that vote up
  *   KEEPS_ITS_VISIT        a second Join has the visit that has left
  *   EARLY_SIGN_OFF         a sign-off counts before the stage's zero
  */
@@ -23,7 +24,7 @@
 
 /* No screen shows time any more. Before that, the phone's own countdown may be out for a while. */
 bool zero, seems_out;
-bool watching, voter, may_tap, tapped, sent, refused, counted;
+bool watching, voter, may_tap, tapped, sent, refused, counted, given_up;
 byte edge = NONE, visit, joins, moves;
 
 /* By run: what its edge knows, and what the log has. */
@@ -37,7 +38,8 @@ bool logged[4], cleared[4], dropped[4];
 #ifdef IGNORES_REFUSALS
 #define CLEAN true
 #else
-#define CLEAN (!refused)
+/* The phone says when all its votes are answered, at whichever edge. */
+#define CLEAN (!refused || counted)
 #endif
 #ifdef CLEARS_BEFORE_SETTLED
 #define SETTLED(r) true
@@ -47,8 +49,10 @@ bool logged[4], cleared[4], dropped[4];
 /* An Echo or a Leave comes behind the votes on its socket. */
 #ifdef LEAVES_WITH_A_VOTE
 #define DRAINED (edge != NONE)
+#elif defined(FORGETS_A_VOTE)
+#define DRAINED (edge != NONE && (!LACKS || sent || refused || given_up))
 #else
-#define DRAINED (edge != NONE && (!LACKS || sent || refused))
+#define DRAINED (edge != NONE && !given_up && (!LACKS || sent || refused))
 #endif
 #ifdef EARLY_SIGN_OFF
 #define OVER (zero || seems_out)
@@ -76,7 +80,8 @@ active proctype Phone() {
   /* Its Join or its new token is answered. */
   :: atomic { edge != NONE && logged[HERE] && !may_tap -> may_tap = true }
   :: atomic { may_tap && !zero && !seems_out && !tapped -> tapped = true }
-  :: atomic { edge != NONE && LACKS && !sent ->
+  :: atomic { LACKS && !given_up -> given_up = true }
+  :: atomic { edge != NONE && LACKS && !sent && !given_up ->
        if
        :: sent = true; refused = false; held[HERE] = true
        :: refused = true

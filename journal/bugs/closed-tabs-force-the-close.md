@@ -6,4 +6,5 @@
 - **Fix:** a proxy that stops ends all its sockets. So the code counts as a goodbye once a socket that was open then answers a ping from half a second later. The voter stays unheard.
 - **Test:** `BehindAProxy.ClosedTabsWithoutVisitsAreNotAwaitedIfOthersStay`.
 - **Cost:** clients of 0.9.0 are not awaited if only one of an edge's proxies stops, or one ends its sockets slowly.
-- **Open:** if no voter stays at their edge, nothing tells the two apart, and the close waits. Not waiting would lose votes again.
+- **Second fix:** where nobody stayed, all were gone before the next ping. A small crowd is now pinged half a second after such a close, so the later pages vouch for the earlier (`BehindAProxy.ClosedTabsWithoutVisitsAreNotAwaitedIfNobodyStays`).
+- **What stays:** if the last four or more close within half a second, the edge gets the same frames as from a proxy that stops, and the close waits.

@@ -5,4 +5,6 @@
 - **Cause:** a WebSocket's pong counted as the viewer's word.
 - **Fix:** a client with a visit gets a Probe, which only it can answer.
 - **Test:** `OwnWord.IsNotAGatewaysPong`.
-- **Cost:** two new messages. Clients of 0.9.0 are still cleared by a pong.
+- **Cost:** two new messages.
+- **Clients of 0.9.0** answer no Probe, but report segments when the terms ask. In a close the edge now asks, and takes the report of a later segment in place of the pong. So they are awaited, and their votes count (`OwnWord.OfAClientWithoutAVisitIsNotAGatewaysPong`).
+  One that sends no reports stays unheard behind a proxy, even with no fault (`BehindAProxy.APongClearsNobody`).

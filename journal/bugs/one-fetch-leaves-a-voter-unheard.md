@@ -1,7 +1,8 @@
-# One fetched segment makes a socket's voter a second, unheard one (open)
+# One fetched segment made a second, unheard voter
 
-- **Found by** a model-made test of [visits](../visits.md), which caused it.
-- **Shows:** five pages fetch a preview with their tokens, and then stay on sockets. The result has 10 voters, and 5 unheard.
-- **Cause:** a fetch begins a run that only a sign-off over HTTP ends.
-- **Why it stays:** the fetch may be a second device's, which watches and taps over HTTP. Letting the socket clear it would hide that device's lost votes again.
-- **Test:** `OwnWord.OnASocketAlsoEndsAFetchWithItsToken` is expected to fail.
+- **Found by** a model-made test of [visits](../visits.md), which had caused it.
+- **Showed:** five pages that showed a preview and then joined were ten voters, five of them unheard.
+- **Cause:** a fetch began a run that no Echo could clear.
+- **Fix:** fetches without a visit, at one edge and for under a second, belong to a socket of the same name.
+- **Test:** `OwnWord.OnASocketAlsoEndsAFetchWithItsToken`, and `OwnWord.OnASocketSaysNothingOfADeviceThatWatchesOverHttp` for the limit.
+- **Cost:** a second device with that name and no visit is not counted if it is cut off within its first second. It sends the same requests as a preview.

@@ -8,4 +8,4 @@
 - **Cost:** the first round of dials comes sooner.
 - **Tried and undone:** after a move, sending open votes on round the other edges until a segment or a verdict came. All 40 voters were then in time. But after a hiccup on links that were two thirds full,
   4 of 120 simulated fleets did not come to rest, against none. Doing it only while handshakes were quick left 2 of 120.
-- **Not tried:** an edge could say Ready only once another node has answered it since the socket opened.
+- **Also tried and undone:** an edge that had heard no other machine for 0.35 s knocked at its neighbours, and held Ready back for as long. The test still failed, and we did not trace why.

@@ -14,8 +14,8 @@ class DoorsVoters : public Door {
     const std::string target = fmt::format("{}/segments/grid.portrait0/newest?visit={:016}", battle, visit);
     EXPECT_EQ(call("GET", target, viewer).result_int(), 200);
   }
-  void sign_off(std::string_view body = "{}", int visit = 0) {
-    ok("POST", fmt::format("{}/sign-off?visit={:016}", battle, visit), viewer, body);
+  boost::json::value sign_off(std::string_view body = "{}", int visit = 0) {
+    return ok("POST", fmt::format("{}/sign-off?visit={:016}", battle, visit), viewer, body);
   }
   // The voters, and the unheard ones.
   std::pair<int64_t, int64_t> count() {
@@ -36,7 +36,7 @@ TEST_F(DoorsVoters, IncludeOneWhoOnlyFetchesSegments) {
 
 TEST_F(DoorsVoters, AreNotClearedByASignOffWhileTheCountdownShowsTime) {
   watch();
-  sign_off();
+  EXPECT_GT(sign_off().at("time_left_s").to_number<double>(), 10);
   EXPECT_THAT(count(), testing::Pair(1, 1));
 }
 

@@ -1,9 +1,9 @@
 // What becomes of open connections when a token expires, a key is removed or the edge stops.
 #include <fmt/format.h>
 
+#include "contracts/model/deadlines.h"
 #include "contracts/protocol/messages.h"
 #include "front/door.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -110,10 +110,76 @@ TEST_F(OpenSockets, ACloseDoesNotAwaitVotersWhoHaveSignedOut) {
     send(viewer, join);
     next<Segment>(viewer);
     EXPECT_EQ(show(viewer, token({.battle = id_of(brief), .only_watches = true})), Code::ok);
+    // The last has a vote open under its old token.
+    send(viewer, protocol::Echo{next<protocol::Probe>(viewer).stamp, visit == 5, visit != 5});
   }
   sim.run_for(close + 1s - sim.now());
   ASSERT_EQ(ok("GET", brief).at("outcome"), "exact");
-  EXPECT_KNOWN_BUG(EXPECT_EQ(ok("GET", brief).at("unheard_voters"), 0), "unheard_voters");
+  EXPECT_EQ(ok("GET", brief).at("unheard_voters"), 1);
+}
+
+class AVisit : public OpenSockets {
+ protected:
+  AVisit() {
+    protocol::Join join{1, id_of(brief)};
+    join.visit = 1;
+    send(viewer, join);
+    next<Segment>(viewer);
+    const auto soon = static_cast<int64_t>(sim.wall_ms() / 1000 + 3);
+    show(viewer, sign_token(kTokenKey, {.grant = {id_of(brief)}, .expires_s = soon}));
+  }
+  // Its token has lapsed, so the vote goes to another edge.
+  void get_a_vote_back() {
+    sim.run_for(4s);
+    send(viewer, protocol::CastVote{1, id_of(brief), {1, 1}, 1});
+    EXPECT_EQ(next<protocol::VoteAnswers>(viewer).items.at(0).answer.verdict, Verdict::retry);
+  }
+  void echo_to_the_end(bool all_answered) {
+    while (sim.now() < close - deadline::kLastTap - 100ms)
+      send(viewer, protocol::Echo{next<protocol::Probe>(viewer).stamp, false, all_answered});
+  }
+  boost::json::value unheard() {
+    // The edge reads its sockets only during a call.
+    ok("GET", brief);
+    sim.run_for(close + 2s - sim.now());
+    return ok("GET", brief).at("unheard_voters");
+  }
+
+  const std::string brief = create(R"("voting_s": 6, "result_s": 60)");
+  const Time close = sim.now() + 11s;
+  Peer viewer = open_socket("/v1/watch", token({.battle = id_of(brief)}));
+};
+
+TEST_F(AVisit, IsHeardOnceAnotherEdgeHasAnsweredItsVote) {
+  get_a_vote_back();
+  echo_to_the_end(true);
+  EXPECT_EQ(unheard(), 0);
+}
+
+TEST_F(AVisit, MayLeaveOnceAnotherEdgeHasAnsweredItsVote) {
+  get_a_vote_back();
+  send(viewer, protocol::Leave{protocol::Leave::Votes::answered});
+  EXPECT_EQ(unheard(), 0);
+}
+
+TEST_F(AVisit, IsUnheardIfItHasGivenUpAVote) {
+  send(viewer, protocol::Leave{protocol::Leave::Votes::given_up});
+  EXPECT_EQ(unheard(), 1);
+}
+
+TEST_F(AVisit, IsUnheardWhileAVoteStandsRefused) {
+  get_a_vote_back();
+  echo_to_the_end(false);
+  EXPECT_EQ(unheard(), 1);
+}
+
+TEST_F(AVisit, CountsAgainIfItSignsOutAndIn) {
+  const std::string voter = token({.battle = id_of(brief)});
+  show(viewer, voter);
+  show(viewer, token({.battle = id_of(brief), .only_watches = true}));
+  send(viewer, protocol::Echo{next<protocol::Probe>(viewer).stamp, false, true});
+  show(viewer, voter);
+  EXPECT_EQ(unheard(), 1);
 }
 
 TEST_F(OpenSockets, AVoterWhoRenewsItsTokenInTheGraceIsHeard) {

@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, before, test } from "node:test";
 import WebSocket from "ws";
+import { personOf } from "../../web/client/claims.js";
 import { GRID, Viewer } from "../../web/client/index.js";
 import { decode, encodeVotes } from "../../web/client/messages.js";
 import { binary, Cluster, until } from "../support/cluster.js";
@@ -178,3 +179,32 @@ test("a read and a Join that the old token did not open are repeated with the ne
   await until("the Join's answer", () => viewer.served || ending);
   assert.equal(ending, undefined);
 });
+
+test("a path may have a query of its own", LIMIT, async (t) => {
+  battle = await cluster.create(["Ana", "Bo"]);
+  const viewer = await watching(t, tokenFor());
+  const answer = await viewer.get(`${battle}/segments/grid.portrait0/newest?visit=${"v".repeat(16)}`);
+  assert.equal(answer.status, 200);
+});
+
+test("two long numbers are two subs", () => {
+  const person = (sub) => personOf(`h.${Buffer.from(`{"role":"viewer","sub":${sub}}`).toString("base64url")}.s`);
+  assert.deepEqual(["9007199254740992", "9007199254740993"].map(person), ["9007199254740992", "9007199254740993"]);
+});
+
+test(
+  "a voter whose vote is given up with its lapsed token is unheard, whether it stays or leaves",
+  LIMIT,
+  async (t) => {
+    battle = await cluster.create(["Ana", "Bo"], { voting_s: 3, start: "manual" });
+    const viewers = await withLapsedToken((token) => Promise.all([watching(t, token), watching(t, token)]));
+    await cluster.call("POST", `battles/${battle}/start`);
+    const answers = viewers.map((viewer) => viewer.vote(battle, 0));
+    for (const viewer of viewers) viewer.setToken(tokenFor({ role: "spectator" }));
+    viewers[0].leave();
+    for (const answer of answers) assert.equal((await answer).verdict, "retry");
+    const read = () => cluster.call("GET", `battles/${battle}`);
+    await until("the close", async () => (await read()).voters !== null);
+    assert.equal((await read()).unheard_voters, 2);
+  },
+);

@@ -47,3 +47,20 @@ test("a quiet socket for votes carries pings, which keep a proxy from closing it
   assert.equal(socket.readyState, WebSocket.OPEN);
   socket.close();
 });
+
+test("`watch` says Leave when it is interrupted", async () => {
+  const id = await cluster.create(["Ana", "Bo"], { voting_s: 1, start: "manual" });
+  let shown = "";
+  const watch = cluster.spawn(binary, ["watch", "--fleet", cluster.fleetPath, "--edge", url, id]);
+  watch.stdout.on("data", (text) => {
+    shown += text;
+  });
+  await until("the picture", () => shown.includes("Ana"));
+  watch.kill("SIGINT");
+  await once(watch, "exit");
+  await cluster.call("POST", `battles/${id}/start`);
+  const read = () => cluster.call("GET", `battles/${id}`);
+  await until("the close", async () => (await read()).voters !== null);
+  const { voters, unheard_voters } = await read();
+  assert.deepEqual([voters, unheard_voters], [1, 0]);
+});

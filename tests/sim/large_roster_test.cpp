@@ -20,7 +20,7 @@ TEST(LargeRoster, EdgesOutliveACloseWhileLeaversAwaitTheTally) {
     const Grant grant{.battle = battle, .token = ++token};
     cluster.edge(edge)->edge.note_poll(battle, &grant);
   };
-  while (token <= stage::Roster::kMostEntries) open_hls();
+  while (token <= stage::Roster::kMostNames) open_hls();
   cluster.run_for(2s);
 
   contest.part({edge}, cluster.with_role(Role::tally));

@@ -69,9 +69,7 @@ TEST_F(OwnWord, OfAClientWithoutAVisitIsNotAGatewaysPong) {
     line.gateway = line.proxied = true;
     line.shows_visit = false;
   }));
-  const BattlePtr result = final();
-  const uint64_t missing = 6 - result->points.at(0).total();
-  EXPECT_KNOWN_BUG(EXPECT_GE(result->voter_count.value().unheard, missing), "missing");
+  EXPECT_EQ(final()->points.at(0).total(), 6);
 }
 
 class BehindAProxy : public OwnWord {
@@ -115,8 +113,46 @@ TEST_F(BehindAProxy, ClosedTabsWithoutVisitsAreNotAwaitedIfOthersStay) {
 }
 
 TEST_F(BehindAProxy, ClosedTabsWithoutVisitsAreNotAwaitedIfNobodyStays) {
-  const Duration late = close_tabs(join_without_visits(6));
-  EXPECT_KNOWN_BUG(EXPECT_LE(late / 1ms, 1000), "late");
+  EXPECT_LE(close_tabs(join_without_visits(6)) / 1ms, 1000);
+}
+
+TEST_F(BehindAProxy, APongClearsNobody) {
+  vote_in_an_outage(join(6, [](Line& line) {
+    line.gateway = line.proxied = true;
+    line.shows_visit = line.reports = false;
+  }));
+  EXPECT_EQ(final()->voter_count, (VoterCount{6, 6, 6}));
+}
+
+TEST_F(OwnWord, ComesFromASocketThatOnlyVotesAndHasMoved) {
+  cluster.add_viewer(0, {.battle = battle}).resend({.battle = battle, .vote = {{1, 1}, 0}});
+  cluster.run_for(2s);
+  cluster.crash(node_id("edge0"));
+  EXPECT_EQ(final()->voter_count, (VoterCount{1, 0, 0}));
+}
+
+TEST_F(OwnWord, IsNotAwaitedFromViewersWhoAreBannedAsTheirEdgeDies) {
+  for (uint64_t person = 1; person <= 5; ++person)
+    cluster.add_viewer(1, {.battle = battle, .token = person, .person = person}).join(battle, {});
+  contest.run_to(kZero - 8s);
+  cluster.pause(node_id("edge1"));
+  ASSERT_TRUE(cluster.command(battle, command::Ban{{1, 2, 3, 4, 5}}));
+  cluster.crash(node_id("edge1"));
+  EXPECT_EQ(final()->outcome, Outcome::exact);
+}
+
+TEST_F(OwnWord, IsNotNeededFromBannedViewersWhoOnlyVote) {
+  for (uint64_t person = 1; person <= 5; ++person) {
+    cluster.add_viewer(0, {.battle = battle, .person = person})
+        .resend({.battle = battle, .vote = {{person, 1}, 0}});
+    cluster.run_for(500ms);
+    ASSERT_TRUE(cluster.command(battle, command::Ban{{person}}));
+  }
+  contest.run_to(kZero - 5s);
+  cluster.crash(node_id("edge0"));
+  cluster.restart(node_id("edge0"));
+  EXPECT_EQ(final()->outcome, Outcome::exact);
+  EXPECT_EQ(final()->voter_count, (VoterCount{5, 0, 0}));
 }
 
 TEST_F(OwnWord, OfAClientWithoutAVisitHoldsOnlyForItsConnection) {
@@ -186,7 +222,17 @@ TEST_F(OwnWord, OnASocketAlsoEndsAFetchWithItsToken) {
   cluster.add_viewer(0, voter).join(battle, {});
   cluster.run_for(1s);
   cluster.edge(node_id("edge0"))->edge.note_use(battle, voter, HttpUse::watch, [](bool) {});
-  EXPECT_KNOWN_BUG(EXPECT_EQ(final()->voter_count.value().unheard, 0), "unheard");
+  EXPECT_EQ(final()->voter_count, (VoterCount{1, 0, 0}));
+}
+
+TEST_F(OwnWord, OnASocketSaysNothingOfADeviceThatWatchesOverHttp) {
+  const Grant voter{.battle = battle, .token = 1};
+  cluster.add_viewer(0, voter).join(battle, {});
+  for (int segment = 0; segment < 8; ++segment) {
+    cluster.run_for(250ms);
+    cluster.edge(node_id("edge0"))->edge.note_use(battle, voter, HttpUse::watch, [](bool) {});
+  }
+  EXPECT_EQ(final()->voter_count, (VoterCount{2, 1, 1}));
 }
 
 TEST_F(OwnWord, IsMissedAsRecentAfterALongOutage) {

@@ -33,7 +33,7 @@ SimViewer::SimViewer(Machines& machines, check::Recorder& recorder, client::Edge
             [grant = Grant{.battle = grant.battle,
                            .room = std::move(grant.room),
                            .host = std::move(grant.host),
-                           .token = seed_,
+                           .token = grant.token != 0 ? grant.token : seed_,
                            .only_watches = grant.only_watches,
                            .person = grant.person}](Edge& door, Socket& socket) {
               return door.open_viewer(socket, grant);

@@ -74,7 +74,7 @@ TEST_P(EarlierVoters, WhoPlayHlsAreAwaitedUntilAPlaylistIsAskedFor) {
 TEST_P(EarlierVoters, OfAHugeBattleAreSampled) {
   upgrade(3'000'000, 1U << 21U);
   EXPECT_TRUE(waits());
-  EXPECT_LE(staged().roster.entries.size(), Roster::kMostEntries / 2);
+  EXPECT_LE(staged().roster.entries.size(), Roster::kMostNames / 2);
 }
 
 TEST_P(EarlierVoters, DelayNothingIfThereWereNone) {

@@ -20,7 +20,8 @@ class RosterCount : public testing::Test {
         0ms, late);
   }
   void halve() {
-    std::vector<std::pair<roster::Name, Entry>> idle(Roster::kMostEntries + 1 - list.entries.size());
+    std::vector<std::pair<roster::Name, Entry>> idle(Roster::kMostNames + 1 -
+                                                     (list.by_visits ? 1 : list.entries.size()));
     for (roster::Name name = 0; name < idle.size(); ++name) idle[name].first = name;
     report(99, {}, std::move(idle));
     ASSERT_EQ(list.halvings, 1);
@@ -89,7 +90,7 @@ TEST_F(RosterCount, StaysWholeBeyondTheNamesThatItKeeps) {
       entries.emplace_back(mix64(life, voter), life % 2 == 0 ? kJoined : Entry{.flags = Entry::kHttp});
     report(life, {.began = life % 2 == 0 ? kEach : 0}, std::move(entries));
   }
-  EXPECT_LE(list.entries.size(), Roster::kMostEntries);
+  EXPECT_LE(list.entries.size(), Roster::kMostNames);
   EXPECT_EQ(list.count(0ms), (VoterCount{kLives * kEach, kLives * kEach, kLives * kEach}));
 }
 
@@ -135,6 +136,36 @@ TEST_F(RosterCount, ClearsOnlyTheVisitThatHasEnded) {
   EXPECT_EQ(list.count(0ms), (VoterCount{2, 0, 0}));
   halve();
   EXPECT_EQ(unheard(), 1);
+}
+
+TEST_F(RosterCount, OrdersAVoteAndASignOffThoughTheirEdgesClocksDiffer) {
+  using enum roster::Visit::State;
+  list.by_visits = true;
+  const auto use = [this](uint64_t life, roster::Visit::State state, roster::When at_edge,
+                          roster::Stamp age) {
+    const uint32_t cleared = state == open ? 0 : 1;
+    const Entry entry{.runs = 1, .cleared = cleared, .visits = {{1, state, true, at_edge}}};
+    list.take({.life = life,
+               .number = ++number,
+               .now = at_edge,
+               .summary = {.began = 1, .signed_off = cleared},
+               .entries = {{7, entry}}},
+              age, false);
+  };
+  use(1, open, {9000}, 9s);
+  use(2, signed_off, {0}, 10s);
+  EXPECT_EQ(unheard(), 0);
+  use(3, open, {0}, 12s);
+  EXPECT_EQ(unheard(), 1);
+}
+
+TEST_F(RosterCount, KeepsAllItsNamesThoughEachHasBeenAtThreeEdges) {
+  list.by_visits = true;
+  std::vector<std::pair<roster::Name, Entry>> all;
+  for (roster::Name name = 1; name <= Roster::kMostNames; ++name)
+    all.emplace_back(mix64(name, 1), Entry{.runs = 1, .visits = {{.id = name, .counted = true}}});
+  for (uint64_t life = 1; life <= 3; ++life) report(life, {.began = all.size()}, all);
+  EXPECT_EQ(list.count(0ms).value().voters, all.size());
 }
 
 TEST(SampledRoster, CountsAThinnedReportAsTheWholeOne) {

@@ -445,8 +445,8 @@ test("votes that wait outlast a reload, and stay with the sub that tapped them",
   assert.deepEqual(await pointsOf(id), [2, 2]);
 });
 
-// It is expected to fail: see docs/known-issues.md.
-test("a vote that waits outlasts a reload without storage", async (t) => {
+/** Gives how many of two waiting votes count. */
+async function reloadWithoutStorage(reload) {
   await page.addInitScript(() =>
     Object.defineProperty(window, "sessionStorage", {
       get() {
@@ -460,13 +460,29 @@ test("a vote that waits outlasts a reload without storage", async (t) => {
   link.cut();
   for (const seat of [0, 0]) await vote(seat);
   await sees("2 votes are waiting");
-  await page.goto("about:blank");
-  link.dark = false;
-  await open(id);
+  await reload(link, id);
   await vote(1);
   await sees("Counted for");
   await finish(id);
-  const [points] = await pointsOf(id);
+  return (await pointsOf(id))[0];
+}
+
+test("a vote that waits outlasts the player's own reload without storage", async () => {
+  const points = await reloadWithoutStorage(async (link) => {
+    await page.reload();
+    link.dark = false;
+    await sees("Your votes: 2");
+  });
+  assert.equal(points, 2);
+});
+
+// It is expected to fail: see docs/known-issues.md. The parent's reload gives the player a new entry in the history.
+test("a vote that waits outlasts a reload without storage", async (t) => {
+  const points = await reloadWithoutStorage(async (link, id) => {
+    await page.goto("about:blank");
+    link.dark = false;
+    await open(id);
+  });
   if (points === 2) return t.skip("KNOWN BUG DID NOT SHOW");
   assert.equal(points, 0);
 });
@@ -675,15 +691,32 @@ test("a viewer who goes to another page is not counted as unheard", async () => 
   assert.deepEqual([voters, unheard_voters], [1, 0]);
 });
 
-test("a page says Leave before it unloads, and goes on if it stays after all", async () => {
-  let left = false;
-  page.on("websocket", (socket) => socket.on("framesent", ({ payload }) => (left ||= payload[0] === LEAVE)));
+test("a link that does not leave the page costs no vote", async () => {
   const id = await cluster.create(["Ana", "Bo"], LIGHT);
   await open(id);
-  await page.evaluate(() => dispatchEvent(new Event("beforeunload")));
-  await until("the Leave", () => left, 10_000);
-  await page.evaluate(() => new Promise(requestAnimationFrame));
-  await vote(0);
+  await page.waitForSelector('#votes button[data-seat="0"]:enabled');
+  await page.evaluate(async () => {
+    dispatchEvent(new Event("beforeunload"));
+    await new Promise(requestAnimationFrame);
+    document.querySelector('#votes button[data-seat="0"]').click();
+  });
   await sees("Your votes: 1");
   await takeDown(id);
+});
+
+test("a viewer who leaves in Firefox is heard though her Leave is lost", async () => {
+  await page.addInitScript(() => Object.defineProperty(navigator, "userAgent", { value: "Gecko/128.0 Firefox/128.0" }));
+  await page.addInitScript((leave) => {
+    const { send } = WebSocket.prototype;
+    WebSocket.prototype.send = function (message) {
+      if (message[0] !== leave) send.call(this, message);
+    };
+  }, LEAVE);
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, voting_s: 1, start: "manual" });
+  await open(id);
+  await page.goto(`${cluster.edges[0]}/player/`);
+  await cluster.call("POST", `battles/${id}/start`);
+  await until("the close", async () => (await read(id)).voters !== null);
+  const { voters, unheard_voters } = await read(id);
+  assert.deepEqual([voters, unheard_voters], [1, 0]);
 });

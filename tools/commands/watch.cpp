@@ -45,9 +45,9 @@ void watch(const WatchOptions& options) {
   try {
     follow_keys(*gateway, watcher);
   } catch (const tools::Interrupted&) {
-    return watcher.give_up_votes();
+    return watcher.quit();
   }
-  watcher.give_up_votes();
+  watcher.quit();
   if (!watcher.end()) return;
   if (watcher.end()->code != Code::ended) throw Refusal(watcher.end()->code, watcher.end()->message);
   screen.say("The battle has ended.");

@@ -37,6 +37,9 @@ class Gateway {
   // Runs the loop until `done` holds, which it returns, or the limit passes. Throws Interrupted.
   bool run_until(const std::function<bool()>& done, Duration limit = std::chrono::years(1));
 
+  // Runs it for that long, also after an interrupt.
+  void linger(Duration span) { io_.run_for(span); }
+
   // After a transient error it tries the next edge, for some seconds and until each has had its turn.
   void send(client::HttpRequest request, Reply<boost::json::value> reply);
   // The same for a body that is not JSON. Each attempt has `queued` more time, for requests that share its

@@ -70,6 +70,15 @@ void Watcher::give_up_votes() {
     screen_.say(fmt::format("Vote for {}: no answer, so it may not have counted", name));
 }
 
+void Watcher::quit() {
+  const std::optional<Error> end = end_;
+  viewer_.leave(client::steady_now());
+  // Closing a socket with unread bytes resets it, and a proxy may then drop the Leave.
+  if (!end) gateway_.linger(deadline::kTransit);
+  give_up_votes();
+  end_ = end;
+}
+
 void Watcher::on_token_refused(Time /*now*/) {
   screen_.say("The token has expired, and casts no more votes.");
   give_up_votes();

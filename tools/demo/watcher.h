@@ -34,6 +34,8 @@ class Watcher final : client::ViewerListener {
   void vote_for(Seat seat);
   // Says of each open vote that it may not have counted, and sends it no more.
   void give_up_votes();
+  // Says Leave, or the close would miss this voter, and then gives up the votes that stay open.
+  void quit();
 
   // The newest segment.
   const View& view() const { return view_; }

@@ -6,7 +6,9 @@
 export function claimsOf(token) {
   try {
     const bytes = atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"));
-    return JSON.parse(new TextDecoder().decode(Uint8Array.from(bytes, (byte) => byte.charCodeAt(0)))) ?? {};
+    const text = new TextDecoder().decode(Uint8Array.from(bytes, (byte) => byte.charCodeAt(0)));
+    // Two long numbers could be rounded to one.
+    return JSON.parse(text.replace(/([{,]\s*"sub"\s*:\s*)(-?\d+)(?=\s*[,}])/g, '$1"$2"')) ?? {};
   } catch {
     return {};
   }

@@ -236,7 +236,7 @@ export class Edges {
    */
   async ask(edge, path, signal) {
     const token = await this.token();
-    const response = await this.#fetch(`${edge}/v1/${path}?token=${token}`, signal);
+    const response = await this.#fetch(`${edge}/v1/${path}${path.includes("?") ? "&" : "?"}token=${token}`, signal);
     if (response.ok) {
       const bytes = await response.arrayBuffer();
       if (isPage(response)) throw new Error("no edge answered");

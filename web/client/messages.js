@@ -85,19 +85,23 @@ export function encodeToken(token) {
  */
 export const encodeReport = (count, atMs, waitedMs) => Uint8Array.of(28, count, ...clock(atMs), ...age(waitedMs));
 
-export const encodeLeave = () => Uint8Array.of(19);
+export const encodeLeave = (allAnswered = false, gaveUp = false) => Uint8Array.of(19, gaveUp ? 2 : Number(allAnswered));
 
 /**
  * @param {number} stamp
  * @param {boolean} holdsVotes
  */
-export const encodeEcho = (stamp, holdsVotes) => Uint8Array.of(27, ...u16(stamp), Number(holdsVotes));
+export const encodeEcho = (stamp, holdsVotes, allAnswered = false) =>
+  Uint8Array.of(27, ...u16(stamp), Number(holdsVotes), Number(allAnswered));
 
 /**
  * @param {number} tag
  * @param {{battle: string, id: string, host: number}} vote
  */
 const voteFields = (tag, vote) => [...u16(tag), ...id(vote.battle), ...id(vote.id), vote.host];
+
+/** @param {number} visit For a connection that has neither a Join nor a vote to show it with. */
+export const encodeVisit = (visit) => Uint8Array.of(25, 0, 0, ...varint(visit));
 
 /**
  * As few messages as hold them, since each takes a packet.

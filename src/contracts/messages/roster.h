@@ -49,8 +49,9 @@ struct When {
 
 // One client's run at one edge. Its runs at other edges, and under other names, have the same `id`.
 struct Visit {
-  // One that `came_late` has seen no time at this edge, which says nothing of its other runs.
-  enum class State : uint8_t { open, came_late, signed_off, left };
+  // One that `came_late` has seen no time at this edge, and one that has `signed_out` goes on there as a
+  // spectator with no vote open. Neither says anything of its other runs.
+  enum class State : uint8_t { open, came_late, signed_out, signed_off, left };
 
   uint64_t id = 0;
   State state = State::open;
@@ -58,9 +59,11 @@ struct Visit {
   bool counted = false;
   // Over HTTP: when it last voted, opened HLS or signed off.
   When used{};
+  // It has only fetched segments for a moment, and named no visit, as a page does for a preview.
+  bool glance = false;
 
   // Overtime takes that back.
-  bool cleared_for_now() const { return state == State::came_late || state == State::signed_off; }
+  bool cleared_for_now() const { return state != State::open && state != State::left; }
   void reopen() {
     if (cleared_for_now()) state = State::open;
   }
@@ -140,6 +143,8 @@ struct Summary {
   bool serves_http = false;
   // No screen shows time any more.
   bool past_taps = false;
+  // The edge is short of CPU, and has yet to hear many of its voters to the end. Their votes may lie unread.
+  bool behind = false;
 };
 
 // A *life* is a time in which one process of an edge keeps a battle's voters. Each of its reports has all

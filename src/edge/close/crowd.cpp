@@ -15,6 +15,12 @@ constexpr Duration kLeisure = 500ms;
 constexpr Duration kPingAgain = 500ms;
 // A proxy that stops has ended all its sockets within this time.
 constexpr Duration kProxyStop = 500ms;
+// In a crowd of up to so many sockets, a few who go can pass for an outage. So it is pinged sooner, which
+// tells the close when each went.
+constexpr size_t kSmallCrowd = 32;
+constexpr Duration kQuietInFinale = 2s;
+// One who fetches segments for longer is watching them.
+constexpr Duration kGlance = 1s;
 // Rounds for single seats are so far apart at least.
 constexpr Duration kRoundGap = 100ms;
 // After a use of HTTP, the edge counts as serving it for this long. A crowd lasts long enough to report the
@@ -84,7 +90,7 @@ void Crowd::begin_run(Name name, Voter& voter, Seat& seat, Way way) {
   const bool moved = way == Way::second || way == Way::resume;
   // Its first connection has the run, or else the roster counts the mover by its name.
   if (!listed && reporter.keeps(name) && (by_visits_ ? way == Way::second : moved)) return;
-  const bool counted = way == Way::renewal || !too_late();
+  const bool counted = way == Way::renewal || (way != Way::idle && !too_late());
   if (!counted && !listed) return;
   seat.run = listed ? visit : ++last_own_id_;
   const bool known = voter.find_run(seat.run) != nullptr;
@@ -92,8 +98,8 @@ void Crowd::begin_run(Name name, Voter& voter, Seat& seat, Way way) {
   run.resumed = known && run.visit.counted;
   if (moved && voter.entry.runs == 0) voter.entry.flags |= Entry::kResumed;
   if (moved && !listed) ++summary_.repeats;
-  const State state = run.visit.state == State::left ? State::open : run.visit.state;
-  set(name, voter, run, state, counted || run.visit.counted);
+  const bool returns = run.visit.state == State::left || run.visit.state == State::signed_out;
+  set(name, voter, run, returns ? State::open : run.visit.state, counted || run.visit.counted);
 }
 
 void Crowd::seat(Name name, Viewer& viewer, Way way, Time pictured) {
@@ -107,6 +113,8 @@ void Crowd::seat(Name name, Viewer& viewer, Way way, Time pictured) {
     ++seats_;
   }
   seat->last_ping = seat->answered = seat->through = false;
+  // An idle socket's run only serves to clear its visit's others.
+  if (std::exchange(seat->idle, way == Way::idle)) seat->run = 0;
   if (entry.state == Entry::State::none) entry.came.set(reporter.stamp_of(now));
   const bool moved = way == Way::second || way == Way::resume;
   // A client with a visit says itself whether it has sent its open votes.
@@ -115,7 +123,7 @@ void Crowd::seat(Name name, Viewer& viewer, Way way, Time pictured) {
   // Its screen shows no time, unless overtime comes.
   const bool latecomer =
       way == Way::join && seat->run == 0 && now >= hear_from_ && voter.find_run(viewer.visit()) == nullptr;
-  if (way != Way::idle && seat->run == 0 && !(latecomer && too_late())) begin_run(name, voter, *seat, way);
+  if (seat->run == 0 && !(latecomer && too_late())) begin_run(name, voter, *seat, way);
   if (latecomer) {
     seat->answered = seat->through = true;
     entry.flags |= Entry::kThrough;
@@ -135,7 +143,10 @@ void Crowd::unseat(Name name, Viewer& viewer, Parting parting) {
   Run* const run = voter.find_run(seat->run);
   voter.heard = std::max({voter.heard, seat->heard, viewer.last_heard()});
   if (parting >= Parting::closed) voter.goodbye = now;
-  if (parting == Parting::went_away) went_away_.emplace(now, name);
+  if (parting == Parting::went_away) {
+    went_away_.emplace(now, name);
+    if (seats_ <= kSmallCrowd) round_.set_by(now + kRoundGap);
+  }
   voter.seats.erase(seat);
   --seats_;
   restate(name, voter, now);
@@ -146,7 +157,7 @@ void Crowd::unseat(Name name, Viewer& viewer, Parting parting) {
     set(name, voter, *run, run->visit.state, false);
 }
 
-void Crowd::hear(Name name, Viewer& viewer, Time ping, bool sent_all) {
+void Crowd::hear(Name name, Viewer& viewer, Time ping, Votes votes) {
   Voter& voter = voters_[name];
   auto* const found = std::ranges::find(voter.seats, &viewer, &Seat::viewer);
   if (found == voter.seats.end() || ping < found->asked) return;
@@ -157,9 +168,11 @@ void Crowd::hear(Name name, Viewer& viewer, Time ping, bool sent_all) {
   seat.overdue = ping < seat.pinged ? now + roster::kPongWait : kNever;
   if (seat.last_ping && ping >= seat.pinged && !seat.through) {
     seat.answered = true;
-    seat.through = sent_all && seat.saw_zero && !viewer.has_refused_votes(battle_);
+    seat.through = votes != Votes::unknown && seat.saw_zero && !viewer.has_refused_votes(battle_);
     if (seat.through) clear(voter, {now, name, seat.run, State::signed_off, viewer.number()});
   }
+  if (Run* run = voter.find_run(seat.run); votes == Votes::all_answered && signs_out(seat, run))
+    set(name, voter, *run, State::signed_out, run->visit.counted);
   restate(name, voter, now);
   note_working_proxy(viewer.opened(), ping - kProxyStop);
 }
@@ -176,9 +189,38 @@ void Crowd::note_working_proxy(Time from, Time to) {
   }
 }
 
+bool Crowd::may_vouch(const Seat& seat) const {
+  if (seats_ > kSmallCrowd || went_away_.empty()) return false;
+  const auto first = went_away_.upper_bound(seat.viewer->opened());
+  return first != went_away_.end() && first->first + kProxyStop < node_.now();
+}
+
 void Crowd::note_token(Name name) {
-  if (const auto found = voters_.find(name); found != voters_.end())
-    restate(name, found->second, node_.now());
+  const auto found = voters_.find(name);
+  if (found == voters_.end()) return;
+  Voter& voter = found->second;
+  for (Seat& seat : voter.seats) {
+    seat.only_watches = seat.viewer->only_watches();
+    Run* const run = voter.find_run(seat.run);
+    if (!seat.only_watches && run != nullptr && run->visit.state == State::signed_out)
+      set(name, voter, *run, State::open, run->visit.counted);
+  }
+  restate(name, voter, node_.now());
+}
+
+bool Crowd::signs_out(const Seat& seat, const Run* run) {
+  return seat.only_watches && run != nullptr && run->listed && run->visit.state == State::open;
+}
+
+void Crowd::note_version(const Battle& battle) {
+  if (std::exchange(version_, battle.version) == battle.version) return;
+  const WallMs zero =
+      std::max(battle.created_ms, battle.started_ms) + battle.spec.voting_ms + battle.added_ms();
+  if (battle.started())
+    finale_ = node_.now() + 1ms * static_cast<int64_t>(zero - node_.world().wall_ms()) - roster::kRecent;
+  for (const auto& [name, voter] : voters_) {
+    for (const Seat& seat : voter.seats) seat.viewer->wake_if_banned(battle);
+  }
 }
 
 // A socket that lingers unanswered does not hide a goodbye on a later one.
@@ -249,7 +291,12 @@ void Crowd::note(Name name, uint64_t visit, HttpUse use) {
   Run& run = run_for(voter, (visit == 0 || surplus ? name : visit) >> 1U, true);
   // A roster without visits counts the names that it keeps by itself.
   const bool counted = by_visits_ || run.visit.counted || (!entry.has(Entry::kHttp) && !reporter.keeps(name));
-  const auto before = std::tuple(entry.flags, run.visit.state, run.visit.counted);
+  const auto before = std::tuple(entry.flags, run.visit.state, run.visit.counted, run.visit.glance);
+  if (!run.came) {
+    run.came.set(stamp);
+    run.visit.glance = by_visits_;
+  }
+  run.visit.glance &= use == HttpUse::watch && visit == 0 && stamp < *run.came + kGlance;
   State state = run.visit.state;
   entry.flags |= Entry::kHttp;
   if (use == HttpUse::open_hls) entry.flags |= Entry::kPlayer;
@@ -265,7 +312,7 @@ void Crowd::note(Name name, uint64_t visit, HttpUse use) {
     run.visit.used.set(stamp);
   }
   if (!entry.came) entry.came.set(stamp);
-  const bool changed = before != std::tuple(entry.flags, state, counted);
+  const bool changed = before != std::tuple(entry.flags, state, counted, run.visit.glance);
   if (use == HttpUse::watch) {
     const bool stale = entry.state == Entry::State::none && *entry.heard < stamp - roster::kQuiet;
     if (!changed && !stale) return;
@@ -355,11 +402,15 @@ Time Crowd::tend(Name name, Voter& voter, Seat& seat, Duration quiet) {
   Time last_ping_at = seat.through ? kNever : std::max(hear_from_, seat.ripe);
   if (seat.last_ping && !seat.through)
     last_ping_at = seat.asked == kNever ? seat.pinged + kPingAgain : kNever;
+  const bool quick = now >= finale_ && seats_ <= kSmallCrowd;
   // Everybody is to be heard after zero.
-  const Time stale = std::max(now - quiet, called_);
+  const Time stale = std::max(now - (quick ? std::min(quiet, kQuietInFinale) : quiet), called_);
   if (seat.heard < stale) seat.heard = std::max(seat.heard, viewer.last_heard());
-  if (now >= last_ping_at || (seat.heard < stale && seat.asked == kNever)) {
-    const Viewer::Ping ping = viewer.ping(closing() || quiet < roster::kQuiet);
+  const bool vouches = may_vouch(seat);
+  const bool due = seat.heard < stale || vouches || signs_out(seat, voter.find_run(seat.run));
+  if (now >= last_ping_at || (due && seat.asked == kNever)) {
+    const Viewer::Ping ping = viewer.ping(closing() || vouches || quiet < roster::kQuiet,
+                                          now >= last_ping_at || (closing() && !vouches));
     seat.pinged = ping.sent;
     seat.asked = std::min(seat.asked, ping.sent);
     seat.overdue = std::min(seat.overdue, ping.overdue);
@@ -379,6 +430,9 @@ void Crowd::go_round(Duration quiet, Hearing& hearing) {
   if (spectators_.use_count() > 1) used_ = node_.now();
   restate_spectators();
   went_away_.erase(went_away_.begin(), went_away_.lower_bound(node_.now() - roster::kRecent));
+  if (const auto gone = went_away_.lower_bound(node_.now() - kProxyStop);
+      gone != went_away_.end() && seats_ <= kSmallCrowd)
+    next = gone->first + kProxyStop + kRoundGap / 2;
   last_round_.begin(voters_.size());
   for (auto at = voters_.begin(); at != voters_.end();) {
     auto& [name, voter] = *at;
@@ -419,6 +473,14 @@ bool Crowd::deserted() const {
   return seats_ == 0 && clearings_.empty() && used_ < node_.now() - roster::kVotedLately && reporter.idle();
 }
 
+bool Crowd::is_behind() const {
+  if (!closing() || !(node_.cpu().is_short() || node_.cpu().was_just_short())) return false;
+  size_t open = 0;
+  for (const auto& [name, voter] : voters_)
+    open += voter.clearings + std::ranges::count(voter.seats, false, &Seat::through);
+  return open >= roster::kFewVoters && 4 * open >= seats_;
+}
+
 roster::Summary Crowd::summarize() const {
   const auto busy = [](const auto& each) {
     return std::ranges::any_of(each.second.seats,
@@ -430,6 +492,7 @@ roster::Summary Crowd::summarize() const {
   summary.serves_http = !draining_ && serves_http();
   summary.past_taps = node_.now() >= hear_from_;
   summary.busy |= !summary.past_taps && (summary.spectators > 0 || summary.serves_http);
+  summary.behind = is_behind();
   return summary;
 }
 

@@ -23,6 +23,8 @@ class Crowd {
   // order. An `unserved` one has `closed` before anything was answered, and a `renewed` one takes a new seat.
   // One that `went_away` is `closed` if its page did that, and `dropped` if its proxy did.
   enum class Parting : uint8_t { dropped, went_away, closed, unserved, renewed, left };
+  // What the answer to a ping says of the client's votes.
+  enum class Votes : uint8_t { unknown, all_sent, all_answered };
   struct Hearing {
     size_t answering = 0;
     // When each silent socket was missed.
@@ -41,8 +43,10 @@ class Crowd {
   void note_handed_back(uint64_t socket);
   // A socket of that name has another token.
   void note_token(roster::Name name);
-  // The socket has answered the ping of that time. With `sent_all`, its client holds no vote back.
-  void hear(roster::Name name, Viewer& viewer, Time ping, bool sent_all);
+  // The socket has answered the ping of that time.
+  void hear(roster::Name name, Viewer& viewer, Time ping, Votes votes);
+  // Tells the sockets of each new version of the battle, which may ban them.
+  void note_version(const Battle& battle);
   // `visit` is 0 if the request has none.
   void note(roster::Name name, uint64_t visit, HttpUse use);
   void note_poll();
@@ -80,6 +84,8 @@ class Crowd {
     bool listed = false;
     // It has had more than one socket.
     bool resumed = false;
+    // Its first use of HTTP.
+    roster::When came{};
   };
   struct Seat {
     Viewer* viewer = nullptr;
@@ -95,6 +101,9 @@ class Crowd {
     Time overdue = kNever;
     Time pinged = kLongAgo;
     bool silent = false;
+    bool idle = false;
+    // It has gone on under a spectator's token.
+    bool only_watches = false;
     // The last ping is one of the close's last. Its screen had been sent zero by then.
     bool last_ping = false;
     bool saw_zero = false;
@@ -137,11 +146,17 @@ class Crowd {
   void set(roster::Name name, Voter& voter, Run& run, State state, bool counted);
   void restate(roster::Name name, Voter& voter, Time missed);
   void note_working_proxy(Time from, Time to);
+  // Its answer to a ping would show that a socket has gone away by itself.
+  bool may_vouch(const Seat& seat) const;
+  // Its run ends once its client says that all its votes are answered.
+  static bool signs_out(const Seat& seat, const Run* run);
   void restate_spectators();
   // Returns when to look at the seat again, if before the next round.
   Time tend(roster::Name name, Voter& voter, Seat& seat, Duration quiet);
   void clear(Voter& voter, Clearing clearing);
   void settle();
+  // See Summary::behind.
+  bool is_behind() const;
   roster::Summary summarize() const;
 
   Node& node_;
@@ -150,6 +165,7 @@ class Crowd {
   bool allows_overtime_;
   // See Roster::by_visits.
   bool by_visits_;
+  std::optional<decltype(Battle::version)> version_;
   std::map<roster::Name, Voter> voters_;
   Retrace last_round_;
   size_t seats_ = 0;
@@ -168,6 +184,8 @@ class Crowd {
   // When the first call came, and what the calls say.
   Time called_ = kLongAgo;
   Time hear_from_ = kNever;
+  // The battle's last minute begins no sooner.
+  Time finale_ = kNever;
   Index zero_ = 0;
   std::deque<Clearing> clearings_;
   Unanswered unanswered_ = std::make_shared<char>();

@@ -94,6 +94,7 @@ void Voters::tick() {
       continue;
     }
     crowd.reporter.end_waits(true);
+    crowd.note_version(*battle);
     if (battle->overtime) crowd.set_overtime(true);
     const size_t missed = all.missed.size();
     crowd.go_round(in_doubt ? kTick : roster::kQuiet, all);

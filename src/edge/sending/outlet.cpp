@@ -134,6 +134,7 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
   // Leading bytes keep the socket from sending a file, which would share its last packet with the trailers.
   frames.insert(0, trailer);
   unfinished > 0us ? socket_.send_unfinished(frames, segment) : socket_.send(frames, &segment);
+  ++segments_;
   trailed_ = !trailer.empty();
   if (unfinished == 0us) send_trailers();
   last_beat_ = now;

@@ -56,6 +56,8 @@ class Outlet {
   bool flooded() const;
   // Of the last segment or Hold.
   Time last_beat() const { return last_beat_; }
+  // As a Report counts them.
+  uint8_t segments() const { return segments_; }
   // When the silence that the client was asked to bear runs out.
   Time doubted_at() const { return last_beat_ + terms_.silence_ms * 1ms; }
 
@@ -97,6 +99,7 @@ class Outlet {
   Time finish_at_;
   uint8_t chasers_ = 0;
   bool trailed_ = false;
+  uint8_t segments_ = 0;
 };
 
 }  // namespace duelcast

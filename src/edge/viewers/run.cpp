@@ -642,8 +642,10 @@ protocol::Terms Run::terms_at(Time now, size_t rung) const {
   const Duration since = now - pressure.overloaded_at(outlet_.steering().lost_at());
   Risk risk = rung > current_.layout().rung() ? Risk::larger_size : Risk::none;
   if (pressure.step() != Pressure::none || since < 2 * kTroubleRemembered) risk = Risk::pressure;
-  return terms_for(now, outlet_.transit(), outlet_.steering(), media().segment(),
-                   media().segment_budget(rung), risk, pooled(now));
+  protocol::Terms terms = terms_for(now, outlet_.transit(), outlet_.steering(), media().segment(),
+                                    media().segment_budget(rung), risk, pooled(now));
+  if (asks_for_reports_) std::tie(terms.report_every, terms.report_waits) = std::pair(1, false);
+  return terms;
 }
 
 // The path has no room for the next segment. Returns when to look again.

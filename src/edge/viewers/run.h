@@ -32,6 +32,8 @@ class Run {
   void offer_to(const Grant& grant);
   // While that holds, no first segment is sent.
   void withhold(bool withheld);
+  // While that holds, its viewer reports each segment.
+  void ask_for_reports(bool asked) { asks_for_reports_ = asked; }
   void tap(const protocol::Switch& request);
   // The battle is now known well enough to judge that tap's layout, unless the stage has failed with this
   // code.
@@ -181,6 +183,7 @@ class Run {
   Newcomer newcomer_;
   bool started_ = false;
   bool withheld_ = false;
+  bool asks_for_reports_ = false;
   bool over_ = false;
   bool displaced_ = false;
   // It was asked for while no edge nearby had pictures. Refused, it would only go from door to door.

@@ -85,8 +85,11 @@ void Viewer::on_message(std::string_view message) {
     case protocol::Report::kType:
       return take(reader.get<protocol::Report>());
     case protocol::Echo::kType: {
-      const auto [stamp, holds_votes] = reader.get<protocol::Echo>();
-      return hear(outlet_.take_pong(last_heard_, stamp), !holds_votes);
+      const auto [stamp, holds_votes, all_answered] = reader.get<protocol::Echo>();
+      const Time ping = outlet_.take_pong(last_heard_, stamp);
+      if (holds_votes) return hear(ping, Crowd::Votes::unknown);
+      if (all_answered) forget_open_votes();
+      return hear(ping, all_answered ? Crowd::Votes::all_answered : Crowd::Votes::all_sent);
     }
     case protocol::Join::kType:
       join(reader.get<protocol::Join>());
@@ -98,10 +101,7 @@ void Viewer::on_message(std::string_view message) {
       take_token(reader.get<protocol::NewToken>().token);
       break;
     case protocol::Leave::kType:
-      for (const Seat& seat : seats_) leave_seat(seat);
-      seats_.clear();
-      visit_ = 0;
-      leave();
+      end_visit(reader.get<protocol::Leave>().votes);
       break;
     default:
       throw Refusal(Code::malformed, fmt::format("a viewer cannot send messages of type {}", type));
@@ -166,6 +166,11 @@ void Viewer::join(const protocol::Join& request) {
 }
 
 void Viewer::take(const protocol::Report& report) {
+  has_reported_ = true;
+  if (asked_ && static_cast<int8_t>(report.count - asked_->segments) > 0) {
+    if (run_) run_->ask_for_reports(false);
+    hear(std::exchange(asked_, {})->ping, Crowd::Votes::all_sent);
+  }
   if (!run_) return outlet_.take(last_heard_, report, [] { return false; });
   if (run_->take(last_heard_, report) || outlet_.has_messages()) step();
 }
@@ -290,7 +295,24 @@ void Viewer::answer_vote(const protocol::CastVote& request, VoteAnswer answer, T
   wake_.set_by(outlet_.beat().wake_at(std::max(answers_due_, audience_.node().now()), Beat::kTick));
 }
 
+void Viewer::end_visit(protocol::Leave::Votes votes) {
+  using enum protocol::Leave::Votes;
+  if (votes == answered) forget_open_votes();
+  for (const Seat& seat : seats_)
+    votes < given_up ? leave_seat(seat) : give_up_seat(seat, Crowd::Parting::closed);
+  seats_.clear();
+  visit_ = 0;
+  leave();
+}
+
+void Viewer::forget_open_votes() {
+  tags_.clear();
+  refused_.clear();
+  refused_too_many_ = false;
+}
+
 void Viewer::leave() {
+  stop_asking();
   spectator_.reset();
   if (!run_) return;
   watched_ |= run_->started();
@@ -414,6 +436,23 @@ void Viewer::leave_seat(const Seat& seat) {
   give_up_seat(seat, has_refused_votes(seat.battle) ? Crowd::Parting::closed : Crowd::Parting::left);
 }
 
+void Viewer::wake_if_banned(const Battle& battle) {
+  if (!grant_.banned_in(battle)) return;
+  may_be_banned_ = true;
+  wake_.set_soon();
+}
+
+// No other edge would take it for a voter, so the close would miss it after a move.
+void Viewer::leave_banned_seats() {
+  may_be_banned_ = false;
+  const auto banned = std::ranges::partition(seats_, [this](const Seat& seat) {
+    const Battle* battle = audience_.battles.find(seat.battle);
+    return battle == nullptr || !grant_.banned_in(*battle);
+  });
+  for (const Seat& seat : banned) give_up_seat(seat, Crowd::Parting::left);
+  seats_.erase(banned.begin(), banned.end());
+}
+
 void Viewer::lose_seat(const Seat& seat, Crowd::Parting parting) {
   using enum Crowd::Parting;
   const bool watched = watched_ || (run_ && run_->started());
@@ -428,26 +467,42 @@ void Viewer::give_up_seat(const Seat& seat, Crowd::Parting parting) {
   if (Crowd* crowd = audience_.voters.find(seat.battle)) crowd->unseat(seat.name, *this, parting);
 }
 
-Viewer::Ping Viewer::ping(bool urgent) {
+Viewer::Ping Viewer::ping(bool urgent, bool own_word) {
   const Time now = audience_.node().now();
   const bool rides_along = run_ && (!urgent || audience_.crowded());
   if (!closed_ && !rides_along) wake_.set_by(outlet_.beat().wake_at(now, Beat::kTick));
-  return {outlet_.queue_ping(now, probed_from_ != kNever),
-          now + roster::kPongWait + (rides_along ? run_->hold_after() : 0us)};
+  const Time sent = outlet_.queue_ping(now, probed_from_ != kNever);
+  const bool by_report = own_word && probed_from_ == kNever && has_reported_ && run_;
+  if (by_report) {
+    asked_ = Asked{sent, outlet_.segments()};
+    run_->ask_for_reports(true);
+  }
+  return {sent, now + roster::kPongWait + (rides_along || by_report ? run_->hold_after() : 0us)};
 }
 
-// A proxy may have sent it, so it speaks only for a client that has no other way to answer.
+// No segment comes that it could report, so its pong must do to show that it is there.
+void Viewer::stop_asking() {
+  const std::optional<Asked> asked = std::exchange(asked_, {});
+  if (run_) run_->ask_for_reports(false);
+  if (asked && asked->ponged) hear(asked->ping, Crowd::Votes::unknown);
+}
+
+// A proxy may have sent it. So it clears only a client that has no other way to answer, at an edge without
+// one.
 void Viewer::on_pong(uint16_t payload) {
   const Time now = audience_.node().now();
   const Time ping = outlet_.take_pong(now, payload);
   if (ping > probed_from_) return;
+  if (asked_ && ping >= asked_->ping) return void(asked_->ponged = true);
   audience_.voters.note_message(last_pong_ = now);
-  hear(ping, probed_from_ == kNever);
+  const bool own_word =
+      probed_from_ == kNever && !(has_reported_ && run_) && !audience_.node().self().proxied;
+  hear(ping, own_word ? Crowd::Votes::all_sent : Crowd::Votes::unknown);
 }
 
-void Viewer::hear(Time ping, bool sent_all) {
+void Viewer::hear(Time ping, Crowd::Votes votes) {
   for (const Seat& seat : seats_) {
-    if (Crowd* crowd = audience_.voters.find(seat.battle)) crowd->hear(seat.name, *this, ping, sent_all);
+    if (Crowd* crowd = audience_.voters.find(seat.battle)) crowd->hear(seat.name, *this, ping, votes);
   }
 }
 
@@ -500,6 +555,7 @@ void Viewer::step() {
     if (const Seat* seat = find_seat(run_->battle_id())) give_up_seat(*seat, Crowd::Parting::left);
     return close(Code::forbidden, "this viewer is banned from the battle");
   }
+  if (may_be_banned_) leave_banned_seats();
   if (new_tokens_ > 0) accept_tokens();
   seat_if_idle(now);
   Time wake = run_ ? run_->step(now) : idle_at_;
@@ -539,6 +595,7 @@ Time Viewer::keep_alive(Time now) {
   if (outlet_.last_beat() < run_->joined_at() && run_->joined_at() < outlet_.doubted_at())
     due = std::min(due, outlet_.doubted_at() - deadline::kLeastSlack);
   if (now < due) return due;
+  if (asked_ && asked_->segments == outlet_.segments() && !outlet_.transit().awaits_report()) stop_asking();
   if (is_silenced(now)) {
     // A viewer who brought a tap here has found no better edge, and may go before the tap is due.
     if (!run_->started()) run_->answer_tap(Code::timeout);

@@ -33,8 +33,9 @@ class Viewer : public Session, private Prefetching {
     Time sent;
     Time overdue;
   };
-  // Unless it is `urgent` and the edge has few viewers, it waits for the next segment.
-  Ping ping(bool urgent);
+  // Unless it is `urgent` and the edge has few viewers, it waits for the next segment. With `own_word`, a
+  // pong does not answer it if the client has a better way.
+  Ping ping(bool urgent, bool own_word);
   // 0 if its client has shown none.
   protocol::Visit visit() const { return visit_; }
   void say_ready();
@@ -45,6 +46,8 @@ class Viewer : public Session, private Prefetching {
   bool has_been_sent(const BattleId& id, Index index) const;
   bool has_refused_votes(const BattleId& id) const;
   uint64_t number() const { return number_; }
+  bool only_watches() const { return grant_.only_watches; }
+  void wake_if_banned(const Battle& battle);
   // Its token may only watch, and all its votes have lasting answers.
   bool has_signed_out(const BattleId& id) const {
     return grant_.only_watches && tags_.empty() && !has_refused_votes(id);
@@ -62,11 +65,23 @@ class Viewer : public Session, private Prefetching {
     bool saved = false;
   };
 
+  // A ping of a client that answers no Probe. Its Report of a later segment is its own word.
+  struct Asked {
+    Time ping;
+    // See Report::count.
+    uint8_t segments = 0;
+    bool ponged = false;
+  };
+
   void ask_stage(Layout layout, auto then);
   void join(const protocol::Join& request);
   void take(const protocol::Report& report);
   void take_visit(protocol::Visit visit);
-  void hear(Time ping, bool sent_all);
+  void hear(Time ping, Crowd::Votes votes);
+  void stop_asking();
+  void end_visit(protocol::Leave::Votes votes);
+  void forget_open_votes();
+  void leave_banned_seats();
   void tap(const protocol::Switch& request);
   void vote(const protocol::CastVote& request, bool doubled);
   void take_answer(const protocol::CastVote& request, VoteAnswer answer, Time due = kLongAgo);
@@ -141,6 +156,9 @@ class Viewer : public Session, private Prefetching {
   protocol::Visit visit_ = 0;
   // Since it first showed a visit, it gets probes in place of pings.
   Time probed_from_ = kNever;
+  std::optional<Asked> asked_;
+  bool has_reported_ = false;
+  bool may_be_banned_ = false;
   // Its run has yet to get its battle.
   bool joining_ = false;
   // Those that are valid, and whose answers wait for the roster.

@@ -22,6 +22,11 @@ using roster::stamp_of;
 constexpr Stamp kTogether = stamp_of(roster::kTogether);
 // Voters who are missed within this time of each other may have gone at once, however often they report.
 constexpr Stamp kAtOnce = kTogether / 2;
+// An outage spreads, so what made a voter vanish may have struck the first this long before it was last
+// heard.
+constexpr Stamp kSpread = 9500ms;
+// One who says goodbye counts as heard until this long before.
+constexpr Stamp kBeforeGoodbye = 2 * kTogether;
 // An HLS audience asks for a playlist at least this often, also through a cache.
 constexpr Stamp kPollEvery = 2500ms;
 // Times are late by their report's way. That must not let a token meet the one that it was renewed into.
@@ -123,6 +128,19 @@ size_t silent_players(const Roster& roster, Stamp polled, const Attendance::Mome
   return silent >= kFewVoters && voted_since < kFewVoters ? silent : 0;
 }
 
+// A page whose socket ends too soon for its Leave says that over HTTP, at any edge.
+bool has_left(const Entry& last, const auto& entries) {
+  const auto ended = [&](const roster::Visit& visit) {
+    const auto ends = [&](const roster::Visit& other) {
+      return other.id == visit.id && other.state == roster::Visit::State::left;
+    };
+    return std::ranges::any_of(std::views::values(entries),
+                               [&](const Entry& entry) { return std::ranges::any_of(entry.visits, ends); });
+  };
+  const bool all_listed = !last.visits.empty() && last.runs <= last.visits.size();
+  return last.state == Entry::State::left || (all_listed && std::ranges::all_of(last.visits, ended));
+}
+
 }  // namespace
 
 // The voters on sockets, each by the edge that heard it last.
@@ -175,11 +193,12 @@ struct Attendance::Audience {
       through |= entry.has(Entry::kThrough);
     }
     if (last == nullptr) return;
+    const bool banned = moment.banned != nullptr && moment.banned->contains(entries.begin()->first.first);
     if (!began && pictured != kStillHeard) strangers.push_back(pictured);
     if (last_heard == kStillHeard && last->state == Entry::State::here && !through)
       return pending.push_back(came);
     if (last_heard == kStillHeard) return heard.push_back({came, kStillHeard});
-    if (const bool left = last->state == Entry::State::left; left || through)
+    if (const bool left = has_left(*last, entries) || banned; left || through)
       return (left ? leavers : heard).push_back({came, std::max(came, last_heard - kReportDelay)});
     const bool stranded = last->connected();
     const Stamp to = std::max(came, stranded ? last_life->lapses() : *last->missed);
@@ -187,12 +206,8 @@ struct Attendance::Audience {
     // One who vanished again just after its move has found no way that works.
     const bool for_edge = last_lost != nullptr && to <= *last_lost->told + roster::kQuiet;
     const Roster::Life* lost = for_edge ? last_lost : stranded ? last_life : nullptr;
-    missing.push_back({{std::clamp(last_heard - kTogether, came, to), to},
-                       last_heard,
-                       last_life,
-                       stranded,
-                       lost,
-                       for_edge});
+    missing.push_back(
+        {{std::clamp(last_heard - kSpread, came, to), to}, last_heard, last_life, stranded, lost, for_edge});
     heard.push_back({came, missing.back().from});
   }
 
@@ -204,9 +219,9 @@ struct Attendance::Audience {
     auto next = missing.begin();
     Stamp began = kStillHeard;
     for (const Span& span : leavers) {
-      for (; next != missing.end() && next->to >= span.to - kTogether; ++next)
+      for (; next != missing.end() && next->to >= span.to - kBeforeGoodbye; ++next)
         began = std::min(began, next->from);
-      const Stamp until = std::clamp(began, span.to - 2 * kTogether, span.to - kTogether);
+      const Stamp until = std::clamp(began, span.to - kBeforeGoodbye - kSpread, span.to - kBeforeGoodbye);
       heard.push_back({span.from - (span.to - until), until});
       goodbyes.push_back(span.to);
     }

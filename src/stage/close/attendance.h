@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "contracts/placement/fleet.h"
 #include "stage/state/roster.h"
@@ -29,6 +30,8 @@ class Attendance {
     Stamp last_fed;
     // The battle's.
     CellNumber cell = 0;
+    // No edge would report these if they came back.
+    const absl::flat_hash_set<roster::Name>* banned = nullptr;
   };
 
   // Says whether the close need not wait for anyone.

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "base/hash.h"
 #include "contracts/model/deadlines.h"
 #include "contracts/placement/homes.h"
 
@@ -18,6 +19,8 @@ constexpr Duration kEagerAhead = 3 * kEagerCallEvery;
 constexpr Duration kWatchersReturn = 3s;
 // So long after the deadline, the close no longer waits for single voters to be cleared.
 constexpr Duration kLastClearing = 400ms;
+// It waits so much longer at most for an edge that is behind.
+constexpr Duration kMostBehind = 2s;
 // The log says what held up a close that is this late.
 constexpr Duration kLateClose = 1s;
 constexpr size_t kLoggedWaits = 8;
@@ -141,7 +144,9 @@ Time Close::lost() {
   return lost_;
 }
 
-Time Close::unsettled() { return std::max<Time>({lost(), missed_, created_ + attendance_.stirred()}); }
+Time Close::unsettled() {
+  return std::max<Time>({lost(), missed_, all_doors_full_, created_ + attendance_.stirred()});
+}
 
 void Close::inherit(std::vector<NodeId> watchers, Time unsettled) {
   inherited_ = std::move(watchers);
@@ -161,7 +166,9 @@ void Close::take(const CallPost::Address& from, const calls::Mark& mark) {
   if (mark.leader != term_.caller) return;
   roll_.take(from, mark);
   if (roll_.calls(from.node)) attendance_.answered(from.node, mark.life, age_at(term_.node.now()));
-  if (!mark.well || std::ranges::count(witnesses(), from.node) == 0) return void(streaks_.erase(from.node));
+  const bool witness = std::ranges::count(witnesses(), from.node) > 0;
+  if (witness) doors_[from.node] = time_of(mark.full);
+  if (!mark.well || !witness) return void(streaks_.erase(from.node));
   const Time echo = time_of(mark.echo);
   const Time now = term_.node.now();
   const Time since = takes_over() ? now - mark.well_for_ms * 1ms : now;
@@ -181,7 +188,8 @@ Time Close::step(const Schedule& schedule) {
   hear_voters(schedule.due);
   const bool settled = time_of(roll_.sum().settled) >= std::max(quiet_.deadline, attended_);
   const bool signed_off = staged_.battle.signed_off || !staged_.battle.spec.await_sign_off;
-  const bool complete = witnessed && settled && signed_off && !awaits_clearings();
+  const bool cleared = !awaits_clearings();
+  const bool complete = witnessed && settled && signed_off && cleared;
   const bool ripe = schedule.fixed && (complete || (now >= schedule.due && is_full(staged_)));
   // It waits beyond the longest stop only for a deadline that can still be met.
   const Time latest = schedule.on_time + deadline::kLatestClose;
@@ -247,7 +255,7 @@ void Close::call(const Schedule& schedule) {
                        [this](NodeId edge) { return term_.node.fleet().find(edge) != nullptr; });
   roll_.call(call, watching, lost(), sought);
   move_deadline(schedule.due);
-  if (!quiet_.troubled) return;
+  if (!quiet_.troubled && !crowded_) return;
   for (const NodeId edge : witnesses()) {
     if (!roll_.calls(edge) && term_.node.healthy(edge)) calls_.send({edge}, call);
   }
@@ -266,18 +274,48 @@ void Close::hear_voters(Time due) {
                                         .due = settled,
                                         .fed = staged_.battle.on_air.feeding != 0,
                                         .last_fed = age_at(last_fed_),
-                                        .cell = staged_.battle.id.shard.cell});
+                                        .cell = staged_.battle.id.shard.cell,
+                                        .banned = &banned_names()});
   attended_ = heard ? std::min(attended_, roll_.called()) : kNever;
 }
 
 // Voters who are about to be cleared would otherwise be counted as unheard.
-bool Close::awaits_clearings() const {
+bool Close::awaits_clearings() {
   const Time now = term_.node.now();
-  const auto busy = [&](const Roster::Life& life) {
-    return life.summary.busy && age_at(now) <= life.lapses();
-  };
-  return now < quiet_.deadline + kLastClearing &&
-         std::ranges::any_of(std::views::values(staged_.roster.lives), busy);
+  bool busy = false;
+  for (const Roster::Life& life : std::views::values(staged_.roster.lives)) {
+    if (age_at(now) > life.lapses()) continue;
+    busy |= life.summary.busy || life.summary.behind;
+    if (life.summary.behind) behind_ = now;
+  }
+  return busy && now < std::clamp(behind_, quiet_.deadline, quiet_.deadline + kMostBehind) + kLastClearing;
+}
+
+// Those of tokens without a `jti`.
+const absl::flat_hash_set<roster::Name>& Close::banned_names() {
+  const Battle& battle = staged_.battle;
+  if (const size_t bans = battle.banned.size() + battle.banned_here.size(); bans != bans_) {
+    bans_ = bans;
+    for (const auto* persons : {&battle.banned, &battle.banned_here}) {
+      for (const uint64_t person : *persons) banned_.insert(mix64(person, battle.ballot.key));
+    }
+  }
+  return banned_;
+}
+
+// A door does not learn whom it turns away, and the sender of a first vote is in no roster. With no loss, one
+// open door among those that its client knows is enough.
+void Close::note_doors(Time due) {
+  crowded_ |= time_of(roll_.sum().full) >= due - deadline::kGrace;
+  if (!crowded_) return;
+  Time all = kNever;
+  for (const NodeId edge : witnesses()) {
+    if (term_.node.healthy(edge) && !term_.node.fleet().find(edge)->draining)
+      all = std::min(all, doors_.try_emplace(edge, kLongAgo).first->second);
+  }
+  // Doors that fill only after the last tap have kept no timely vote out.
+  if (all <= std::max(quiet_.deadline, due) - deadline::kLastTap + deadline::kTransit)
+    all_doors_full_ = std::max(all_doors_full_, all);
 }
 
 // A tie cannot be judged while a lane may have more votes than the log. A new leader proposes that doubt
@@ -294,6 +332,7 @@ bool Close::move_deadline(Time due) {
                  [&](const auto& entry) { return now > entry.second.heard + deadline::kWatcherLost; });
   const Time missed = time_of(sum.missed);
   lose(time_of(sum.lost), sum.blame);
+  note_doors(due);
   // A relay's stamps vary with each call's delay.
   const bool returned = missed + deadline::kWatcherLost < std::exchange(missed_, missed);
   extend(if_they_return_, due, lost_, blame_, sum);
@@ -310,6 +349,7 @@ bool Close::extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, const 
   quiet.troubled |= lost > now - deadline::kLossRemembered;
   quiet.deadline = std::max(quiet.deadline, due);
   begin(lost, blame);
+  begin(all_doors_full_, {Cause::door, sum.door});
   if (!quiet.troubled) return true;
   if (time_of(sum.full) <= quiet.deadline) begin(time_of(sum.full), {Cause::door, sum.door});
   if (quiet.witnessed >= quiet.deadline) return true;

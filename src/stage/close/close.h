@@ -74,7 +74,9 @@ class Close {
   bool extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, const calls::Mark& sum) const;
   void note_wait(const Schedule& schedule, bool signed_off);
   void hear_voters(Time due);
-  bool awaits_clearings() const;
+  bool awaits_clearings();
+  void note_doors(Time due);
+  const absl::flat_hash_set<roster::Name>& banned_names();
   bool awaits_lanes() const;
   roster::Stamp age_at(Time time) const;
 
@@ -105,6 +107,15 @@ class Close {
   // Of the call since which the voters count as heard.
   Time attended_ = kNever;
   absl::btree_map<NodeId, Streak> streaks_;
+  // Some door has turned a client away since zero.
+  bool crowded_ = false;
+  // When each witness last did that, and when all of them had.
+  absl::btree_map<NodeId, Time> doors_;
+  Time all_doors_full_ = kLongAgo;
+  // When an edge last was: see Summary::behind.
+  Time behind_ = kLongAgo;
+  absl::flat_hash_set<roster::Name> banned_;
+  size_t bans_ = 0;
   // For the log: what it has waited for, each with how late it was when that began.
   std::vector<std::pair<std::string, Duration>> waits_;
   bool proposed_ = false;

@@ -25,7 +25,7 @@ void enroll(Roster& roster, roster::Stamp stop) {
   const Roster::Life noted = roster.lives[kOnSockets];
   const uint64_t all = std::max(noted.summary.began, roster.lives[kAll].summary.began);
   const roster::Stamp lost = noted.told ? *noted.told : stop;
-  while (all >> roster.halvings > Roster::kMostEntries / 2) ++roster.halvings;
+  while (all >> roster.halvings > Roster::kMostNames / 2) ++roster.halvings;
 
   const roster::When at_stop{lost.count()};
   const Entry on_socket{.state = Entry::State::here, .came = {0}};

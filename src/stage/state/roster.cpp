@@ -82,9 +82,13 @@ struct Visitor {
     roster::Stamp& last = open ? used_http : signed_off;
     last = std::max(last, *visit.used);
     heard = std::max(heard, when);
+    ++runs;
   }
   bool unheard() const { return has_open_run && (!cleared || used_http > signed_off + kReportDelay); }
 
+  size_t runs = 0;
+  // It is a glance under the name of a voter on a socket.
+  bool previews = false;
   bool voter = false;
   bool has_open_run = false;
   bool cleared = false;
@@ -120,11 +124,15 @@ class Census {
     absl::flat_hash_map<uint64_t, Visitor> visitors;
     roster_.for_each_name([&](const auto& entries) {
       const roster::Stamp heard = last_heard(entries);
+      const bool on_socket = std::ranges::any_of(
+          std::views::values(entries), [](const Entry& entry) { return entry.state != Entry::State::none; });
       for (const auto& [key, entry] : entries) {
         const bool late = roster_.lives.at(key.second).late;
         uint64_t without_visit = entry.runs - entry.cleared;
         for (const roster::Visit& visit : entry.visits) {
-          visitors[visit.id].add(visit, visit.counted && (!late || visit.used), heard);
+          Visitor& visitor = visitors[visit.id];
+          visitor.add(visit, visit.counted && (!late || visit.used), heard);
+          visitor.previews = visit.glance && on_socket;
           if (!visit.counted || late) continue;
           const uint64_t open = visit.state == roster::Visit::State::open ? 1 : 0;
           --count_.voters;
@@ -135,6 +143,7 @@ class Census {
       }
     });
     for (const Visitor& visitor : std::views::values(visitors)) {
+      if (visitor.previews && visitor.runs == 1) continue;
       count_.voters += visitor.voter ? 1 : 0;
       if (visitor.unheard()) add_unheard(1, visitor.heard);
     }
@@ -207,12 +216,15 @@ void Roster::take(const roster::Report& report, roster::Stamp now, bool late) {
     if (outdated) entry.reopen();
     for (roster::When* when : {&entry.came, &entry.heard, &entry.missed, &entry.pictured, &entry.voted})
       when->shift(shift);
+    for (roster::Visit& visit : entry.visits) visit.used.shift(shift);
     if (life.late) {
       entry.runs = entry.cleared = 0;
       // It may only have renewed its token, into a run that does not count.
       entry.flags &= ~Entry::kLeftAfterMove;
     }
     if (roster::is_kept(name, halvings)) {
+      const auto first = entries.lower_bound({name, 0});
+      if (by_visits && (first == entries.end() || first->first.first != name)) ++names;
       entries[{name, report.life}] = std::move(entry);
     } else {
       Runs runs;
@@ -220,9 +232,15 @@ void Roster::take(const roster::Report& report, roster::Stamp now, bool late) {
       nameless += runs.nameless();
     }
   }
-  while (entries.size() > kMostEntries && halvings < 63) {
+  while (((by_visits ? names : entries.size()) > kMostNames || entries.size() > kMostEntries) &&
+         halvings < 63) {
     const roster::Name dropped = (UINT64_MAX >> ++halvings) + 1;
-    for_each_name([this](const auto& its) { nameless += runs_of(*this, its).nameless(); }, dropped);
+    for_each_name(
+        [this](const auto& its) {
+          nameless += runs_of(*this, its).nameless();
+          if (by_visits) --names;
+        },
+        dropped);
     entries.erase(entries.lower_bound({dropped, 0}), entries.end());
   }
 }

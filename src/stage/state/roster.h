@@ -19,8 +19,10 @@ namespace duelcast::stage {
 // Each edge counts its own runs. Those with one visit are one voter, who is cleared if any of them is. Names
 // pick the visits that are kept, and serve the wait.
 struct Roster {
-  // Beyond this many, it keeps half as many names. Movers among the others stay unheard.
-  static constexpr size_t kMostEntries = 65'536;
+  // Beyond either, it keeps half as many names. Movers among the others stay unheard. Without `by_visits`,
+  // the first limits the entries.
+  static constexpr size_t kMostNames = 65'536;
+  static constexpr size_t kMostEntries = 4 * kMostNames;
 
   struct Life {
     NodeId edge = NodeId::none;
@@ -68,6 +70,8 @@ struct Roster {
   // A battle from before format 10 ties runs together by their names.
   bool by_visits = false;
   roster::When first_zero{};
+  // With `by_visits`: how many there are in `entries`.
+  uint32_t names = 0;
 };
 
 }  // namespace duelcast::stage
