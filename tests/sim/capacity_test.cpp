@@ -122,6 +122,21 @@ TEST_F(ASlowEdge, SpreadsWhatItCannotCarryAndNobodyMovesTwice) {
   for (const SimViewer* viewer : people) ASSERT_LE(viewer->lost_connections, 1);
 }
 
+TEST_F(ASlowEdge, GoesOnSheddingUntilItCanCarryTheRest) {
+  slow({victim}, 0.25);
+  cluster->run_for(15s);
+  EXPECT_LT(metric(victim, "viewers"), kEach / 4);
+  EXPECT_LT(longest_wait(people, 3s), 700ms);
+}
+
+TEST_F(ASlowEdge, LetsAnotherServeTheTapsThatItIsTooLateFor) {
+  slow({victim}, 0.5);
+  for (size_t i = 0; i < 100; ++i, cluster->run_for(20ms))
+    people[people.size() - (i + 1) * edges.size()]->switch_to({seat_focus(i % 6), 0});
+  cluster->run_for(3s);
+  for (const SimViewer* viewer : people) ASSERT_THAT(viewer->switches, testing::Each(Code::ok));
+}
+
 TEST_F(ASlowEdge, TakesNoNewcomersForAWhileAndThenTakesThemAgain) {
   const double usual = hardware(victim).slowness;
   slow({victim}, 0.7);

@@ -126,7 +126,7 @@ Viewer* Audience::find(uint32_t number) const {
 std::vector<std::string> Audience::other_edges(const BattleId& battle) const {
   const Directions::Viewers viewers = Directions::viewers_of(battles, battle);
   std::vector<std::string> urls;
-  if ((!leaving_.empty() || node_.cpu().stalls()) && !draining_)
+  if ((!leaving_.empty() || pressure_.behind() || node_.cpu().stalls()) && !draining_)
     urls = directions_.with_room(battle, viewers);
   if (urls.empty()) urls = directions_.away_from_here(battle, viewers);
   urls.resize(std::min(urls.size(), kEdgesNamed));
@@ -184,6 +184,17 @@ bool Audience::hands_on(Time now, const Run& run) {
   return true;
 }
 
+bool Audience::needs_relief() const { return pressure_.busy_share() - handshake_share_ > CpuLoad::kRelieved; }
+
+// This edge must shed viewers anyway, and might get to the tap only in time to refuse it.
+bool Audience::hands_on_with_tap(Time now, const Run& run) {
+  if (!run.tap_fits_a_move(now) || !pressure_.behind() || !needs_relief() || !shedding_.others_have_room())
+    return false;
+  shedding_.note_one_sent();
+  ++counters.shed;
+  return true;
+}
+
 double Audience::load() const {
   return std::max({static_cast<double>(runs_) / node_.settings().edge_viewers,
                    static_cast<double>(bits_per_s_) / (node_.settings().edge_mbit_per_s * 1e6),
@@ -200,7 +211,9 @@ void Audience::carry(int runs, int64_t bits_per_s) {
   runs_ += runs;
   bits_per_s_ += bits_per_s;
   pressure_.count_runs(runs_);
-  const bool many = std::max(runs_, connections_) >= kFewRuns || directions_.loads().choked();
+  // An edge that has shed down to a few runs may still have too many.
+  const bool many = std::max(runs_, connections_) >= kFewRuns || directions_.loads().choked() ||
+                    (runs_ > 0 && needs_relief());
   pressure_.set_on(many);
   if (many) return;
   turnstile_.open();
@@ -214,6 +227,7 @@ void Audience::on_probe() {
                     std::max(kLeastAdmitted, kAdmittedWhenFull * static_cast<double>(runs_)));
   directions_.loads().post_if_changed();
   shed();
+  carry(0, 0);
 }
 
 void Audience::count_connections(size_t in_use, size_t most, double handshake_share) {

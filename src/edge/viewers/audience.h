@@ -71,6 +71,8 @@ class Audience : public Part {
   bool admit(uint32_t bits_per_s, Newcomer who);
   // Whether the run is to go on at another edge, because this one's stalls have put it too far behind.
   bool hands_on(Time now, const Run& run);
+  // The same for one that is to go at once, and take its open tap along.
+  bool hands_on_with_tap(Time now, const Run& run);
   // The share in use of the nearest limit: viewers, bitrate, connections or CPU.
   double load() const;
   int64_t runs() const { return runs_; }
@@ -109,6 +111,7 @@ class Audience : public Part {
   void send_away();
   double sending_load() const;
   bool has_time_for(size_t runs) const;
+  bool needs_relief() const;
   void on_probe();
   void order_for_shedding();
   void shed();

@@ -212,6 +212,12 @@ void Run::leave_time_to_refuse(Duration unread) {
   tap_->refuse_at = std::min(tap_->refuse_at, tap_->made + deadline::kTapAtEdge - ways);
 }
 
+bool Run::tap_fits_a_move(Time now) const {
+  constexpr int kRoundTripsOfAMove = 5;
+  return tap_ && started_ && now + kRoundTripsOfAMove * outlet_.transit().round_trip() + deadline::kTransit <
+                                 tap_->made + deadline::kTapAtEdge;
+}
+
 void Run::vouch_for_tap(uint16_t number, Code code) {
   if (!tap_ || tap_->number != number) return;
   wake_.set_soon();

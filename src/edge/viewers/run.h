@@ -55,6 +55,8 @@ class Run {
     return battle_ && (grant.banned_in(battle()) || (!host_ && battle().bans(person_)));
   }
   bool has_tap() const { return tap_.has_value(); }
+  // It has an open tap that another edge could still serve.
+  bool tap_fits_a_move(Time now) const;
   bool over() const { return over_; }
   // Its viewer seemed gone, and others have taken its place.
   bool displaced() const { return displaced_; }
