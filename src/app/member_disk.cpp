@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "fleet/carry.h"
+#include "runtime/log/replica.h"
 
 namespace duelcast {
 namespace {
@@ -19,8 +20,7 @@ std::filesystem::path generation_file_for(const FleetFile& file) {
 }  // namespace
 
 MemberDisk::MemberDisk(Node& node, const FleetFile& file, const std::filesystem::path& folder)
-    : FolderDisk(folder), Part(node) {
-  finish_carrying(folder, file);
+    : FolderDisk(folder), Part(node), folder_path_(folder), carrying_(check_places_left(folder, file)) {
   configure(file);
   timer_.set_in(kLookAtFolderEvery);
 }
@@ -31,19 +31,27 @@ void MemberDisk::configure(const FleetFile& file) {
   generation_file_ = wanted;
 }
 
+std::string MemberDisk::waiting_for() const {
+  return trouble_.empty() && carrying_ ? "most members to start on their carried folders" : trouble_;
+}
+
 void MemberDisk::look() {
+  const Replica* replica = node_.part<Replica>();
+  const bool arrived = carrying_ && std::ranges::all_of(replica->status(), &LogStatus::voter);
   auto trouble = std::make_shared<std::string>();
   node_.world().work(
       Workers::bulk,
-      [this, trouble] {
+      [this, trouble, arrived] {
         try {
           check_in_place();
+          if (arrived) forget_places_left(folder_path_);
         } catch (const std::system_error& error) {
           *trouble = std::string("its own folder: ") + error.what();
         }
       },
-      [this, trouble] {
+      [this, trouble, arrived] {
         trouble_ = *trouble;
+        if (arrived && trouble_.empty()) carrying_ = false;
         timer_.set_in(kLookAtFolderEvery);
       });
 }

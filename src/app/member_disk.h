@@ -16,9 +16,13 @@ class MemberDisk : public FolderDisk, Part {
   void configure(const FleetFile& file);
 
  private:
-  std::string waiting_for() const override { return trouble_; }
+  std::string waiting_for() const override;
+  bool awaits_carried_folders() const override { return carrying_; }
   void look();
 
+  std::filesystem::path folder_path_;
+  // See fleet/carry.h.
+  bool carrying_;
   std::filesystem::path generation_file_;
   std::string trouble_;
   Timer timer_{node_, [this] { look(); }};

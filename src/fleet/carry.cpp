@@ -63,9 +63,9 @@ void note_places_left(const std::filesystem::path& folder, std::string_view plac
   replace_file(folder / kPlacesLeftName, places);
 }
 
-void finish_carrying(const std::filesystem::path& folder, const FleetFile& file) {
+bool check_places_left(const std::filesystem::path& folder, const FleetFile& file) {
   const std::filesystem::path note = folder / kPlacesLeftName;
-  if (!exists(note)) return;
+  if (!exists(note)) return false;
   const std::set<std::string> left = absl::StrSplit(read_whole_file(note), '\n');
   for (const NodeEntry& node : file.nodes) {
     if (!left.contains(place_of(node))) continue;
@@ -74,7 +74,9 @@ void finish_carrying(const std::filesystem::path& folder, const FleetFile& file)
                               "the new file. If that has never been in force, you may delete {} instead",
                               place_of(node), note.string()));
   }
-  remove(note);
+  return true;
 }
+
+void forget_places_left(const std::filesystem::path& folder) { remove(folder / kPlacesLeftName); }
 
 }  // namespace duelcast

@@ -13,8 +13,8 @@ void stop_for_carrying(const FleetFile& before, const FleetFile& after);
 std::string carrying_proof(std::string_view secret, std::string_view challenge, std::string_view places);
 
 void note_places_left(const std::filesystem::path& folder, std::string_view places);
-// Throws Refusal if the file has a place that is noted in the folder. Otherwise the move is over, and the
-// note goes.
-void finish_carrying(const std::filesystem::path& folder, const FleetFile& file);
+// Whether the folder has that note. Throws Refusal if the file has one of its places.
+bool check_places_left(const std::filesystem::path& folder, const FleetFile& file);
+void forget_places_left(const std::filesystem::path& folder);
 
 }  // namespace duelcast

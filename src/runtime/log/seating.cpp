@@ -115,7 +115,8 @@ bool Log::of_another_history() const {
 bool Log::too_damaged(std::span<const Standing> all) const {
   const auto lost_more = [this](const Standing& member) { return member.reached > entries_.last(); };
   const auto unsound = [&](const Standing& member) { return lost_more(member) || member.tenure == 0; };
-  return std::ranges::any_of(all, lost_more) &&
+  const bool awaits_folders = ballot_.tenure != 0 && context_.disk.awaits_carried_folders();
+  return (awaits_folders || std::ranges::any_of(all, lost_more)) &&
          static_cast<size_t>(std::ranges::count_if(all, unsound)) >= context_.majority();
 }
 

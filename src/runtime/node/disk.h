@@ -40,6 +40,8 @@ class Disk {
 
   // It changes when the machine goes back to a snapshot, if its hypervisor tells of that. It does not block.
   virtual uint64_t generation() { return 0; }
+  // Most of the cell's folders are on their way to other machines, so empty members do not stand in for them.
+  virtual bool awaits_carried_folders() const { return false; }
 };
 
 }  // namespace duelcast

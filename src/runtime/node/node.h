@@ -153,6 +153,14 @@ class Node {
   // The new fleet must still list this node.
   void change_fleet(FleetPtr fleet);
   std::span<Part* const> parts() const { return parts_; }
+  // The first of that kind, or null.
+  template <class Kind>
+  Kind* part() const {
+    for (Part* each : parts()) {
+      if (auto* found = dynamic_cast<Kind*>(each)) return found;
+    }
+    return nullptr;
+  }
 
  private:
   friend class Part;
