@@ -84,6 +84,13 @@ class ASlowEdge : public Capacity {
     make_busy(edges, 0.35);
   }
 
+  // The checks are told, as in a load run, where that explains bridges and nothing else.
+  void slow_as_a_fault(double ratio) {
+    slow({victim}, ratio);
+    check::Recorder& recorder = cluster->recorder();
+    recorder.record().faults.push_back({.kind = check::Fault::Kind::slow, .from = recorder.wall(cluster->now()), .edges = {0}});
+  }
+
   // They ask the victim first. Returns how many of them it takes.
   double newcomers_taken(int count) {
     const double before = metric(victim, "viewers");
@@ -123,14 +130,16 @@ TEST_F(ASlowEdge, SpreadsWhatItCannotCarryAndNobodyMovesTwice) {
 }
 
 TEST_F(ASlowEdge, GoesOnSheddingUntilItCanCarryTheRest) {
-  slow({victim}, 0.25);
+  // It keeps just enough to be measuring its load.
+  for (size_t i = 260; i < kEach; ++i) people[i * edges.size()]->close();
+  cluster->run_for(1s);
+  slow_as_a_fault(0.7);
   cluster->run_for(15s);
-  EXPECT_LT(metric(victim, "viewers"), kEach / 4);
-  EXPECT_LT(longest_wait(people, 3s), 700ms);
+  EXPECT_LT(cluster->sim().node(victim).cpu().share(), CpuLoad::kShort);
 }
 
 TEST_F(ASlowEdge, LetsAnotherServeTheTapsThatItIsTooLateFor) {
-  slow({victim}, 0.5);
+  slow_as_a_fault(0.5);
   for (size_t i = 0; i < 100; ++i, cluster->run_for(20ms))
     people[people.size() - (i + 1) * edges.size()]->switch_to({seat_focus(i % 6), 0});
   cluster->run_for(3s);

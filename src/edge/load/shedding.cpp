@@ -29,8 +29,8 @@ constexpr Duration kForgotten = 40s;
 
 size_t Shedding::due(Time now, const Signs& signs) {
   const double step_s = to_seconds(std::min<Duration>(now - std::exchange(looked_at_, now), kLateGap));
-  room_ = signs.staying * signs.room;
-  sent_ = std::max(sent_ - room_ * step_s / to_seconds(kRoomFilledIn), 0.0);
+  const double room = signs.staying * signs.room;
+  sent_ = std::max(sent_ - room * step_s / to_seconds(kRoomFilledIn), 0.0);
   if (signs.busy_share <= CpuLoad::kRelieved) {
     began_with_ = 0;
   } else if ((signs.late || signs.busy_share > CpuLoad::kShort) &&
@@ -43,8 +43,8 @@ size_t Shedding::due(Time now, const Signs& signs) {
   busiest_ = std::max(busiest_, signs.late ? 1 : signs.busy_share);
   const double excess = signs.staying - began_with_ * CpuLoad::kRelieved / busiest_;
   const double pace = signs.late ? excess : std::ceil(began_with_ * kCalmPerS * step_s);
-  const double count = std::floor(std::min({excess, pace, room_ / 2 - sent_}));
-  if (excess < 1 || room_ == 0) began_with_ = 0;
+  const double count = std::floor(std::min({excess, pace, room / 2 - sent_}));
+  if (excess < 1 || room == 0) began_with_ = 0;
   if (count < 1) return 0;
   sent_ += count;
   shed_at_ = now;

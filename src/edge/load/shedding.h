@@ -24,9 +24,6 @@ class Shedding {
 
   // Call it every few tens of milliseconds. Returns how many to send away now.
   size_t due(Time now, const Signs& signs);
-  // For a viewer who cannot wait for a round.
-  bool others_have_room() const { return sent_ + 1 <= room_; }
-  void note_one_sent() { ++sent_; }
   // Those runs as a share of what the edge has been seen to carry. It is 0 unless it has shed of late.
   double share(Time now, int64_t runs) const;
 
@@ -37,8 +34,6 @@ class Shedding {
   double busiest_ = 0;
   // What the others have been sent of late, and may still be busy taking in.
   double sent_ = 0;
-  // How many they could take, as of the last call.
-  double room_ = 0;
   Time shed_at_ = kLongAgo;
   double kept_ = 0;
 };

@@ -188,9 +188,8 @@ bool Audience::needs_relief() const { return pressure_.busy_share() - handshake_
 
 // This edge must shed viewers anyway, and might get to the tap only in time to refuse it.
 bool Audience::hands_on_with_tap(Time now, const Run& run) {
-  if (!run.tap_fits_a_move(now) || !pressure_.behind() || !needs_relief() || !shedding_.others_have_room())
+  if (!run.tap_fits_a_move(now) || !pressure_.behind() || !needs_relief() || directions_.loads().room() == 0)
     return false;
-  shedding_.note_one_sent();
   ++counters.shed;
   return true;
 }
