@@ -77,8 +77,11 @@ void check_with_nodes(const FleetFile& before, const FleetFile& after) {
   for (size_t i = 0; i < reports.size(); ++i) {
     const NodeEntry& node = before.nodes[i];
     const boost::json::value* version = reports[i].as_object().if_contains("version");
-    if (std::ranges::count(carried, node.member.cell) > 0 && version != nullptr && *version != DUELCAST_VERSION) {
-      throw Refusal(Code::malformed, fmt::format("{} runs another release, so it cannot be told of the move. Finish the upgrade, or give --unchecked", node.member.name));
+    if (std::ranges::count(carried, node.member.cell) > 0 && version != nullptr &&
+        *version != DUELCAST_VERSION) {
+      throw Refusal(Code::malformed, fmt::format("{} runs another release, so it cannot be told of the move. "
+                                                 "Finish the upgrade, or give --unchecked",
+                                                 node.member.name));
     }
     // What answers at a member's address may be the machine that an earlier edit has replaced.
     const boost::json::value* machine = reports[i].as_object().if_contains("machine");

@@ -88,7 +88,8 @@ class ASlowEdge : public Capacity {
   void slow_as_a_fault(double ratio) {
     slow({victim}, ratio);
     check::Recorder& recorder = cluster->recorder();
-    recorder.record().faults.push_back({.kind = check::Fault::Kind::slow, .from = recorder.wall(cluster->now()), .edges = {0}});
+    recorder.record().faults.push_back(
+        {.kind = check::Fault::Kind::slow, .from = recorder.wall(cluster->now()), .edges = {0}});
   }
 
   // They ask the victim first. Returns how many of them it takes.

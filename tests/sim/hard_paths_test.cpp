@@ -247,7 +247,8 @@ TEST_F(HardPaths, EdgesThatAreAllShortOfCpuKeepTheirViewersPromises) {
   cluster.run_for(10s);
   slow_down(1);
   cluster.run_for(10s);
-  EXPECT_KNOWN_BUG(expect_every_promise(), "switch");
+  // Chance decides whether taps or pictures suffer.
+  EXPECT_KNOWN_BUG(expect_every_promise(), "a viewer of");
 }
 
 }  // namespace

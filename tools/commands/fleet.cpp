@@ -236,7 +236,9 @@ void stop_carried_cells(const FleetFile& before, const FleetFile& after) {
   try {
     stop_for_carrying(before, after);
   } catch (const std::runtime_error& error) {
-    throw std::runtime_error(fmt::format("the file is written, but {}. {} Then carry their folders to the new machines.", error.what(), kStoppingByHand));
+    throw std::runtime_error(
+        fmt::format("the file is written, but {}. {} Then carry their folders to the new machines.",
+                    error.what(), kStoppingByHand));
   }
 }
 

@@ -214,8 +214,9 @@ void Run::leave_time_to_refuse(Duration unread) {
 
 bool Run::tap_fits_a_move(Time now) const {
   constexpr int kRoundTripsOfAMove = 5;
-  return tap_ && started_ && now + kRoundTripsOfAMove * outlet_.transit().round_trip() + deadline::kTransit <
-                                 tap_->made + deadline::kTapAtEdge;
+  return tap_ && started_ &&
+         now + kRoundTripsOfAMove * outlet_.transit().round_trip() + deadline::kTransit <
+             tap_->made + deadline::kTapAtEdge;
 }
 
 void Run::vouch_for_tap(uint16_t number, Code code) {

@@ -558,7 +558,8 @@ void Viewer::step() {
   if (may_be_banned_) leave_banned_seats();
   if (new_tokens_ > 0) accept_tokens();
   seat_if_idle(now);
-  if (run_ && audience_.hands_on_with_tap(now, *run_)) return close(Code::overloaded, "go on at another edge");
+  if (run_ && audience_.hands_on_with_tap(now, *run_))
+    return close(Code::overloaded, "go on at another edge");
   Time wake = run_ ? run_->step(now) : idle_at_;
   if (run_ && run_->displaced()) return close(Code::overloaded, "go on at another edge");
   if (run_ && run_->over()) leave();
