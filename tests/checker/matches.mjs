@@ -104,7 +104,8 @@ export class Match {
     await this.#someTime();
     for (const _ of range(dice.int(1, 4))) await play.voteAs(b, { sub, visit });
     if (dice.chance(0.3)) return;
-    const body = { leaves: true };
-    await play.insist(b, "POST", `battles/${b.id}/sign-off?visit=${visit}`, body, play.tokenOf(b, sub));
+    const body = dice.chance(0.5) ? { leaves: true } : { added_s: b.view.added_s ?? 0 };
+    const reply = await play.insist(b, "POST", `battles/${b.id}/sign-off?visit=${visit}`, body, play.tokenOf(b, sub));
+    reply.call.tooEarly = !body.leaves && reply.json?.time_left_s > 0;
   }
 }
