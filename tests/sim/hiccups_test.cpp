@@ -186,7 +186,7 @@ TEST(BusyMixers, HealAfterAnOutageOfASecondWithShortSegments) {
   setenv("DUELCAST_SEGMENT_MS", "250", 1);
   const Hiccup hiccup{
       {"mixer_cpu", Role::mixer, Resource::cpu}, apart(Role::mixer, Role::stage), kUsualPercent};
-  for (const uint64_t seed : {3, 8, 12}) expect_healing(hiccup, seed, /*check_promises=*/false);
+  for (const uint64_t seed : {3, 7, 12}) expect_healing(hiccup, seed, /*check_promises=*/false);
   setenv("DUELCAST_SEGMENT_MS", usual_ms.c_str(), 1);
 }
 
