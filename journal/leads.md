@@ -42,7 +42,6 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - The hosts' client prefers a later battle's token to asking the app for a new one.
 - A second player in a tab takes the first one's kept votes.
 - `examples/backend/main.ts` takes a post for `feeds_url` for the result, and `bracket.ts` may read `winners` while they are pending.
-- A full edge answers a real audience's oldest fetches `overloaded`, and an HLS request does not try again.
 
 ## Not tried
 

@@ -13,6 +13,7 @@ Door::Door() {
   boot_cell<Tally>(sim, 101, disks);
   for (const NodeId id : sim.fleet().with_role(Role::mixer)) sim.start<Mixer>(id);
   Edge& edge = sim.start<Edge>(node_id("edge0"));
+  the_edge = &edge;
   edges_stage = &edge.stage();
   door.emplace(loop.io, sim.node(node_id("edge0")), edge, FrontDoorOptions{.keys = {{kKey}, {kTokenKey}}});
   sim.run_for(2s);

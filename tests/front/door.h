@@ -60,6 +60,7 @@ class Door : public testing::Test {
   ResultStore results;
   Sim sim{make_fleet({.edges = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1, .cell_size = 1})};
   Loop loop;
+  Edge* the_edge = nullptr;
   StageClient* edges_stage = nullptr;
   std::optional<FrontDoor> door;
   std::optional<Peer> client;

@@ -190,6 +190,20 @@ TEST_F(Hls, AListedSegmentAndAnEndedPlaylistWaitOutAStall) {
   EXPECT_EQ(status_in_a_stall("live.m3u8"), 200);
 }
 
+TEST_F(Hls, AListedSegmentThatLosesItsPlaceAtAFullEdgeIsTriedAgain) {
+  sim.run_for(10s);
+  const std::string folder = signed_folder(viewer);
+  const std::string oldest = addresses_in(call("GET", folder + "live.m3u8", "").body()).at(0);
+  loop.tick = [this] { sim.run_for(20ms); };
+  sim.pause(node_id("stage0"), true);
+  sim.after(1s, node_id("edge0"), [this] {
+    for (int count = 0; count < 20'000; ++count)
+      the_edge->fetch({id_of(battle), {kBridgeFocus, 0}}, 99'999, [](const auto& /*fetched*/) {});
+  });
+  sim.after(4s, [this] { sim.pause(node_id("stage0"), false); });
+  EXPECT_EQ(call("GET", folder + oldest, "").result_int(), 200);
+}
+
 TEST_F(Hls, ABanEndsTheViewersPlaylist) {
   const std::string folder = signed_folder(sign_token(
       kTokenKey,

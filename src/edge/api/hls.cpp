@@ -50,7 +50,8 @@ struct SignedCall {
 
   void fail(const Error& error) const {
     const bool outage = error.code == Code::unavailable || error.code == Code::timeout;
-    if (!outage || node.now() >= wait_until || playlists.draining())
+    const bool crowded_out = error.code == Code::overloaded && playlists.may_wait_for_room(rendition);
+    if (!(outage || crowded_out) || node.now() >= wait_until || playlists.draining())
       return respond(HttpResponse::error(error));
     SignedCall next = *this;
     next.again = true;

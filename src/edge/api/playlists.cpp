@@ -55,6 +55,11 @@ void Playlists::watch_for_cuts() {
   if (!entries_.empty()) watch_.set_in(kWatchEvery);
 }
 
+bool Playlists::may_wait_for_room(const Rendition& rendition) const {
+  constexpr size_t kMostWaiting = 5000;
+  return knows(rendition) && waiting_.size() < kMostWaiting;
+}
+
 void Playlists::try_again(std::function<void()> request) {
   constexpr Duration kRetryAfter = 100ms;
   waiting_.push_back(std::move(request));

@@ -36,6 +36,8 @@ class Playlists {
   void distrust(const Rendition& rendition);
   // Null if nobody has asked for it lately, or it is distrusted.
   const Playlist* repeat(const Rendition& rendition, const Media& media);
+  // Only running players wait for a full edge or mixer, and only so many that a flood cannot keep it full.
+  bool may_wait_for_room(const Rendition& rendition) const;
   // Calls back shortly, for a request that waits out an outage.
   void try_again(std::function<void()> request);
   // The process stops soon, so no request should wait.
