@@ -11,3 +11,8 @@
 - **Cost:** on hard pictures the hosts are coarser. x264 cannot take a segment back, so with that test card its 288x512 chain had 9 repeated frames of 60, against none. The topmost tiles lose up to 14 lines. A lean chain holds one more frame.
 
 At 100 kbit/s the largest size can still lack room for six hosts' figures, and then has only the bars (`ThinRungs.KeepTheFiguresAtTheLargestSizeOfTheThinnest`, expected to fail). The names on the tiles' strips are as coarse as the hosts.
+
+Two further steps were tried for that, and undone. With figures of 12 digits the last still takes 3,280 bytes, where 2,744 fit, and 1,700 without them.
+
+- One colour for each host was still too large, and lost the hosts' colours.
+- With every edge of the bars and tiles between macroblocks it took 2,860 to 3,100 bytes, and the bars' ends were too far off.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/cluster.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -61,6 +62,21 @@ TEST(Backlog, ASlowReaderKeepsTheCapAndAFreshBarAfterAStall) {
   std::string violations;
   for (const Duration slow_before : {1s, 3s, 10s}) violations += violations_after(4s, slow_before);
   EXPECT_EQ(violations, "");
+}
+
+TEST(Backlog, LittleIsMixedForAViewerWhoOftenStalls) {
+  spdlog::set_level(spdlog::level::critical);
+  Cluster cluster;
+  SimViewer& viewer = cluster.join(cluster.create());
+  for (int round = 0; round < 5; ++round) {
+    viewer.stall(true);
+    cluster.run_for(4s);
+    viewer.stall(false);
+    cluster.run_for(2s);
+  }
+  const double mixed_per_watched = cluster.total(Role::mixer, R"(segments_mixed_total{for="viewers"})") /
+                                   static_cast<double>(viewer.segments.size());
+  EXPECT_KNOWN_BUG(EXPECT_LE(mixed_per_watched, 1.1), "mixed_per_watched");
 }
 
 }  // namespace
