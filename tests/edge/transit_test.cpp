@@ -594,11 +594,11 @@ TEST(Reports, ASlowReaderIsSentNoMoreBetweenThemThanItReadsInASecond) {
   Path path(0ms, Kind::behind_a_proxy, thin(kShort));
   path.play(10s);
   path.may_probe = false;
-  EXPECT_EQ(path.terms(false, /*pooled=*/true).report_every, 11);
+  EXPECT_EQ(path.terms(Risk::none, /*pooled=*/true).report_every, 11);
   path.delay_of = [&](size_t) { return 170ms + static_cast<int>(random() % 5) * 20ms; };
   path.play(3s);
   for (int second = 0; second < 20; ++second, path.play(1s))
-    EXPECT_LE((path.terms(false, /*pooled=*/true).report_every + 1) * 170, 1000);
+    EXPECT_LE((path.terms(Risk::none, /*pooled=*/true).report_every + 1) * 170, 1000);
 }
 
 TEST(Reports, SmallSegmentsAreEachReportedOnANarrowLinkButNotByABusyClient) {
