@@ -1,4 +1,6 @@
 // The host's camera and microphone, and her mute, which outlasts every stream and a reload.
+import { Kept } from "./kept.js";
+
 const CAMERA = { facingMode: "user", width: { ideal: 1280 }, height: { ideal: 720 } };
 const MICROPHONE = { echoCancellation: true };
 
@@ -7,8 +9,10 @@ export class Devices {
   stream;
   /** What was wrong when they were last opened. */
   trouble = "";
-  /** It is kept in the tab's history, which works where a browser forbids storage. */
-  #muted = history.state?.muted === true;
+  /** @type {Kept<boolean>} */
+  #kept = new Kept("host");
+  /** The tab's history works where a browser forbids storage, but a frame loses it with the page around it. */
+  #muted = this.#kept.get("muted") ?? history.state?.muted === true;
   #openings = 0;
 
   constructor() {
@@ -43,6 +47,7 @@ export class Devices {
 
   #applyMute() {
     for (const track of this.stream?.getAudioTracks() ?? []) track.enabled = !this.#muted;
+    this.#kept.set("muted", this.#muted);
     history.replaceState({ muted: this.#muted }, "");
   }
 }

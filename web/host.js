@@ -100,6 +100,7 @@ async function goLive() {
   const host = new Host(EDGE, token, fed, stream, {
     started: (battle) => {
       fed = battle;
+      own.waits = false;
       if (link.token === given("token") || battle !== given("battle")) return;
       takeTokenFor(battle);
       openShow();
@@ -221,14 +222,16 @@ function wordsWhile({ host, sub, waits, liveAt, viewAt, wasBlanked }) {
     if (show?.viewer.awaitsToken || show?.awaitingNext) return ["Connecting", show.trouble];
     return ["Connecting", now - liveAt > NOT_THROUGH_MS ? "Your picture is not getting through." : ""];
   }
-  if (now - viewAt > STALLED_MS) {
+  const stalled = now - viewAt > STALLED_MS;
+  const known = host.moderation ?? (stalled ? undefined : show?.hostWithId(host.battle, sub));
+  if (known?.blanked) return ["Nobody sees or hears you", "A moderator has hidden you."];
+  const muted = known?.muted ? "A moderator has muted you." : "";
+  if (stalled) {
     const cause = show?.viewer.awaitsToken ? link.trouble : "The battle's picture has stalled.";
-    return ["You are sending", `${cause} This page cannot tell if you are seen and heard.`];
+    const doubt = known ? "" : "This page cannot tell if you are seen and heard.";
+    return ["You are sending", `${muted} ${cause} ${doubt}`.trim()];
   }
-  const seen = show?.hostWithId(host.battle, sub);
-  if (!seen && wasBlanked) return ["You are sending", ""];
-  if (seen?.blanked) return ["Nobody sees or hears you", "A moderator has hidden you."];
-  return ["You are live", seen?.muted ? "A moderator has muted you." : ""];
+  return !known && wasBlanked ? ["You are sending", ""] : ["You are live", muted];
 }
 
 /** @returns {[status: string, notice: string]} */

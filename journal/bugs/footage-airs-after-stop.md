@@ -7,4 +7,5 @@
 - **Test:** `Feeds.WhatAStalledPathHasKeptIsShownOnlyIfTheHostHasNotStopped`.
 - **Cost:** a host who returns on the same connection after such a gap is seen 200 ms later.
 
-Chunks carry no time. So a path that gives its kept bytes out slowly can still show some of what she sent while she was live.
+That missed a path that gives its kept bytes out slowly. Chunks carry no time, but a pong comes behind all that the path has kept, and none comes once she has closed. So the edge now also pings her, and holds the chunk until she answers.
+`Feeds.WhatAStalledPathGivesOutSlowlyIsNotShownOnceTheHostHasStopped` shows it. A host's client must now answer pings, as RFC 6455 demands. A gateway that answers them itself leaves only the 200 ms.

@@ -1,7 +1,6 @@
 #include "common/media/synthetic/frames.h"
 #include "contracts/messages/stage.h"
 #include "stage/rig.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -324,17 +323,21 @@ TEST_F(Feeds, WhatAStalledPathHasKeptIsShownOnlyIfTheHostHasNotStopped) {
   }
 }
 
+// Her pong would come behind what the path has kept, and behind her connection's end.
 TEST_F(Feeds, WhatAStalledPathGivesOutSlowlyIsNotShownOnceTheHostHasStopped) {
   const BattleId id = create();
-  TestHost& host = connect(id, "host0");
-  sim.run_for(6s);
-  for (int chunk = 0; chunk < 4; ++chunk) {
-    host.send_chunk();
-    sim.run_for(300ms);
+  for (const bool stopped : {true, false}) {
+    TestHost& host = connect(id, "host0");
+    host.answers_pings = false;
+    sim.run_for(6s);
+    for (int chunk = 0; chunk < 4; ++chunk) {
+      host.send_chunk();
+      sim.run_for(300ms);
+    }
+    stopped ? host.session.reset() : host.session->on_pong(host.last_ping);
+    sim.run_for(2s);
+    EXPECT_EQ(live_chunks(id, 0), std::vector(stopped ? 0 : 1, host.sent.back()));
   }
-  host.session.reset();
-  sim.run_for(2s);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(live_chunks(id, 0).size(), 0), "live_chunks");
 }
 
 // A battle shows its result, and its rematch waits in a lobby.
@@ -408,7 +411,18 @@ TEST_F(Rematch, SharesOneDeviceThoughItHidesTheHost) {
   must(next, command::BlankHost{"host0"});
   const TestHost& older = go_live(first);
   EXPECT_FALSE(go_live(next).closed);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(older.closed) << "both are live", "both are live");
+  EXPECT_TRUE(older.closed) << "both are live";
+}
+
+TEST_F(Rematch, StopsNoDeviceForASoundCheckThatItHidAndThatIsOver) {
+  must(next, command::BlankHost{"host0"});
+  TestHost& older = connect(first, "host0", 0, Grant{{}, "room0", "host0"});
+  TestHost& check = go_live(next);
+  check.streaming = false;
+  sim.run_for(3s);
+  stream(older);
+  sim.run_for(3s);
+  EXPECT_FALSE(older.closed);
 }
 
 TEST_F(Feeds, AHostThatIsSentAwayIsToldWhereToGo) {

@@ -40,6 +40,11 @@ void CutRecorder::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, Durati
 }
 
 void TestHost::send(std::string_view frames, const SharedFrame* /*shared*/) {
+  if (frames[0] == protocol::ping_frame(0)[0]) {
+    last_ping = wire::decode<uint16_t>(frames.substr(2));
+    if (answers_pings) session->on_pong(last_ping);
+    return;
+  }
   heard_at.push_back(sim->now());
   if (frames[2] == protocol::Receipt::kType && frames[1] < 126) frames.remove_prefix(2 + frames[1]);
   wire::Reader reader(frames.substr(frames[1] == 126 ? 4 : 2));

@@ -76,6 +76,8 @@ struct TestHost : Socket {
   // Tells this connection's payloads from those of another.
   uint64_t seed = 0;
   bool streaming = false;
+  bool answers_pings = true;
+  uint16_t last_ping = 0;
   bool closed = false;
   // As of FeedStarted.
   std::optional<protocol::Terms> terms;

@@ -412,6 +412,58 @@ test("her link for the next battle works though her token for this one has lapse
   await until("her move", () => feeding(next));
 });
 
+test("an app's renewal comes before her token for the next battle", async () => {
+  const key = { id: "renewed", secret: "r".repeat(64) };
+  await cluster.edit(({ secrets }) => secrets.token_keys.push(key));
+  const next = await cluster.create(["Ana", "Bo"], { ...LIGHT, start: "manual" });
+  const first = await cluster.create(["Ana", "Bo"], { ...LIGHT, next });
+  await visit(first);
+  await page.evaluate(
+    async ([battle, lapsing, later, renewal]) => {
+      const { Host } = await import("/player/client/index.js");
+      window.starts = [];
+      const listener = { started: (id) => starts.push(id), token: async () => (starts.length ? renewal : lapsing) };
+      const stream = await navigator.mediaDevices.getUserMedia({ video: true });
+      new Host(location.origin, lapsing, battle, stream, listener).setToken(later);
+    },
+    [first, token({ room: undefined, battle: first }, key), only(next), only(first)],
+  );
+  await page.waitForFunction(() => starts.length > 0);
+  await cluster.edit(({ secrets }) => secrets.token_keys.pop());
+  await page.waitForFunction(() => starts.length > 1);
+  assert.equal(await page.evaluate(() => starts.at(-1)), first);
+});
+
+test("she is told of a moderator's mute after her token has expired", async () => {
+  const id = await create();
+  await goLive(id);
+  await visit(id, token({ exp: Math.floor(Date.now() / 1000) + 3 }));
+  const expired = new URLSearchParams(new URL(page.url()).hash.slice(1)).get("token");
+  await until(
+    "the expiry",
+    async () => (await fetch(`${cluster.edges[0]}/v1/battles/${id}?token=${expired}`)).status === 401,
+  );
+  await cluster.call("POST", `battles/${id}/hosts/host0/mute`);
+  await sees("A moderator has muted you.");
+  await cluster.call("POST", `battles/${id}/hosts/host0/blank`);
+  await sees("A moderator has hidden you.");
+});
+
+test("in a frame, her mute outlasts a reload of the page around it", async () => {
+  const body = `<iframe src="/host/#battle=${await create()}&token=${token()}" width="380" height="600"></iframe>`;
+  await page.goto(`${cluster.edges[0]}/player/player.css`);
+  const frame = page.frameLocator("iframe");
+  const embed = async () => {
+    await page.reload();
+    await page.evaluate((html) => document.body.insertAdjacentHTML("afterbegin", html), body);
+    await sees("Ana, you are off air", frame);
+  };
+  await embed();
+  await frame.locator("#microphone").dispatchEvent("click");
+  await embed();
+  assert.equal(await frame.locator("#microphone").textContent(), "Unmute me");
+});
+
 test("a link on her way keeps her on air though it is an earlier one, or the page cannot read her battle", async () => {
   const next = await cluster.create(["Ana", "Bo"], { ...LIGHT, start: "manual" });
   const hers = await cluster.create(["Ana", "Bo"], { ...LIGHT, next });

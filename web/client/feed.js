@@ -22,6 +22,8 @@ const clocks = () => [performance.now(), Date.now()];
 export class Feed {
   /** Of a chunk's tracks, in the battle that last started. */
   maxChunkBytes = Infinity;
+  /** @type {{blanked: boolean, muted: boolean} | undefined} As this connection was last told. */
+  moderation;
   /**
    * When each chunk was sent that this connection has not answered yet.
    * @type {Map<number, number>}
@@ -129,6 +131,7 @@ export class Feed {
       [this.#started, this.#since] = [true, message.since];
       [this.#roundTripMs, this.#segmentMs] = [performance.now() - this.#askedAt, message.media.segmentMs];
       this.maxChunkBytes = message.maxChunkBytes;
+      this.moderation = undefined;
       this.#unanswered.clear();
       this.#connection.succeed();
       this.#listener.started(message.media);
@@ -139,6 +142,8 @@ export class Feed {
       if (message.code === "ok") this.#roundTripMs = Math.min(this.#roundTripMs, performance.now() - sentAt);
       const nextIndex = message.index === undefined ? undefined : message.index + this.#number - message.number;
       this.#listener.answered({ ...message, nextIndex });
+    } else if (message.type === "moderation") {
+      this.moderation = message;
     } else if (message.type === "feedSize") {
       this.#listener.sized?.(message);
     }

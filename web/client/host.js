@@ -21,6 +21,8 @@ const ASK_AGAIN_MS = 500;
 const MOST_HELD_UP = 3;
 // Viewers see a placeholder when no chunk has been taken for about so long.
 const HELD_MS = 2500;
+// The app has so long to renew a refused token, before one for a later battle is tried.
+const RENEWAL_MS = 5000;
 
 export class Host {
   /** The one that it feeds, or is about to. */
@@ -38,6 +40,8 @@ export class Host {
   #laterTokens = new Map();
   /** A later battle's token has taken the place of a refused one. */
   #lapsed = false;
+  /** When a token was first refused since the feed last started. */
+  #refusedAt = Infinity;
   /** @type {Set<Edges>} */
   #searches = new Set();
   #sub;
@@ -62,6 +66,7 @@ export class Host {
     this.#edges = new Edges([edges].flat(), token, renew && (() => this.#renew(renew)));
     this.#feed = new Feed(this.#edges, {
       started: (media) => {
+        this.#refusedAt = Infinity;
         this.#film(media);
         listener.started?.(this.battle, media);
       },
@@ -81,6 +86,11 @@ export class Host {
   /** Whether an edge is taking its chunks. */
   get feeding() {
     return this.#feed.feeding && performance.now() - this.#takenAt < HELD_MS;
+  }
+
+  /** Whether a moderator has blanked or muted her, if her feed has told. It outlasts her token, as the feed does. */
+  get moderation() {
+    return this.#feed.moderation;
   }
 
   /**
@@ -173,8 +183,15 @@ export class Host {
   /** @param {() => Promise<string>} ask */
   async #renew(ask) {
     const [later] = this.#laterTokens.values();
-    this.#lapsed = !!later && !this.#lapsed;
-    return this.#lapsed ? later : ask();
+    const isRefusedToo = this.#lapsed;
+    this.#lapsed = false;
+    if (!later || isRefusedToo) return ask();
+    this.#refusedAt = Math.min(this.#refusedAt, performance.now());
+    const leftMs = this.#refusedAt + RENEWAL_MS - performance.now();
+    const lastResort = new Promise((resolve) => setTimeout(resolve, leftMs, later));
+    const token = leftMs > 0 ? await Promise.race([ask(), lastResort]) : later;
+    this.#lapsed = token === later;
+    return token;
   }
 
   /**

@@ -277,6 +277,8 @@ function read(reader) {
         longSide: reader.uint(2),
         bitsPerS: reader.uint(4),
       });
+    case 37:
+      return /** @type {const} */ ({ type: "moderation", blanked: !!reader.uint(1), muted: !!reader.uint(1) });
     default:
       return /** @type {const} */ ({ type: "other" });
   }

@@ -33,9 +33,9 @@ std::string explain(Code code) {
   }
 }
 
-bool is_fed(const Battle& battle, const Host& host) {
-  return host.seat && (battle.on_air.feeding >> *host.seat & 1U) != 0;
-}
+bool has_seat_among(uint8_t seats, const Host& host) { return host.seat && (seats >> *host.seat & 1U) != 0; }
+
+bool is_fed(const Battle& battle, const Host& host) { return has_seat_among(battle.on_air.feeding, host); }
 
 bool is_voting(const Battle& battle) { return battle.phase == Phase::voting && battle.started(); }
 
@@ -101,6 +101,12 @@ void FeedLines::receive(const FeedSpare& news) {
 void FeedLines::receive(const FeedIndex& news) {
   if (const auto found = lines_.find(news.feed); found != lines_.end())
     found->second->advice_.index = news.index;
+}
+
+void FeedLines::receive(const FeedModeration& news) {
+  const auto found = lines_.find(news.feed);
+  if (found != lines_.end() && found->second->open())
+    found->second->listener_.on_moderation(news.blanked, news.muted);
 }
 
 void FeedLines::receive(const FeedSequel& news) {
@@ -183,10 +189,12 @@ void FeedLine::end(const Error& why) {
   listener_.on_ended(why);
 }
 
+void FeedLine::read_battle() { lines_.caller_.send(Ask{battle(), id(), command::Read{}}); }
+
 void FeedLine::give_way() {
   if (!open()) return end({Code::displaced, explain(Code::displaced)});
   giving_way_ = true;
-  lines_.caller_.send(Ask{battle(), id(), command::Read{}});
+  read_battle();
 }
 
 bool FeedLine::check_unanswered() {
@@ -226,7 +234,7 @@ void FeedLine::send_chunks() {
 }
 
 void FeedLine::resend() {
-  if (state_ == State::reading) lines_.caller_.send(Ask{battle(), id(), command::Read{}});
+  if (state_ == State::reading) read_battle();
   if (state_ == State::opening || open()) lines_.caller_.send(source_);
   if (state_ == State::reading || state_ == State::opening) await_answer();
   sent_sequence_ = 0;
@@ -234,13 +242,14 @@ void FeedLine::resend() {
 }
 
 void FeedLine::on_battle(const Answer& answer) {
-  if (giving_way_ && answer.battle && !is_voting(*answer.battle))
-    end({Code::displaced, explain(Code::displaced)});
+  const bool not_voting = answer.battle && !is_voting(*answer.battle);
+  seen_not_voting_ = not_voting ? lines_.node_.now() : kLongAgo;
+  if (giving_way_ && not_voting) end({Code::displaced, explain(Code::displaced)});
   if (state_ != State::reading) return;
   asked_ = kNever;
   if (!answer.battle) return end(answer.error);
   try {
-    admit(*answer.battle, answer.ticket);
+    admit(answer);
   } catch (const Refusal& refusal) {
     end(refusal.error());
   }
@@ -300,12 +309,17 @@ void FeedLine::check_seat(const Battle& battle, const Host* host) const {
   }
 }
 
-void FeedLine::admit(const Battle& battle, uint64_t ticket) {
+void FeedLine::admit(const Answer& answer) {
+  const Battle& battle = *answer.battle;
+  const uint64_t ticket = answer.ticket;
   const Host* host = find_host(battle, grant_.host);
   barred_ = battle.phase == Phase::ended || (host != nullptr && host->removed);
   check_seat(battle, host);
+  const bool is_sending = is_fed(battle, *host) || has_seat_among(answer.sending_unseen, *host);
+  if (yields_ && asked_since_ < host->since && is_sending)
+    throw Refusal(Code::displaced, explain(Code::displaced));
   // She is live in the next battle on another device, so this one leaves the first battle too.
-  if (original_ != nullptr && original_->since() < host->since && is_fed(battle, *host)) {
+  if (original_ != nullptr && original_->since() < host->since && is_sending) {
     original_->end({Code::displaced, explain(Code::displaced)});
     throw Refusal(Code::displaced, explain(Code::displaced));
   }

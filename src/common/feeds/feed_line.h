@@ -35,6 +35,7 @@ class FeedLines {
   void receive(const FeedSequel& news);
   void receive(const FeedSpare& news);
   void receive(const FeedIndex& news);
+  void receive(const FeedModeration& news);
 
  private:
   friend class FeedLine;
@@ -53,13 +54,13 @@ class FeedLines {
 // One host's feed to one battle. It keeps each chunk until the stage has taken it.
 class FeedLine {
  public:
-  // No call may destroy the line.
   // See protocol::ChunkAnswer.
   struct Advice {
     Duration spare{};
     std::optional<Index> index{};
   };
 
+  // No call may destroy the line.
   class Listener {
    public:
     virtual ~Listener() = default;
@@ -67,6 +68,8 @@ class FeedLine {
     virtual void on_chunk_answered(uint32_t number, const Error& answer, const Advice& advice) = 0;
     // The highest rung that the host's picture is now needed for.
     virtual void on_rung(size_t rung) = 0;
+    // What a moderator has done to the host, as of each chunk.
+    virtual void on_moderation(bool /*blanked*/, bool /*muted*/) {}
     virtual void on_ended(const Error& why) = 0;
     // Whether the battle that follows is to get a copy of the feed.
     virtual bool wants_sequel() const { return false; }
@@ -79,9 +82,13 @@ class FeedLine {
 
   // Once. `since` is that of the device's last feed. Without one, the host chose the device so long ago.
   void start(const BattleId& battle, uint64_t since, uint64_t waited_ms);
+  // Before `start`. The line then ends as displaced if another device is sending to her seat.
+  void yield_to_others() { yields_ = true; }
   // Only while it is open. `number` comes back with the answer.
   void send(uint32_t number, Bytes chunk);
   void end(const Error& why);
+  // Only while it is open. It renews `seen_not_voting`.
+  void read_battle();
   // Reads the battle again, and ends as displaced unless the line is open and that battle is voting.
   void give_way();
 
@@ -99,6 +106,8 @@ class FeedLine {
   // These hold once it has opened.
   HostNumber host() const { return source_.host; }
   bool opened_while_voting() const { return opened_while_voting_; }
+  // When the battle was last read, or kLongAgo if it was voting then.
+  Time seen_not_voting() const { return seen_not_voting_; }
   const Media& media() const { return media_; }
 
  private:
@@ -119,7 +128,7 @@ class FeedLine {
   void on_news(const FeedNews& news);
   void on_rung(size_t rung);
   // Throws Refusal.
-  void admit(const Battle& battle, uint64_t ticket);
+  void admit(const Answer& answer);
   void check_seat(const Battle& battle, const Host* host) const;
   uint64_t since_at(uint64_t ticket) const;
   bool may_ignore_wait(const Battle& battle, const Host& host, uint64_t ticket) const;
@@ -136,7 +145,9 @@ class FeedLine {
   uint64_t asked_since_ = 0;
   uint64_t waited_ms_ = 0;
   bool barred_ = false;
+  bool yields_ = false;
   bool giving_way_ = false;
+  Time seen_not_voting_ = kLongAgo;
   bool opened_while_voting_ = false;
   Media media_;
   // What the listener was last told.

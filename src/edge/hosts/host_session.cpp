@@ -101,6 +101,12 @@ void HostSession::on_chunk_answered(uint32_t number, const Error& answer, const 
 
 void HostSession::on_rung(size_t rung) { say(feed_size_for(line_.media(), rung)); }
 
+void HostSession::on_moderation(bool blanked, bool muted) {
+  const protocol::Moderation moderation{blanked, muted};
+  if (told_moderation_ != moderation) say(moderation);
+  told_moderation_ = moderation;
+}
+
 void HostSession::on_ended(const Error& why) {
   protocol::Goodbye goodbye{why.code, why.message};
   if (is_transient(why.code)) goodbye.edges = hub_.elsewhere(battle());
@@ -135,12 +141,23 @@ void HostSession::forward(protocol::Chunk chunk) {
   line_.send(chunk.number, std::move(chunk.chunk));
 }
 
-// She may have stopped while her path was stalled. The connection's end then comes right behind the old
-// chunks, and takes them with it.
+// She may have stopped while her path was stalled. The connection's end then comes behind the old chunks and
+// before any answer to a ping, however slowly the path gives them out.
 void HostSession::hold(protocol::Chunk chunk) {
-  if (held_) on_chunk_answered(held_->number, {Code::superseded, "a newer chunk came with this one"}, {});
+  if (held_) {
+    on_chunk_answered(held_->number, {Code::superseded, "a newer chunk came with this one"}, {});
+  } else {
+    ++ping_;
+    pinged_ = hub_.node.now();
+  }
   held_ = std::move(chunk);
-  release_.set_by(hub_.node.now() + kBurstTime);
+  // It is repeated, since a client may answer only the last of several pings.
+  socket_.send(protocol::ping_frame(ping_));
+}
+
+// A gateway may have answered in her place.
+void HostSession::on_pong(uint16_t payload) {
+  if (held_ && payload == ping_) release_.set_by(pinged_ + kBurstTime);
 }
 
 void HostSession::release() {

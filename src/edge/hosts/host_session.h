@@ -30,6 +30,7 @@ class HostSession : public Session, FeedLine::Listener {
   ~HostSession() override;
 
   void on_message(std::string_view message) override;
+  void on_pong(uint16_t payload) override;
   void on_part() override { receipts_.count_part(); }
   size_t max_message_bytes() const override;
 
@@ -41,6 +42,7 @@ class HostSession : public Session, FeedLine::Listener {
   void on_opened() override;
   void on_chunk_answered(uint32_t number, const Error& answer, const FeedLine::Advice& advice) override;
   void on_rung(size_t rung) override;
+  void on_moderation(bool blanked, bool muted) override;
   void on_ended(const Error& why) override;
   bool wants_sequel() const override { return true; }
 
@@ -63,6 +65,10 @@ class HostSession : public Session, FeedLine::Listener {
   // The arrival of the last chunk, or else the feed's start.
   Time last_chunk_;
   std::optional<protocol::Chunk> held_;
+  // Of the ping that the held chunk waits for.
+  uint16_t ping_ = 0;
+  Time pinged_;
+  std::optional<protocol::Moderation> told_moderation_;
   Receipts receipts_;
   Timer welcome_;
   Timer quiet_;

@@ -20,6 +20,18 @@ constexpr Duration kLeasesOver = tally::AskLease::kLength + 50ms;
 // Throws Refusal for a command that would change a stored battle.
 void check_on_stored(Battle battle, const command::Command& command) { amend(battle, command, 0); }
 
+// See Answer.
+uint8_t sending_unseen(const Staged& staged, Time now) {
+  // As long as a tile holds a silent host's last frame.
+  constexpr Duration kLately = 2s;
+  uint8_t seats = 0;
+  for (const Host& host : staged.battle.hosts) {
+    if (!host.blanked || !host.seat || !staged.newest_chunks[*host.seat]) continue;
+    if (staged.chunks_came[*host.seat] > now - kLately) seats |= 1U << *host.seat;
+  }
+  return seats;
+}
+
 }  // namespace
 
 Desk::Desk(Term& term, const Uses& uses, Bars& bars)
@@ -61,6 +73,7 @@ void Desk::add_extras(const Staged& staged, const command::Read& read, Answer& a
   // A battle that ended before format 9 has no history.
   if (read.with_history && (staged.battle.phase != Phase::ended || !staged.chronicle.empty()))
     answer.battle->history = staged.chronicle.history;
+  answer.sending_unseen = sending_unseen(staged, term_.node.now());
   const Host* host = find_host(staged.battle, read.chunk_of);
   if (host == nullptr || !host->seat || staged.battle.phase == Phase::ended) return;
   if (const auto& digest = staged.newest_chunks[*host->seat]) {

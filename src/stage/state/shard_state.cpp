@@ -81,6 +81,7 @@ class ShardState::Applier {
     const Seat seat = *staged->battle.hosts[step.source.host].seat;
     staged->timeline.add_chunk(seat, step.sequence, step.digest);
     staged->newest_chunks[seat] = step.digest;
+    staged->chunks_came[seat] = now_;
     tell(&Observer::on_chunk, *staged, seat);
     tell(&Observer::on_feed, step.source.feed, step.sequence, Code::ok);
   }

@@ -28,6 +28,8 @@ struct Staged : BattleState {
   Time slot{};
   // By seat, for stills. A blanked host's is in no cut.
   std::array<std::optional<Digest>, kSeats> newest_chunks{};
+  // When this replica applied each of those.
+  std::array<Time, kSeats> chunks_came{};
 
   // Whether a member that has kept running told this one when the newest cut was made.
   bool is_dated(Time now) const { return cut_proposed > now - deadline::kCutsKept; }
