@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
+#include <ranges>
 
 #include "common/feeds/sender_cost.h"
 #include "ingest/node/edge_clocks.h"
 #include "ingest/node/gate.h"
+#include "ingest/node/left_encoders.h"
 #include "ingest/node/seat_desk.h"
 #include "ingest/node/sender.h"
 #include "ingest/node/stage_reach.h"
@@ -28,6 +30,12 @@ std::string token_of_srt(std::string_view stream_id, const std::string& signatur
   return std::string(stream_id) + (signature.empty() ? "" : "." + signature);
 }
 
+bool are_rivals(const Sender& one, const Sender& other) {
+  return &one != &other && !other.ending() && host_key(one.grant()) == host_key(other.grant());
+}
+
+bool has_yielded(const Sender& sender) { return sender.displaced() && !sender.on_air(); }
+
 }  // namespace
 
 class Ingest::Parts : public Part {
@@ -36,6 +44,7 @@ class Ingest::Parts : public Part {
       : Part(node),
         io_(io),
         keys_(std::move(keys)),
+        takes_plain_tokens_(ports.rtmp != 0),
         refused_(node.metrics().counter("ingest_refused_total", "Senders that were turned away at the door")),
         failed_(node.metrics().counter("ingest_failed_total", "Senders whose stream could not be used")) {
     add_gauges();
@@ -168,6 +177,9 @@ class Ingest::Parts : public Part {
   std::string check_srt_caller(std::string_view stream_id) {
     std::string signature = gate_.missing_signature(stream_id, wall_ms());
     gate_.admit(token_of_srt(stream_id, signature), wall_ms());
+    if (signature.empty() && !takes_plain_tokens_)
+      throw Refusal(Code::unauthorized,
+                    "this node takes SRT only with the token's signature as the passphrase");
     return signature;
   }
 
@@ -194,18 +206,35 @@ class Ingest::Parts : public Part {
     spdlog::info("host {} has connected", grant.host);
     const auto sender = senders_.emplace_back(std::make_shared<Sender>(surroundings_, std::move(grant)));
     sender->start(std::move(pipe), format);
-    displace_older_than(*sender);
+    desk_.await(sender->encoder_key(), sender->connected());
+    left_encoders_.note_dial(sender->encoder_key(), sender->connected());
+    end_others_of(*sender, [](const Sender& other) { return !other.has_picture(); });
     inform_gate();
   }
 
-  // A sender that works stays until a newer one has given a picture.
-  void displace_older_than(const Sender& newer) {
-    for (const auto& older : senders_) {
-      if (older.get() == &newer) return;
-      if (host_key(older->grant()) == host_key(newer.grant()) &&
-          (newer.has_picture() || !older->has_picture()))
-        older->end({Code::displaced, "a newer connection of this host has taken over"});
+  // So a host has at most one sender that is starting, and one that has yielded.
+  void end_others_of(const Sender& kept, bool (*is_spare)(const Sender&)) {
+    for (const auto& other : senders_) {
+      if (are_rivals(kept, *other) && is_spare(*other))
+        other->end({Code::displaced, "a newer connection of this host has taken over"});
     }
+  }
+
+  // A sender that works stays until a newer one has given a picture.
+  void keep_highest_rank(Sender& newcomer) {
+    for (const auto& other : senders_) {
+      if (!are_rivals(newcomer, *other) || !other->has_picture() || has_yielded(*other)) continue;
+      (other->rank() <= newcomer.rank() ? *other : newcomer).displace();
+    }
+  }
+
+  // The encoder that took over may look the same. Its own next dial must then not pass for this one's.
+  bool has_twin(const Sender& sender) const {
+    return sender.twin_heard > node_.now() - 3 * seats::kRepeat ||
+           std::ranges::any_of(senders_, [&](const auto& other) {
+             return are_rivals(sender, *other) && !other->displaced() &&
+                    other->encoder_key() == sender.encoder_key();
+           });
   }
 
   void on_change(Sender& sender) {
@@ -213,50 +242,71 @@ class Ingest::Parts : public Part {
       spdlog::info("host {} is disconnected: {}", sender.grant().host, why->message);
       if (why->code == Code::malformed || why->code == Code::unsupported || why->code == Code::too_large)
         ++failed_;
+      if (sender.displaced() && why->code != Code::ended && !has_twin(sender))
+        left_encoders_.add(sender.encoder_key());
       return sweep_.set_soon();
     }
-    displace_older_than(sender);
+    keep_highest_rank(sender);
     look_for_battles(sender);
   }
 
   void look_for_battles(Sender& sender) {
     const Grant& grant = sender.grant();
-    desk_.await(host_key(grant), sender.connected());
-    if (grant.battle) sender.offer(*grant.battle);
+    if (sender.displaced()) return;
+    desk_.await(host_key(grant), sender.rank());
+    if (grant.battle) offer(sender, *grant.battle);
+  }
+
+  void offer(Sender& sender, const BattleId& battle) {
+    if (!gate_.has_expired(sender.grant(), wall_ms())) sender.offer(battle);
   }
 
   // A notice makes its sender look newer by its time on the way. The lead keeps two from ending each other,
   // and leaves a closer race to the battle's shard.
-  void on_rival(seats::Key key, Time connected) {
+  void on_rival(seats::Key key, Time rank) {
+    left_encoders_.note_dial(key, rank);
     for (const auto& sender : senders_) {
-      if (host_key(sender->grant()) == key && sender->connected() < connected - kClearLead)
-        sender->end({Code::displaced, "a newer connection of this host has taken over"});
+      if (sender->encoder_key() == key && sender->connected() < rank) sender->twin_heard = node_.now();
+      if (host_key(sender->grant()) == key && sender->rank() < rank - kClearLead) sender->displace();
     }
   }
 
   void on_found(seats::Key key, const BattleId& battle) {
     for (const auto& sender : senders_) {
-      if (host_key(sender->grant()) == key) sender->offer(battle);
+      if (sender->encoder_key() == key && !sender->has_picture()) sender->note_redial();
+      if (host_key(sender->grant()) == key) offer(*sender, battle);
     }
+  }
+
+  // A host dials again, which costs her nothing between two battles.
+  void end_if_due(Sender& sender) {
+    if (draining() && !sender.has_battle_to_finish(draining_since_))
+      sender.end({Code::draining, "this ingest node is draining: use another"});
+    if (sender.battles().empty() && gate_.has_expired(sender.grant(), wall_ms()))
+      sender.end({Code::unauthorized, "the token has expired"});
+    std::vector<BattleId> out_of_reach = sender.battles();
+    std::erase_if(out_of_reach,
+                  [this](const BattleId& battle) { return !reach_.cut_off_from(battle.shard); });
+    if (out_of_reach.empty()) return;
+    const bool is_free = sender.check_no_voting_but_in(out_of_reach);
+    if (is_free)
+      sender.end({Code::unavailable, "this ingest node cannot reach the battle's stage: use another"});
   }
 
   void tick() {
     tick_.set_in(seats::kRepeat);
-    for (const auto& sender : senders_) {
-      // A host dials again, which costs her nothing between two battles.
-      if (draining() && !sender->has_battle_to_finish(draining_since_))
-        sender->end({Code::draining, "this ingest node is draining: use another"});
-      const auto is_out_of_reach = [this](const BattleId& battle) {
-        return reach_.cut_off_from(battle.shard);
-      };
-      if (std::ranges::any_of(sender->battles(), is_out_of_reach))
-        sender->end({Code::unavailable, "this ingest node cannot reach the battle's stage: use another"});
+    // A step of this machine's clock must end no token.
+    inform_gate();
+    for (const auto& sender : std::views::reverse(senders_)) {
+      end_if_due(*sender);
       sender->give_way_if_displaced();
-      if (sender->has_picture() && !sender->ending()) look_for_battles(*sender);
+      if (sender->ending()) continue;
+      if (has_yielded(*sender)) end_others_of(*sender, has_yielded);
+      desk_.await(sender->encoder_key(), sender->connected());
+      if (sender->has_picture()) look_for_battles(*sender);
     }
     clocks_.ask();
     report_troubles();
-    inform_gate();
   }
 
   void sweep() {
@@ -271,6 +321,8 @@ class Ingest::Parts : public Part {
 
   boost::asio::io_context& io_;
   Keys keys_;
+  // An operator who opens plain RTMP trusts the network with tokens.
+  const bool takes_plain_tokens_;
   bool stopping_ = false;
   Time draining_since_ = kNever;
   Time leave_by_ = kLongAgo;
@@ -285,6 +337,7 @@ class Ingest::Parts : public Part {
   StageReach reach_{node_, lines_};
   EdgeClocks clocks_{node_};
   SeatDesk desk_{node_, std::bind_front(&Parts::on_found, this), std::bind_front(&Parts::on_rival, this)};
+  LeftEncoders left_encoders_{node_, desk_};
   Sender::Surroundings surroundings_{
       node_, lines_, [&io = io_](std::function<void()> work) { boost::asio::post(io, std::move(work)); },
       std::bind_front(&Parts::discard, this), std::bind_front(&Parts::on_change, this)};

@@ -257,6 +257,49 @@ TEST_F(PlayoutTest, TimestampsThatRestWhileTheSoundFlowsDelayNoBattleAndHideNoLa
   EXPECT_LT(std::ranges::max(take.sound), 100);
 }
 
+TEST_F(PlayoutTest, ATakeIsAsOldAsSoundThatLagsItsPicture) {
+  make_film();
+  for (Tag& tag : film) tag.sent += tag.is_sound() && tag.sent > 500ms ? 3s : 0s;
+  const auto stream = std::make_shared<LiveStream>(
+      std::make_unique<Demuxer>(std::make_shared<FilmPipe>(film), "flv"), LiveStream::Options{true});
+  Playout playout(stream, kLongAgo);
+  stream->start();
+  const Time beat = steady_now() + 5s;
+  std::optional<Take> take;
+  for (Order order{.beat = beat}; !take || std::ranges::max(take->sound) < 100;
+       order.beat += order.media.segment())
+    take = playout.take(order, {}).value();
+  EXPECT_LT(playout.oldest_taken(), take->beat - 2500ms);
+}
+
+TEST(Playout, KeepsASecondSoundTrackPrivateThatOutlastsTheFirstAndAChangeOfCodec) {
+  const auto part = [](const std::string& tracks) {
+    return test::shell(
+               "ffmpeg -nostdin -v quiet -f lavfi -i color=s=64x64 -f lavfi -i anullsrc -f lavfi -i sine "
+               "-map 0 -c:v libx264 -g 10 -muxrate 600k " +
+               tracks + " -f mpegts -")
+        .output;
+  };
+  const std::string bytes =
+      part("-map 1 -map 2 -c:a aac -t 1") + part("-map 2 -c:a mp2 -b:a 64k -streamid 1:258 -t 3");
+  constexpr size_t kBytesIn20Ms = 8 * 188;
+  Film film;
+  for (size_t at = 0; at < bytes.size(); at += kBytesIn20Ms)
+    film.push_back({bytes.substr(at, kBytesIn20Ms), std::ssize(film) * 20ms});
+  const auto stream = std::make_shared<LiveStream>(
+      std::make_unique<Demuxer>(std::make_shared<FilmPipe>(film), "mpegts"), LiveStream::Options{true});
+  Playout playout(stream, kLongAgo);
+  stream->start();
+  int takes = 0;
+  Order order;
+  while (const auto take = playout.take(order, {})) {
+    order.beat = take->beat + order.media.segment();
+    ASSERT_LT(std::ranges::max(take->sound), 100);
+    ++takes;
+  }
+  EXPECT_GT(takes, 4);
+}
+
 TEST_F(PlayoutTest, FramesMayComeBeforeTheirSettings) {
   make_film(kTone, "-ar 32000");
   for (Tag& tag : film) {

@@ -287,6 +287,24 @@ TEST_F(IngestRole, SrtTakesATokensSignatureAsThePassphrase) {
   EXPECT_NE(encoder->last_words(10s), "it still sends");
 }
 
+TEST_F(IngestRole, WithoutPlainRtmpSrtNeedsThePassphrase) {
+  start();
+  const std::string whole = anas_key();
+  const std::string plain = url(kSrt, whole);
+  const std::string encrypted = std::string(plain).replace(plain.rfind('.'), 1, "&passphrase=");
+  cluster->kill("ingest0");
+  edit_fleet([](FleetFile& file) {
+    for (NodeEntry& node : file.nodes) node.rtmp_port = 0;
+  });
+  cluster->start("ingest0");
+  cluster->wait_until_ready();
+  const std::string show = film(100);
+  EXPECT_THAT(send(show, plain)->last_words(), HasSubstr("failed"));
+  EXPECT_THAT(read_whole_file(cluster->log_path("ingest0")), HasSubstr("signature as the passphrase"));
+  const auto encoder = send(show, encrypted);
+  until_on_air(create(mint()));
+}
+
 TEST_F(IngestRole, DamagedStreamsDisturbNoOtherAndDrainingWaitsForTheBattle) {
   start();
   const std::string battle = create(mint());

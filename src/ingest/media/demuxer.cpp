@@ -129,6 +129,11 @@ std::vector<AVStream*> Demuxer::tracks() const {
   return tracks;
 }
 
+size_t Demuxer::count_tracks(AVMediaType type) const {
+  return std::ranges::count(tracks(), type,
+                            [](const AVStream* track) { return track->codecpar->codec_type; });
+}
+
 AVStream* Demuxer::first_track(AVMediaType type) const {
   AVStream* first = nullptr;
   AVStream* unknown = nullptr;

@@ -39,6 +39,7 @@ class Demuxer {
   // Null if there is none. A further track may be private, such as the hosts' own call, so none is ever used.
   // A track of unknown content that comes before the first sound may be sound too, and is given in its place.
   AVStream* first_track(AVMediaType type) const;
+  size_t count_tracks(AVMediaType type) const;
   bool lists(const AVStream& track) const { return std::ranges::count(tracks(), &track) > 0; }
   // It rises when a pipe's tracks have changed their codecs. All earlier tracks are gone then.
   size_t openings() const { return openings_; }

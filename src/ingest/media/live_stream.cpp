@@ -88,13 +88,19 @@ class LiveStream::Reader {
 
   // Tracks can come and go at any time. One that was a second stays private when the first has gone.
   bool is_first(const AVStream& track, AVMediaType type) const {
-    return &track == demuxer_.first_track(type) && !seconds_.contains(name_of(track));
+    if (&track != demuxer_.first_track(type) || seconds_.contains(name_of(track))) return false;
+    // After a new opening, its number may be the first's in earnest if the stream has as many tracks as
+    // before.
+    const auto earlier = tracks_with_second_.find({type, track.id});
+    return earlier == tracks_with_second_.end() || earlier->second <= demuxer_.count_tracks(type);
   }
 
   void pass_over(const AVStream& track) {
     const AVMediaType type = track.codecpar->codec_type;
     if ((type != AVMEDIA_TYPE_VIDEO && type != AVMEDIA_TYPE_AUDIO) || !demuxer_.lists(track)) return;
     seconds_.insert(name_of(track));
+    if (&track != demuxer_.first_track(type))
+      tracks_with_second_[{type, track.id}] = demuxer_.count_tracks(type);
     // The first may send nothing for a long time, and she must not be left silent without a word.
     if (stream_.options_.guarded && type == AVMEDIA_TYPE_AUDIO)
       check_codec(*demuxer_.first_track(AVMEDIA_TYPE_AUDIO));
@@ -172,6 +178,8 @@ class LiveStream::Reader {
   Allowance bytes_{kMostBytesPerS};
   Allowance sound_time_{kMostSoundPerS};
   std::set<TrackName> seconds_;
+  // By a second's kind and its number in the container: how many tracks of that kind the stream had with it.
+  std::map<std::pair<AVMediaType, int>, size_t> tracks_with_second_;
   bool only_sound_ = true;
   std::optional<Setup> video_setup_;
   std::shared_ptr<AVCodecParameters> video_codec_;

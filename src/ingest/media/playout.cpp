@@ -23,6 +23,8 @@ constexpr Duration kLongestRest = 2s;
 constexpr Duration kFirstPictureWait = 500ms;
 // If nobody takes them.
 constexpr Duration kFramesKept = 3500ms;
+// More than a tape holds.
+constexpr size_t kMostSoundPackets = 10'000;
 
 // Cubic interpolation, which is enough for so small a change.
 sound::Samples stretched(sound::Samples samples, int64_t length) {
@@ -65,6 +67,9 @@ void Playout::hear(const std::vector<SoundPiece>& pieces, Time sent, Time now) {
   first_heard_ = std::min(first_heard_, now);
   sound_lateness_.note(now, now.time_since_epoch() - time_of(pieces[0].place));
   for (const SoundPiece& piece : pieces) tape_.write(piece);
+  sound_sent_.erase(sound_sent_.upper_bound(pieces[0].place), sound_sent_.end());
+  sound_sent_.emplace(pieces.back().place + std::ssize(pieces.back().samples), sent);
+  if (sound_sent_.size() > kMostSoundPackets) sound_sent_.erase(sound_sent_.begin());
 }
 
 void Playout::expect_frame(const Arrivals::Arrival& arrival, Time now) {
@@ -176,9 +181,12 @@ std::optional<Take> Playout::take(const Order& order, const std::stop_token& sto
     ++stream_->options_.troubles->sound_gaps;
   const sound::Samples heard = tape_.read(head_, used);
   head_ += used;
+  const int64_t span_begins = head_ - static_cast<int64_t>(sound::span_size(order.media));
+  sound_sent_.erase(sound_sent_.begin(), sound_sent_.upper_bound(span_begins));
   const Duration leeway = time_of(kLongestBacklog * 3 / 4 - backlog_at(*beat));
   const auto frames = pick_frames(end - period, period, order.frames);
   oldest_taken_ = frames.empty() || !frames[0] ? since_ : oldest_in(*frames[0]);
+  if (!sound_sent_.empty()) oldest_taken_ = std::min(oldest_taken_, sound_sent_.begin()->second);
   if (shown_ && !fitter_) fitter_.emplace(stream_->video_->posture);
   lock.unlock();
 

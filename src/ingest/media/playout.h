@@ -23,7 +23,7 @@ class Playout final : public Source {
 
   // Waits for the beat, and for a sender that has sent nothing for a while.
   std::optional<Take> take(const Order& order, const std::stop_token& stop) override;
-  // For the taker: no picture of the last take was sent before this.
+  // For the taker: nothing of the last take was sent before this.
   Time oldest_taken() const { return oldest_taken_; }
 
  private:
@@ -61,6 +61,8 @@ class Playout final : public Source {
   Lateness sound_lateness_;
   Lateness picture_lateness_;
   Tape tape_;
+  // When the tape's packets were sent, by the place at which each ends.
+  std::map<int64_t, Time> sound_sent_;
   FrameQueue frames_;
   Time first_heard_ = kNever;
 

@@ -41,6 +41,11 @@ Grant Gate::admit(std::string_view token, WallMs now) const {
   return claims.grant;
 }
 
+bool Gate::has_expired(const Grant& grant, WallMs now) const {
+  const std::scoped_lock lock(mutex_);
+  return grant.expires <= state_.edges_time.value_or(now);
+}
+
 std::string Gate::missing_signature(std::string_view stream_id, WallMs now) const {
   if (std::ranges::count(stream_id, '.') != 1) return "";
   const std::scoped_lock lock(mutex_);

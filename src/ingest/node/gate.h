@@ -27,6 +27,7 @@ class Gate {
   void set(State state);
   // Throws Refusal.
   Grant admit(std::string_view token, WallMs now) const;
+  bool has_expired(const Grant& grant, WallMs now) const;
   // An SRT caller may keep its token's signature off the network, by giving it as the passphrase. This is the
   // signature that would complete such a stream ID, or empty for a whole token. The caller has yet to prove
   // it. Throws Refusal.

@@ -17,6 +17,10 @@ void SeatDesk::await(seats::Key key, Time connected) {
   for (const NodeId desk : seats::all_desks_of(node_, key)) outbox_.send(desk, seats::Await{key, age_ms});
 }
 
+void SeatDesk::announce(seats::Key key) {
+  for (const NodeId desk : seats::all_desks_of(node_, key)) outbox_.send(desk, seats::Seated{key, {}});
+}
+
 void SeatDesk::take(NodeId /*from*/, const seats::Seated& seated) {
   Entry& entry = entries_[seated.key];
   entry.battles[seated.battle] = node_.now();

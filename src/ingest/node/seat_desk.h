@@ -17,6 +17,8 @@ class SeatDesk {
 
   // To be repeated for as long as the host sends here.
   void await(seats::Key key, Time connected);
+  // While this is repeated, those who await the key find it, with no battle.
+  void announce(seats::Key key);
 
  private:
   // With the time of each one's last notice.

@@ -162,6 +162,7 @@ void Sender::pulse() {
   pulse_.set_in(kEvery);
   ++unanswered_pulses_;
   if (unanswered_pulses_ > kMostUnanswered) return transcoder_->stop();
+  pipe_->check_on_sender();
   transcoder_->order(transcoding::Pulse{(steady_now() - pipe_->answered()).count()});
 }
 
@@ -192,6 +193,7 @@ void Sender::offer(const BattleId& battle) {
       std::ranges::any_of(airings_, [&](const auto& airing) { return airing->line.battle() == battle; });
   if (fed || !has_picture_ || displaced_ || ending_) return;
   const auto airing = airings_.emplace_back(std::make_shared<Airing>(*this));
+  if (redialled_) airing->line.yield_to_others();
   airing->line.start(battle, since_, (surroundings_.node.now() - connected_) / 1ms);
 }
 
@@ -217,8 +219,32 @@ void Sender::on_feed_ended(const stage::FeedLine& line, const Error& why) {
     displaced_ = why;
     give_way_if_displaced();
   }
-  if (displaced_ && !on_air()) end(*displaced_);
+  if (displaced_ && !redialled_ && !on_air()) end(*displaced_);
   if (has_no_other_battle) end(why);
+}
+
+void Sender::note_redial() {
+  if (!redialled_)
+    spdlog::info("host {} had left this encoder, so it yields to any other device", grant_.host);
+  redialled_ = true;
+}
+
+void Sender::displace() {
+  displaced_ = {Code::displaced, "a newer connection of this host has taken over"};
+  for (const auto& airing : airings_) airing->line.end(*displaced_);
+  if (!redialled_) end(*displaced_);
+}
+
+bool Sender::check_no_voting_but_in(const std::vector<BattleId>& excepted) {
+  constexpr Duration kReadingHolds = 1500ms;
+  bool none = true;
+  for (const auto& airing : airings_) {
+    stage::FeedLine& line = airing->line;
+    if (line.over() || std::ranges::count(excepted, line.battle()) > 0) continue;
+    if (line.open()) line.read_battle();
+    none &= line.seen_not_voting() > surroundings_.node.now() - kReadingHolds;
+  }
+  return none;
 }
 
 void Sender::give_way_if_displaced() {

@@ -32,11 +32,24 @@ class Sender : public std::enable_shared_from_this<Sender> {
   // Once another device has taken one of her seats, this one only finishes the voting that it is on air in.
   // Call it about once a second.
   void give_way_if_displaced();
+  // Before her first picture: she had turned from this encoder to another device, and it has dialled again.
+  // It then yields to any device that is sending. It does so by staying connected and off the air, since it
+  // would only dial once more.
+  void note_redial();
+  // Another sender of hers outranks this one.
+  void displace();
+  // Reads her battles again, but for those. Says whether the last readings found none of them voting.
+  bool check_no_voting_but_in(const std::vector<BattleId>& excepted);
   void ask_to_move() const;
   void end(const Error& why);
 
   const Grant& grant() const { return grant_; }
   Time connected() const { return connected_; }
+  // Of a host's senders, the one with the highest wins.
+  Time rank() const { return redialled_ ? connected_ - std::chrono::years(1) : connected_; }
+  // It is the same for all dials with one token, protocol and IP address.
+  uint64_t encoder_key() const { return hash64(pipe_->caller(), grant_.token); }
+  bool displaced() const { return displaced_.has_value(); }
   bool has_picture() const { return has_picture_; }
   // Why it has ended, once it has.
   const std::optional<Error>& ending() const { return ending_; }
@@ -46,6 +59,9 @@ class Sender : public std::enable_shared_from_this<Sender> {
   std::vector<BattleId> battles() const;
   // Whether she feeds a battle that she had joined by then, or that was voting when she joined it.
   bool has_battle_to_finish(Time then) const;
+
+  // When another node last had a later sender with the same `encoder_key`.
+  Time twin_heard = kLongAgo;
 
  private:
   class Airing;
@@ -65,6 +81,7 @@ class Sender : public std::enable_shared_from_this<Sender> {
   // See stage::Feed. 0 before its first feed.
   uint64_t since_ = 0;
   bool has_picture_ = false;
+  bool redialled_ = false;
   std::optional<Error> displaced_;
   std::optional<Error> ending_;
   std::shared_ptr<Pipe> pipe_;

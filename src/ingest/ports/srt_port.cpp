@@ -22,9 +22,11 @@ constexpr Duration kTimeToProve = 500ms;
 
 class SrtPipe final : public Pipe {
  public:
-  explicit SrtPipe(SRTSOCKET socket) : socket_(socket) {
+  SrtPipe(SRTSOCKET socket, std::string caller) : socket_(socket), caller_(std::move(caller)) {
     int size = sizeof latency_ms_;
     srt_getsockflag(socket_, SRTO_RCVLATENCY, &latency_ms_, &size);
+    const bool waits = false;
+    srt_setsockflag(socket_, SRTO_SNDSYN, &waits, sizeof waits);
   }
   ~SrtPipe() override { SrtPipe::close({}); }
 
@@ -32,6 +34,7 @@ class SrtPipe final : public Pipe {
     SRT_MSGCTRL about = srt_msgctrl_default;
     const int count = srt_recvmsg2(socket_, room.data(), static_cast<int>(room.size()), &about);
     if (count <= 0) return 0;
+    heard_ = steady_now();
     // SRT gives up on a packet that is too late, and goes on with the next.
     lost_ |= expected_ && about.pktseq != *expected_;
     expected_ = about.pktseq == INT32_MAX ? 0 : about.pktseq + 1;
@@ -39,12 +42,39 @@ class SrtPipe final : public Pipe {
   }
   bool take_loss() override { return std::exchange(lost_, false); }
   Duration delay() const override { return latency_ms_ * 1ms; }
+  Time answered() const override { return answered_; }
+  std::string caller() const override { return caller_; }
+
+  // libsrt does not show keep-alives. But a connection carries data both ways, and she acknowledges what she
+  // gets.
+  void check_on_sender() override {
+    constexpr Duration kAskAfter = 500ms;
+    // An encoder reads none of them, and its buffer holds 8,192.
+    constexpr int kMostQuestions = 8000;
+    SRT_TRACEBSTATS counts{};
+    if (srt_bstats(socket_, &counts, 0) != 0) return;
+    if (counts.pktRecvACKTotal > answers_) answered_ = steady_now();
+    answers_ = counts.pktRecvACKTotal;
+    if (steady_now() < std::max<Time>(heard_, asked_) + kAskAfter ||
+        counts.pktSentUniqueTotal >= kMostQuestions)
+      return;
+    asked_ = steady_now();
+    // MPEG-TS's null packet.
+    constexpr std::array<char, 188> kQuestion = {'\x47', '\x1f', '\xff', '\x10'};
+    srt_send(socket_, kQuestion.data(), kQuestion.size());
+  }
+
   void close(const Error& /*why*/) override {
     if (!closed_.exchange(true)) srt_close(socket_);
   }
 
  private:
   SRTSOCKET socket_;
+  std::string caller_;
+  std::atomic<Time> heard_ = steady_now();
+  Time asked_ = kLongAgo;
+  int answers_ = 0;
+  std::atomic<Time> answered_ = kLongAgo;
   int32_t latency_ms_ = 0;
   std::optional<int32_t> expected_;
   bool lost_ = false;
@@ -126,7 +156,9 @@ void SrtPort::report_unproven() {
 
 void SrtPort::accept() {
   while (srt_getsockstate(socket_) == SRTS_LISTENING) {
-    const SRTSOCKET caller = srt_accept(socket_, nullptr, nullptr);
+    boost::asio::ip::udp::endpoint from;
+    auto from_size = static_cast<int>(from.capacity());
+    const SRTSOCKET caller = srt_accept(socket_, from.data(), &from_size);
     if (caller == SRT_INVALID_SOCK) continue;
     {
       const std::scoped_lock lock(mutex_);
@@ -135,7 +167,7 @@ void SrtPort::accept() {
     std::string id(kLongestStreamId + 1, 0);
     auto size = static_cast<int>(id.size());
     id.resize(srt_getsockflag(caller, SRTO_STREAMID, id.data(), &size) == 0 ? size : 0);
-    take_(std::move(id), std::make_shared<SrtPipe>(caller));
+    take_(std::move(id), std::make_shared<SrtPipe>(caller, "srt " + from.address().to_string()));
   }
 }
 

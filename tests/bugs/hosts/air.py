@@ -25,6 +25,10 @@ def rtmp(node, key):
     return f"rtmp://{node.entry['address']}:{node.entry['rtmp_port']}/live/{key}"
 
 
+def srt(node, key):
+    return f"srt://{node.entry['address']}:{node.entry['srt_port']}?streamid={key}"
+
+
 def ffmpeg(words, **options):
     with open(f"{tempfile.gettempdir()}/ffmpeg.log", "a") as log:
         return subprocess.Popen(["ffmpeg", "-nostdin", "-v", "error", *words.split()], **{"stderr": log, **options})

@@ -1,26 +1,37 @@
 #!/usr/bin/env python3
-"""Ana has left her encoder running, which dials again when it is disconnected. She goes live on another device, which must keep
-the seat. CONTROL=1: the encoder does not dial again."""
-# KNOWN BUG: the device that she chose last was stopped
+"""Ana has left her encoder running, and goes live on another device. The encoder dials again, at the same node and in a second
+round at another. The device must keep the seat, and the encoder must stay off the air until she starts it anew.
+CONTROL=1: the encoder does not dial again."""
 import subprocess
 import air
 from rig import CONTROL, main, need, wait
 
 
 def case(fleet):
-    nodes = air.start(fleet)
+    nodes = air.start(fleet, ingests=2)
     battle, key = air.battle(fleet), fleet.token("host", "--room", "room-1", "--host", "ana")
-    air.ffmpeg(f"{air.PLAIN} -f flv {air.rtmp(nodes[0], key)}") if CONTROL else air.redialling(nodes, key)
+
+    def dial(node):
+        return air.ffmpeg(f"{air.PLAIN} -f flv {air.rtmp(node, key)}")
+
+    encoder = dial(nodes[0])
     need(lambda: air.feeding(fleet, battle), "she is on the air")
-    phone = subprocess.Popen(
-        [fleet.program, "host", battle, "--as", "ana", "--fleet", fleet.file], stderr=subprocess.PIPE, text=True
-    )
-    if not wait(lambda: phone.poll() is not None, 10):
-        return True, "the device that she chose last keeps the seat"
-    return (
-        False,
-        f"the device that she chose last was stopped ({phone.stderr.read().strip()}), and the old encoder is {'on' if air.feeding(fleet, battle) else 'off'} the air",
-    )
+    for node in nodes:
+        phone = subprocess.Popen([fleet.program, "host", battle, "--as", "ana", "--fleet", fleet.file])
+        need(lambda: encoder.poll() is not None, "the encoder is disconnected")
+        if not CONTROL:
+            encoder = dial(node)
+        if wait(lambda: phone.poll() is not None, 5):
+            return False, "the device that she chose last was stopped"
+        phone.kill()
+        if not wait(lambda: not air.feeding(fleet, battle), 10) or wait(lambda: air.feeding(fleet, battle), 2):
+            return False, "the unattended encoder went on air when she stopped"
+        encoder.terminate()
+        need(lambda: not node.metric("ingest_senders"), "the encoder has left")
+        encoder = dial(nodes[0])
+        if not wait(lambda: air.feeding(fleet, battle), 10):
+            return False, "she started the encoder anew, and is off the air"
+    return True, "the device that she chose last has the seat"
 
 
 main(case)

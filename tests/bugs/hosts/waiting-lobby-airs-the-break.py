@@ -9,9 +9,7 @@ from rig import CONTROL, main, need
 def case(fleet):
     (node,) = air.start(fleet)
     key = fleet.token("host", "--room", "room-1", "--host", "ana")
-    air.ffmpeg(
-        f"{air.PLAIN} -f mpegts srt://{node.entry['address']}:{node.entry['srt_port']}?streamid={key}&latency=3000000"
-    )
+    air.ffmpeg(f"{air.PLAIN} -f mpegts {air.srt(node, key)}&latency=3000000")
     waits = []
     for _ in range(1 if CONTROL else 4):
         began = time.monotonic()
