@@ -2,7 +2,6 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include <fstream>
 #include <list>
 #include <thread>
 
@@ -39,25 +38,6 @@ double metric(Cluster& cluster, const std::string& node, const std::string& name
   return std::stod(text.substr(text.find(line) + line.size(), 30));
 }
 
-// Pages that several processes share are divided among them.
-double resident_mb_of(pid_t process) {
-  std::ifstream sums(fmt::format("/proc/{}/smaps_rollup", process));
-  for (std::string word; sums >> word && word != "Pss:";) continue;
-  double kilobytes = 0;
-  sums >> kilobytes;
-  return kilobytes * 1024 / 1e6;
-}
-
-// Each sender has a child process of the node.
-double sum_with_children(pid_t parent, double (*measure)(pid_t)) {
-  double sum = measure(parent);
-  for (const auto& thread : std::filesystem::directory_iterator(fmt::format("/proc/{}/task", parent))) {
-    std::ifstream children(thread.path() / "children");
-    for (pid_t child = 0; children >> child;) sum += measure(child);
-  }
-  return sum;
-}
-
 // Two senders for each battle, one over RTMP and one over SRT.
 void measure_node(Report& report, size_t count) {
   Cluster cluster({.edges = 1, .relays = 1, .mixers = 1, .cell_size = 1, .ingests = 1},
@@ -82,9 +62,8 @@ void measure_node(Report& report, size_t count) {
                      : fmt::format("-re -i film.mkv -c copy -f mpegts {}?streamid={}", urls[1], token)));
   }
   std::this_thread::sleep_for(kWarmUp);
-  const pid_t node = cluster.nodes().pid("ingest0");
   const auto read = [&] {
-    return Report{{"cores_per_sender", sum_with_children(node, cpu_s_of)},
+    return Report{{"cores_per_sender", metric(cluster, "ingest0", "cpu_seconds")},
                   {"chunks", metric(cluster, "ingest0", "chunks_saved_total")},
                   {"sound_gaps", metric(cluster, "ingest0", "ingest_sound_gaps_total")},
                   {"frames_left_out", metric(cluster, "ingest0", "ingest_frames_left_out_total")},
@@ -95,7 +74,8 @@ void measure_node(Report& report, size_t count) {
   for (const auto& [key, value] : read()) report[key] = value - before.at(key);
   report["cores_per_sender"] /= to_seconds(kMeasured) * static_cast<double>(count);
   report["senders"] = metric(cluster, "ingest0", "ingest_senders_on_air");
-  report["resident_mb_per_sender"] = sum_with_children(node, resident_mb_of) / static_cast<double>(count);
+  report["resident_mb_per_sender"] =
+      metric(cluster, "ingest0", "resident_bytes") / 1e6 / static_cast<double>(count);
   if (report["senders"] != static_cast<double>(count)) throw std::runtime_error("a sender is off the air");
 }
 
