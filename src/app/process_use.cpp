@@ -49,7 +49,8 @@ double cpu_seconds() {
   static double highest = 0;
   tms ended{};
   times(&ended);
-  double sum = static_cast<double>(ended.tms_cutime + ended.tms_cstime) / static_cast<double>(sysconf(_SC_CLK_TCK));
+  double sum =
+      static_cast<double>(ended.tms_cutime + ended.tms_cstime) / static_cast<double>(sysconf(_SC_CLK_TCK));
   sum += cpu_seconds_of(getpid());
   for (const pid_t child : child_processes()) sum += cpu_seconds_of(child);
   highest = std::max(highest, sum);

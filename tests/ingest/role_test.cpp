@@ -349,9 +349,10 @@ TEST_F(IngestRole, ItsCpuIncludesThatOfItsTranscoders) {
   start();
   const auto encoder = send(film(100), url(kRtmp, anas_key()));
   until_on_air(create(mint()));
-  const Ran ticks = shell(fmt::format(
-      "for id in {0} $(pgrep -P {0}); do cat /proc/$id/stat; done | awk '{{ sum += $14 + $15 }} END {{ print sum }}'",
-      cluster->pid("ingest0")));
+  const Ran ticks =
+      shell(fmt::format("for id in {0} $(pgrep -P {0}); do cat /proc/$id/stat; done | awk '{{ sum += $14 + "
+                        "$15 }} END {{ print sum }}'",
+                        cluster->pid("ingest0")));
   const std::string metrics = cluster->admin_get("ingest0", "/metrics");
   const std::string name = "\nduelcast_cpu_seconds ";
   EXPECT_GE(std::stod(metrics.substr(metrics.find(name) + name.size())), std::stod(ticks.output) / 100);
