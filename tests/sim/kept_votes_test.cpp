@@ -245,6 +245,26 @@ TEST_F(AFirstVote, ForAGuestCountsThoughTheBattleChangesAgain) {
   EXPECT_EQ(points(2), 1);
 }
 
+TEST_F(AFirstVote, IsKeptThoughItsRoomNamesTooManyUnknownBattles) {
+  const Grant guesser{.room = "host0", .token = 666, .person = 666};
+  const Grant voter{.room = "host0", .token = 1, .person = 1};
+  BattleId guess = battle;
+  for (int round = 0; round < 300; ++round) {
+    cluster.sim().after(1ms, edge, [&] {
+      for (int number = 0; number < 20; ++number) {
+        --guess.nonce;
+        cluster.edge(edge)->edge.battle(guess, &guesser, {}, [](const auto&) {});
+      }
+      if (round == 0)
+        cluster.edge(edge)->edge.vote(
+            battle, {{1, 1}, 0}, [](VoteAnswer) {}, &voter);
+    });
+    cluster.run_for(10ms);
+  }
+  cluster.run_for(3s);
+  EXPECT_EQ(points(0), 1);
+}
+
 TEST_F(AFirstVote, CountsAfterAFloodForALogThatTheStageLacks) {
   BattleId stray = battle;
   stray.shard.log = 200;

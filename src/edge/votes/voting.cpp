@@ -139,9 +139,8 @@ void Voting::await_stage(const BattleId& id, const Grant* grant, std::span<const
         if (!copy && copy.error().code == Code::forbidden && viewers && grant->battle.value_or(id) == id)
           battle = battles_.find(id);
         if (battle == nullptr) {
-          const Verdict verdict = verdict_for(copy.error().code);
-          if (viewers && verdict == Verdict::retry) keep_unchecked(id, *viewers);
-          return answer_all(count, verdict, answered);
+          if (viewers && is_transient(copy.error().code)) keep_unchecked(id, *viewers);
+          return answer_all(count, verdict_for(copy.error().code), answered);
         }
         if (viewers && viewers->enrol) viewers->enrol();
         cast_in(*battle, grant, votes_in(*battle), answered, asker);
@@ -284,7 +283,7 @@ void Voting::check(const BattleId& id) {
       [](const Battle& /*copy*/) { return false; },
       [this, id, first = first, asked = node_.now()](const Result<Battles::Held>& copy) {
         const bool listed = stage::is_listed(node_.fleet(), id.shard);
-        if (!copy && verdict_for(copy.error().code) == Verdict::retry && listed) return;
+        if (!copy && is_transient(copy.error().code) && listed) return;
         const bool only_first = !copy && copy.error().code == Code::forbidden;
         std::vector<Unchecked> due;
         absl::erase_if(unchecked_[id], [&](const auto& each) {
