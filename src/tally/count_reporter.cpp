@@ -28,7 +28,7 @@ void add_all(tally::Counts& counts, const Lane& lane, std::span<const tally::Pai
     lane.state().report_shard(
         pair.shard, [&](const LogId&, const LaneReport& report) { wire::Writer(reports).put(report); });
     counts.groups.push_back({{pair, 0, lane.applied()}, Bytes(std::move(reports))});
-    if (lane.current()) counts.groups.back().obeyed = lane.state().obeyed(pair.shard);
+    if (lane.current()) counts.groups.back().obeyed = lane.obeyed(pair.shard);
   }
 }
 

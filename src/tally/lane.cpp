@@ -41,6 +41,12 @@ bool Lane::committing() const {
 
 size_t Lane::backlog() const { return leads_ ? tally_.replica().backlog(number_) + batch_bytes_ : 0; }
 
+tally::Obeyed Lane::obeyed(const LogId& shard) const {
+  tally::Obeyed obeyed = state_.obeyed(shard);
+  if (const auto asked = leases_.last_asked(shard)) obeyed.leased_ms_ago = (node_.now() - *asked) / 1ms;
+  return obeyed;
+}
+
 void Lane::admit(NodeId from, const tally::Votes& votes, bool released) {
   const auto [shard, count] = summarize(votes.batch.view());
   const auto reply = [this, from, request = votes.request](std::vector<VoteAnswer> answers) {

@@ -49,6 +49,7 @@ class Lane : public Machine {
   size_t backlog() const;
   LaneState& state() { return state_; }
   const LaneState& state() const { return state_; }
+  tally::Obeyed obeyed(const LogId& shard) const;
   HeldAnswers& held() { return held_; }
   const HeldAnswers& held() const { return held_; }
 

@@ -5,8 +5,13 @@
 namespace duelcast {
 
 bool Leases::covers(const LogId& shard, Time came) const {
-  const auto asked = asked_.find(shard);
-  return asked != asked_.end() && came < asked->second + tally::AskLease::kLength;
+  const std::optional<Time> asked = last_asked(shard);
+  return asked && came < *asked + tally::AskLease::kLength;
+}
+
+std::optional<Time> Leases::last_asked(const LogId& shard) const {
+  const auto found = asked_.find(shard);
+  return found != asked_.end() ? std::optional(found->second) : std::nullopt;
 }
 
 void Leases::grant(const LogId& shard, Time asked) {

@@ -18,6 +18,7 @@ class Leases {
  public:
   // Whether a vote that came at that time may be saved.
   bool covers(const LogId& shard, Time came) const;
+  std::optional<Time> last_asked(const LogId& shard) const;
   void grant(const LogId& shard, Time asked);
 
   // This leader has applied an entry that it made at that time.

@@ -80,6 +80,20 @@ TEST(VotingClock, RunsOnAfterARestartOfAllWithMostClocksAhead) {
   for (const NodeId id : members) cluster.sim().step_wall_clock(id, 10min);
   for (const NodeId id : members) cluster.restart(id);
   cluster.run_for(15s);
+  EXPECT_EQ(read(cluster, battle)->phase, Phase::voting);
+}
+
+TEST(VotingClock, RunsOnAfterTheTallyHasRestartedTooWithMostClocksAhead) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, kLength));
+  cluster.run_for(3s);
+  std::vector<NodeId> members = cluster.with_role(Role::stage);
+  std::ranges::copy(cluster.with_role(Role::tally), std::back_inserter(members));
+  for (const NodeId id : members) cluster.crash(id);
+  cluster.run_for(5s);
+  for (const NodeId id : members) cluster.sim().step_wall_clock(id, 10min);
+  for (const NodeId id : members) cluster.restart(id);
+  cluster.run_for(15s);
   EXPECT_KNOWN_BUG(EXPECT_EQ(read(cluster, battle)->phase, Phase::voting), "Phase::voting");
 }
 

@@ -114,6 +114,9 @@ struct Obeyed {
   uint64_t forgotten_below = 0;
   // In rising order, without those that have had no such order.
   std::vector<Item> items;
+  wire::Since<10> since10{};
+  // How long ago this member asked for its last lease from the shard, if it has had one.
+  std::optional<uint64_t> leased_ms_ago{};
 
   Item of(uint64_t serial) const {
     const auto found = std::ranges::lower_bound(items, serial, {}, &Item::serial);

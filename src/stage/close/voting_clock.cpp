@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kBreak = 1s;
 constexpr Duration kLateCut = 80ms;
+constexpr Duration kTallyAnswers = 250ms;
 // A lesser correction of the clocks is not worth a write.
 constexpr WallMs kClockErrorMs = 750;
 
@@ -98,7 +99,11 @@ void VotingClock::date() {
   const auto [cut_ms, age, by_agreement, without_gap] = *undated_;
   if (by_agreement) {
     const std::optional<Duration> gap = archive.time().since(cut_ms);
-    if (gap) created_ = std::min(created_, now - *gap - age);
+    if (gap) {
+      const std::optional<Duration> checked = checked_by_tally(*gap, age);
+      if (!checked) return;
+      created_ = std::min(created_, now - *checked - age);
+    }
     if (!gap && !archive.time().has_heard_all()) return;
     if (gap || archive.time().agreed()) return undated_.reset();
   }
@@ -108,6 +113,18 @@ void VotingClock::date() {
   if (created >= without_gap - deadline::kCutsKept)
     created_ = std::min(created_, std::max(created, without_gap - deadline::kLongestStop));
   if (!by_agreement) undated_.reset();
+}
+
+// Most clocks may have jumped ahead. So a gap that takes time off the countdown is no longer than a lane that
+// has kept running has lacked the shard.
+std::optional<Duration> VotingClock::checked_by_tally(Duration gap, Duration age) const {
+  const Duration left = staged_.voting_left();
+  if (left <= deadline::kGrace || age + gap + left <= staged_.scheduled_close() + deadline::kLongestStop)
+    return gap;
+  const Time now = term_.node.now();
+  const std::optional<Time> led = uses_.lanes.last_led(term_.shard);
+  if (!led && now < term_.began + kTallyAnswers) return std::nullopt;
+  return led && *led != kLongAgo ? std::min(gap, now - *led) : gap;
 }
 
 void VotingClock::on_cut(Time next_slot) {

@@ -43,6 +43,9 @@ class VotingClock {
 
   // Takes the battle's age from the members' wall clocks, if it needs to.
   void date();
+  // What is left of a gap that the wall clocks show after a cut of that age. Empty while the tally is
+  // awaited.
+  std::optional<Duration> checked_by_tally(Duration gap, Duration age) const;
   // Says whether a break is on.
   bool look();
   bool may_be_in_break() const;

@@ -30,10 +30,14 @@ LaneWatcher::LaneWatcher(Node& node, Leaders& leaders)
   tick_timer_.set_soon();
 }
 
-void LaneWatcher::watch(const LogId& shard, Listener& listener) { shards_[shard] = &listener; }
+void LaneWatcher::watch(const LogId& shard, Listener& listener) {
+  shards_[shard] = &listener;
+  pasts_[shard] = {node_.now()};
+}
 
 void LaneWatcher::unwatch(const LogId& shard) {
   shards_.erase(shard);
+  pasts_.erase(shard);
   for (auto& [cell, dealings] : cells_) {
     const auto own = [&](const auto& entry) { return entry.first.shard == shard; };
     if (absl::erase_if(dealings.pairs, own) > 0) announce(dealings);
@@ -104,6 +108,15 @@ LaneWatcher::Listener* LaneWatcher::listener_of(const LogId& shard) const {
   return found != shards_.end() ? found->second : nullptr;
 }
 
+void LaneWatcher::note_past(const LogId& shard, const tally::Obeyed& obeyed) {
+  auto& [watched_from, led] = pasts_.at(shard);
+  led = led.value_or(kLongAgo);
+  if (!obeyed.leased_ms_ago) return;
+  const Time leased =
+      node_.now() - 1ms * static_cast<int64_t>(std::min<uint64_t>(*obeyed.leased_ms_ago, UINT32_MAX));
+  if (leased < watched_from) led = std::max(*led, leased);
+}
+
 void LaneWatcher::take_room(const tally::Counts& counts) {
   for (const tally::Vacancy& vacancy : counts.vacancies) {
     if (Listener* shard = listener_of(vacancy.pair.shard)) shard->on_vacancy(vacancy);
@@ -125,6 +138,7 @@ void LaneWatcher::take(NodeId from, const tally::Counts& counts) {
     Listener* shard = listener_of(group.reach.pair.shard);
     if (shard == nullptr) continue;
     for_each_report(group.reports, [](const LaneReport& /*checked*/) {});
+    if (group.obeyed) note_past(group.reach.pair.shard, *group.obeyed);
     const auto whole = group.obeyed ? std::make_shared<tally::Counts::Group>(group) : nullptr;
     shard->on_reports(group, counts.urgent,
                       [this, from, shard, whole, reach = group.reach](LaneOrders orders) {

@@ -52,6 +52,9 @@ class LaneWatcher : public Part {
   bool current_within(const Ballot& ballot, Duration span) const;
   // Whether its lanes tell new IDs to retry for lack of room, and have done so for that long.
   bool lacks_room(const Ballot& ballot, Duration span) const;
+  // When a lane last had an answer from an earlier leader of a watched shard. Empty until a lane has
+  // reported, and kLongAgo if none remembers.
+  std::optional<Time> last_led(const LogId& shard) const { return pasts_.at(shard).led; }
 
   // What is added at once goes in one message. A lane that misses it is told when it next reports the battle.
   LaneOrders& orders_for(const LogId& lane);
@@ -75,6 +78,12 @@ class LaneWatcher : public Part {
     tally::Watch watch() const;
   };
 
+  struct Past {
+    Time watched_from;
+    std::optional<Time> led{};
+  };
+
+  void note_past(const LogId& shard, const tally::Obeyed& obeyed);
   bool heard_within(const tally::Pair& pair, Duration span) const;
   void take(NodeId from, const tally::Counts& counts);
   void take(NodeId from, const tally::Holdings& holdings);
@@ -91,6 +100,7 @@ class LaneWatcher : public Part {
 
   Leaders& leaders_;
   absl::btree_map<LogId, Listener*> shards_;
+  absl::btree_map<LogId, Past> pasts_;
   absl::btree_map<CellNumber, Dealings> cells_;
   // When each lane's leader was last heard.
   absl::btree_map<LogId, Time> heard_;
