@@ -6,3 +6,8 @@
 - **Fix:** a chain ends at a removed cell, and an inherited ban is not checked against that limit.
 - **Tests:** `Bans.OneWaitsForNoNextBattleOfARemovedCell` and `Bans.TheNextBattlesOwnThousandBlockNoneBeforeIt`.
 - **Cost:** none.
+
+## A refused ban held in the next battle
+
+A later model-made test banned 1,100 viewers, 40 at a time. Of the 100 that got `conflict`, 11 to 20 were kept out of the next battle: they had been passed on, and others filled the list before they came back.
+A ban that has been passed on is now taken, so a rush can go a little over 1,000. The test is `Bans.NoneThatIsRefusedInARushHoldsInTheNextBattle`.

@@ -1,4 +1,6 @@
 // A viewer's ban, in its battle and in those that follow.
+#include "edge/api/bans.h"
+
 #include <fmt/format.h>
 
 #include "contracts/protocol/messages.h"
@@ -160,6 +162,21 @@ TEST_F(Bans, TheNextBattlesOwnThousandBlockNoneBeforeIt) {
   ok("PUT", at(first) + "/bans/troll");
   EXPECT_TRUE(keeps_out(first, "troll"));
   EXPECT_TRUE(keeps_out(second, "troll"));
+}
+
+TEST_F(Bans, NoneThatIsRefusedInARushHoldsInTheNextBattle) {
+  const std::string first = mint();
+  const std::string second = mint();
+  create_at(first, second);
+  create_at(second);
+  int accepted = 0;
+  for (uint64_t person = 0; person < 1080; ++person) {
+    api::run_with_legacy(*edges_stage, parse_battle_id(first), command::Ban{{person}}, {},
+                         [&](const StageClient::Ruling& ruling) { accepted += ruling.result() ? 1 : 0; });
+    if (person % 60 == 59) sim.run_for(200ms);
+  }
+  EXPECT_LT(accepted, 1080);
+  EXPECT_EQ(ok("GET", at(second)).at("banned_viewers"), accepted);
 }
 
 TEST_F(Bans, OneWaitsForNoNextBattleOfARemovedCell) {

@@ -282,8 +282,8 @@ struct Amendment {
     const size_t before = all.size();
     bool grew = add_bans(all, ban.people, battle.created_in);
     if (grew && battle.created_in >= 10 && !ban.ahead) {
-      require(battle.own_bans < kMaxOwnBans, Code::conflict, "a battle can ban ", kMaxOwnBans,
-              " viewers, besides those of the battles before it");
+      require(ban.passed_on || battle.own_bans < kMaxOwnBans, Code::conflict, "a battle can ban ",
+              kMaxOwnBans, " viewers, besides those of the battles before it");
       battle.own_bans += all.size() - before;
     }
     if (!ban.here_only) grew = add_bans(battle.banned, ban.people, battle.created_in);

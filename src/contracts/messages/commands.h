@@ -78,6 +78,10 @@ struct Ban {
   bool ahead = false;
   // It waits for no next battle. See Battle::banned_here.
   bool here_only = false;
+  wire::Since<10> since10{};
+  // The next battle has it already, for good. So others that have filled the list meanwhile must not refuse
+  // it.
+  bool passed_on = false;
 };
 
 // Bans that a battle which follows must have before a command may run.

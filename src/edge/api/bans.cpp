@@ -41,7 +41,9 @@ void run(const Errand& errand, std::optional<command::Legacy> passed = {}) {
       any ? run(errand, owed) : fail(errand, any.error());
     });
   };
-  errand.stage.run(errand.battle, errand.command, errand.seen, ruled, std::move(passed));
+  command::Command command = errand.command;
+  if (auto* ban = std::get_if<command::Ban>(&command)) ban->passed_on = passed.has_value();
+  errand.stage.run(errand.battle, std::move(command), errand.seen, ruled, std::move(passed));
 }
 
 void pass_on(StageClient& stage, const command::Legacy& legacy, Path path, Reply<bool> reply) {
