@@ -35,7 +35,7 @@ TEST(Usage, CountsEveryPictureAndEachViewerOnceThoughSomeMove) {
 class UsageUnderFaults : public testing::Test {
  protected:
   UsageUnderFaults() {
-    while (viewers_.size() < 20) viewers_.push_back(&cluster.join(battle, {}, viewers_.size() % 3));
+    while (viewers_.size() < kAudience) viewers_.push_back(&cluster.join(battle, {}, viewers_.size() % 3));
     cluster.run_for(12s);
   }
 
@@ -52,7 +52,7 @@ class UsageUnderFaults : public testing::Test {
     for (const SimViewer* viewer : viewers_)
       pictures += std::ranges::count_if(viewer->segments,
                                         [](const Segment& each) { return !each.layout.is_bridge(); });
-    EXPECT_EQ(result->usage.peak_viewers, viewers_.size());
+    EXPECT_EQ(result->usage.peak_viewers, kAudience);
     EXPECT_THAT(result->usage.viewer_ms / result->spec.media.segment_ms,
                 testing::AllOf(testing::Ge(pictures), testing::Le(pictures + most_undelivered)));
   }
@@ -66,6 +66,13 @@ class UsageUnderFaults : public testing::Test {
     }
   }
 
+  void move_viewers_to(client::EdgeNumber edge) {
+    close_viewers();
+    for (size_t viewer = 0; viewer < kAudience; ++viewer)
+      viewers_.emplace_back(&cluster.add_viewer(edge))->join(battle, {});
+  }
+
+  static constexpr size_t kAudience = 20;
   Cluster cluster{shape()};
   const BattleId battle = cluster.create();
 
@@ -90,6 +97,20 @@ TEST_F(UsageUnderFaults, LateReportsSwellNoPeak) {
   expect_all_after_the_end(200);
 }
 
+// Restarts put the edges' reports out of step.
+TEST_F(UsageUnderFaults, AnAudienceThatMovesSwellsNoPeak) {
+  for (client::EdgeNumber move = 0; move < 9; ++move) {
+    move_viewers_to(move % 3);
+    cluster.run_for(7700ms);
+    const NodeId idle = cluster.with_role(Role::edge)[(move + 1) % 3];
+    cluster.crash(idle);
+    cluster.restart(idle);
+    cluster.run_for(3600ms);
+  }
+  cluster.end(battle);
+  expect_all_after_the_end(9 * kAudience);
+}
+
 TEST_F(UsageUnderFaults, LeadersThatFailLoseNoneAndCountNoneTwice) {
   for (int failure = 0; failure < 12; ++failure) {
     const NodeId leader = cluster.stage_leader(battle);
@@ -110,6 +131,26 @@ TEST_F(UsageUnderFaults, TheLastReportsOutlastAnOutageOfTheStage) {
   for (const NodeId member : cluster.with_role(Role::stage)) cluster.pause(member, false);
   expect_all_after_the_end();
 }
+
+// With the seconds by which the end is put off, since edges report every 5 s.
+class UsageAtTheEnd : public UsageUnderFaults, public testing::WithParamInterface<int> {};
+
+TEST_P(UsageAtTheEnd, ComesBeforeTheResultIsStored) {
+  cluster.run_for(1s * GetParam());
+  cluster.end(battle);
+  expect_all_after_the_end();
+}
+
+TEST_P(UsageAtTheEnd, ReachesALeaderThatIsElectedAfterTheWindow) {
+  cluster.end(battle);
+  while ((*cluster.command(battle, command::Read{}))->phase != Phase::ended) cluster.run_for(10ms);
+  for (const NodeId member : cluster.with_role(Role::stage)) cluster.cut(member);
+  cluster.run_for(10s + 200ms * GetParam());
+  for (const NodeId member : cluster.with_role(Role::stage)) cluster.cut(member, false);
+  expect_all_after_the_end();
+}
+
+INSTANTIATE_TEST_SUITE_P(Usage, UsageAtTheEnd, testing::Range(0, 5));
 
 // With the length of the outage, which sets how long ago the edges last repeated their reports.
 class UsageAfterAnOutage : public UsageUnderFaults, public testing::WithParamInterface<int> {};
