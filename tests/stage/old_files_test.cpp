@@ -453,6 +453,14 @@ TEST_F(RestoredWinners, LeaveOutAHostWhoseRemovalWasNeverAnswered) {
   expect_winner(final_once_the_tally_is_back(), 1);
 }
 
+TEST_F(RestoredWinners, NeedNoTallyAfterAConfirmedRemovalThoughTimeWasAddedSince) {
+  remove_host_0();
+  pause_tally(true);
+  must(id_, command::Extend{{"more", 20'000}});
+  EXPECT_TRUE(run(id_, command::UnseatHost{"host0", true}));
+  expect_winner(final_of(id_), 1);
+}
+
 TEST_F(RestoredWinners, AreRecalledFromATallyThatAnswersAtOnce) {
   pause_tally(true);
   refusal(id_, command::UnseatHost{"host0", true});

@@ -16,19 +16,27 @@ void Bars::on_change(const Battle& battle) {
     entries_.erase(bar.poll.serial);
     return;
   }
-  if (Entry& entry = entries_[bar.poll.serial]; entry.bar != bar) entry = {bar};
+  Entry& entry = entries_[bar.poll.serial];
+  if (entry.bar.hosts != bar.hosts) entry.logged.clear();
+  if (entry.bar != bar) entry.current.clear();
+  entry.bar = bar;
   insist(battle);
 }
 
 void Bars::on_barred(const LogId& lane, const Bar& bar) {
   const auto found = entries_.find(bar.poll.serial);
-  if (found != entries_.end() && found->second.bar == bar) found->second.logged.insert(lane);
+  if (found == entries_.end()) return;
+  Entry& entry = found->second;
+  if (entry.bar.hosts == bar.hosts) entry.logged.insert(lane);
+  if (entry.bar == bar) entry.current.insert(lane);
 }
 
 void Bars::on_obeyed(const LogId& lane, const tally::Obeyed& obeyed) {
   for (auto& [serial, entry] : entries_) {
     const tally::Obeyed::Item has = obeyed.of(serial);
-    if ((entry.bar.hosts & ~has.barred) != 0 || has.added_ms < entry.bar.added_ms) entry.logged.erase(lane);
+    const bool lacks_hosts = (entry.bar.hosts & ~has.barred) != 0;
+    if (lacks_hosts) entry.logged.erase(lane);
+    if (lacks_hosts || has.added_ms < entry.bar.added_ms) entry.current.erase(lane);
   }
 }
 
@@ -36,7 +44,7 @@ std::vector<Bar> Bars::due_in(const LogId& lane) const {
   std::vector<Bar> bars;
   for (const auto& [serial, entry] : entries_) {
     const std::vector<LogId>& lanes = term_.state.find(serial)->battle.ballot.lanes;
-    if (!entry.logged.contains(lane) && std::ranges::count(lanes, lane) > 0) bars.push_back(entry.bar);
+    if (!entry.current.contains(lane) && std::ranges::count(lanes, lane) > 0) bars.push_back(entry.bar);
   }
   return bars;
 }
@@ -50,9 +58,9 @@ HostSet Bars::logged(const Battle& battle) const {
 bool Bars::insist(const Battle& battle) {
   const auto found = entries_.find(battle.ballot.poll.serial);
   if (found == entries_.end()) return true;
-  const auto& [bar, logged] = found->second;
+  const auto& [bar, logged, current] = found->second;
   for (const LogId& lane : battle.ballot.lanes) {
-    if (!logged.contains(lane)) lanes_.orders_for(lane).bar.push_back(bar);
+    if (!current.contains(lane)) lanes_.orders_for(lane).bar.push_back(bar);
   }
   return bar.hosts == 0 || logged.size() == battle.ballot.lanes.size();
 }

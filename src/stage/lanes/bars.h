@@ -26,7 +26,9 @@ class Bars {
  private:
   struct Entry {
     Bar bar;
+    // The lanes that have its hosts, and those that have its added time too.
     std::set<LogId> logged;
+    std::set<LogId> current;
   };
 
   Term& term_;
