@@ -13,14 +13,9 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - A vote that waits in `Battles::get` is not in its edge's mark.
 - `came_after_start` may drop a valid kept vote if the clock has stopped since. One stalled lane makes `may_lack_ban` answer `retry` for the others too.
 - A vote beyond its viewer's limit can make a battle `capped` (`LaneState::decide`).
-- While every lane is unheard, a host's removal may have the same gap as [a take-down](bugs/gift-after-take-down-wins.md).
 
 ## The stage
 
-- *Seen:* a ban gets 503 if its battle's `next` is an ID of a removed cell.
-- *Seen once:* after a stage's restore, a forgotten extension ended a battle early as `exact`.
-- *Seen once:* an edge that stopped just after a stage's outage lost 3 of 204 viewer-seconds. Its last wait is shorter than a report's repeat.
-- A next battle with 1,000 bans of its own may block every ban in the one before.
 - `LaneChoice::any_has_room` takes one lane with a leader for a working cell. `Edge::mint` can wait twice for a silent region.
 
 ## The operator's tools
@@ -41,7 +36,6 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - `duelcast host --video pipe:0` counts as a file, so its backlog may air the break.
 - The hosts' client prefers a later battle's token to asking the app for a new one.
 - A second player in a tab takes the first one's kept votes.
-- `examples/backend/main.ts` takes a post for `feeds_url` for the result, and `bracket.ts` may read `winners` while they are pending.
 
 ## Not tried
 

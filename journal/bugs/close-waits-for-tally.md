@@ -20,7 +20,7 @@ In both, the tally's majority and the edge that took the 50 are now away. Every 
 | A short gap by the clocks | Votes are acknowledged in milliseconds, and clocks can go back with a restore |
 | Asking edges, or a minority of the tally | They can show that the log went back, but never that it did not |
 | Leaving the log's end with a running node at a clean stop | Sound, but it does nothing after a crash or when all machines stop, as in an upgrade |
-| Answering `close` with 200, and letting only the final wait | The lanes must count on until they are heard, so a vote that is sent after that 200 could count. `take-down` pays that price because the picture must stop |
+| Answering `close` with 200, and letting only the final wait | It gives no final. And only [the lanes' lease](gift-after-take-down-wins.md) would keep later votes out, so a close would come to rest on clocks. `take-down` accepts that because the picture must stop |
 | A mark that the operator sets at each restore | A restore without it then gives a wrong final, where a restart now costs only time |
 
 - **What holds:** the wait needs both faults at once, and ends with the tally's first answer. From then on any leader closes without it (`Restored.OnceTheLanesAreHeardAnyLeaderGivesTheFinalWithoutThem`). `take-down` never waits.

@@ -22,4 +22,13 @@ Three runs each, in turn, on four cores of a shared machine:
 A trace of the syncs shows why: even the smallest transaction has a journal of 17 to 29 kB, which takes this disk 0.1 to 0.2 s, and then as much again for its pages.
 `tests/bugs/storage/gift-lists-hold-up-votes.py` is expected to fail for that.
 
-**Not tried:** having the members write in turns, so that a majority's logs are always free. Lists would then take three to five times as long on such disks.
+**Tried, and not kept:** the members write in turns by their wall clocks, so that a majority's logs are always free.
+
+| The members take turns | A vote's answer at p99, in each run |
+|---|---|
+| Never | 0.61 s |
+| Always | 0.08, 0.11 s |
+| Once a smallest write has taken over 0.25 s | 0.27, 0.25, 0.31, 0.25 s, all over the limit |
+
+Turns for all would make each write of a gift list wait up to 2.5 s on any disk. The last row probably fails because all members make their first write together.
+It would need another way to learn that the disk is slow, and proof that lists still keep up, since a tally fills while they wait.

@@ -28,6 +28,21 @@ B and C could first commit that A has no seat, after which C would have every en
 The two waits after clean stops have the same proof. Let B stop cleanly and leave its seat with A, which is now silent. In the other history A handed the seat to B's next process, they committed an entry, and B has since been restored from a backup of that stop.
 B and C again hold the same bytes, whether or not C has restarted too. A second keeper would only hand the seat out twice. `DeathMeanwhile.TheCellGoesOnThoughItsKeeperHasDied` is expected to fail.
 
+### A second look at these proofs
+
+A later model-made review checked them by reasoning, and built nothing.
+
+| Wait | Verdict |
+|---|---|
+| After a crash | The proof holds. Its second history needs only that A and B can commit without C, which is what bearing one fault means |
+| After a stop while cut off | It holds. B's next process may have been handed its seat by A, and C cannot know whom B reached |
+| After the keeper's death | It holds |
+| After all running members stop at once | The proof does not cover it, since the keeper is not the silent member. The next paragraph does |
+
+B and C could each note on its disk that they stopped together and left no seat with A, and go on if the notes match. At most one of the two disks is old, and the current one shows that neither has voted since.
+But a replaced machine may return at any time. Let a successor replace B, commit entries with A and C, and fall silent with A. If C is now restored from that stop and the old B returns, their notes match with one old disk, and they would lose those entries.
+So that wait stays too.
+
 ## A seat that changes hands
 
 One entry ousted the successor, and the returning machine stayed out until it had saved that the entry was committed. Letting the mere offer forgive it is `OFFER_FORGIVES` in `spec/roll.pml`, which loses entries.

@@ -14,7 +14,9 @@ def case(fleet):
     settings = dict(EDGES="http://%s:%d" % fleet.edge(), PLATFORM_KEY=fleet.key, WEBHOOK_SECRET="try-it")
     settings.update(TOKEN_KEY_ID=key_id, TOKEN_SECRET=secret, VOTING_S="3600")
     log = open(f"{fleet.folder}/example.log", "w")
-    subprocess.Popen(["node", "--import", "tsx", "examples/backend/main.ts"], env=os.environ | settings, stdout=log, stderr=log)
+    subprocess.Popen(
+        ["node", "--import", "tsx", "examples/backend/main.ts"], env=os.environ | settings, stdout=log, stderr=log
+    )
     said = lambda: open(log.name).read()
     battle = need(lambda: re.search(r"Round 1 is battle (\w+)", said()), "the example runs", 15)[1]
     subprocess.Popen([fleet.program, "host", battle, "--as", "ana", "--fleet", fleet.file], stdout=subprocess.DEVNULL)
@@ -25,7 +27,10 @@ def case(fleet):
     fleet.gift(battle, 500, "bo")
     final = fleet.final(battle, "close")
     need(lambda: "Round 1:" in said(), "the example reports the round", 30)
-    return "Bo 0 free + 500 gift (exact)" in said(), f"the winners are {final['winners']}, and the example says {said().splitlines()[3:]}"
+    return (
+        "Bo 0 free + 500 gift (exact)" in said(),
+        f"the winners are {final['winners']}, and the example says {said().splitlines()[3:]}",
+    )
 
 
 main(case)
