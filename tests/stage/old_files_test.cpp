@@ -260,6 +260,30 @@ TEST_F(Restored, AForfeitIsLearntFromTheLanes) {
   EXPECT_TRUE(run(id_, command::Close{.forfeit = "host0"}));
 }
 
+TEST_F(Restored, ACloseThatIsLearntLateReplacesItsOwnWithItsCountOfVoters) {
+  back_up_before_50_of_80_votes();
+  must(id_, command::Close{.forfeit = "host0"});
+  sim.run_for(1s);
+  pause_tally(true);
+  restore();
+  sim.run_for(1ms * small_spec().voting_ms + 71s);
+  const Battle final = final_once_the_tally_is_back();
+  EXPECT_EQ(final.forfeit, 0);
+  EXPECT_FALSE(final.voter_count);
+  EXPECT_THAT(events(id_), testing::AllOf(testing::Contains(History::Kind::close_recovered),
+                                          testing::Not(testing::Contains(History::Kind::timed_close))));
+}
+
+TEST_F(Restored, ASignOffThatAForgottenExtensionHasVoidedIsNotClaimed) {
+  must(id_, command::SignOff{});
+  back_up_before_50_of_80_votes();
+  must(id_, command::Extend{{"more", 20'000}});
+  sim.run_for(200ms);
+  restore();
+  sim.run_for(1s);
+  EXPECT_FALSE(final_of(id_).signed_off);
+}
+
 TEST_F(Restored, ATakeDownIsLearntFromTheLanes) {
   back_up_before_50_of_80_votes();
   must(id_, command::TakeDown{});

@@ -228,6 +228,13 @@ void BattleState::note_contenders() {
   fix_winners();
 }
 
+void BattleState::give_up_own_close() {
+  battle.voter_count.reset();
+  for (History::Event& event : chronicle.history.events) {
+    if (event.kind == History::Kind::timed_close) event.kind = History::Kind::close_recovered;
+  }
+}
+
 void BattleState::recall(const step::RecallClose& close) {
   removed_in_time |= close.barred;
   contenders = all_but(removed_in_time);
@@ -269,6 +276,7 @@ void BattleState::finalize() {
   if (may_lack_timely_votes()) battle.outcome = Outcome::forced;
   if (lost) battle.outcome = Outcome::lost;
   if (lost) battle.points.clear();
+  if (battle.added_ms() < recalled_ms) battle.signed_off = false;
   fix_winners();
   if (battle.phase == Phase::counting) battle.phase = Phase::result;
   ++battle.version;

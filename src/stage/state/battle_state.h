@@ -113,6 +113,8 @@ struct BattleState {
   // Call it around each command, so that none after the close changes who wins. A battle that closed before
   // format 9 gets its winners from its roster as it is at the first call.
   void note_contenders();
+  // The clock may have closed it while its lanes were unheard, though they had been sealed before.
+  void give_up_own_close();
   // See step::RecallClose. Removals since the log went back came after that close, unless the lanes knew
   // them.
   void recall(const step::RecallClose& close);

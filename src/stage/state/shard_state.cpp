@@ -184,6 +184,7 @@ class ShardState::Applier {
     Staged* staged = find(step.serial);
     if (staged == nullptr || !shard_.doubts(*staged)) return;
     (*this)(step::CloseVoting{.serial = step.serial, .recalled = format_ >= 10});
+    if (format_ >= 10) staged->give_up_own_close();
     staged->recall(step);
     const auto& [forfeit, taken_down] = step.ending;
     if (forfeit && !staged->battle.forfeit && *forfeit < staged->battle.hosts.size()) {
