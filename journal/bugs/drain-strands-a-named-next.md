@@ -4,7 +4,8 @@
 - **Showed:** a battle ended with a `next` that was yet to be created, and that ID's cell was drained. The ID could be neither created nor replaced, so the audience and the bans reached no battle.
 - **Cause:** a cell did not know which of its IDs had been named.
 - **Fix:** the edge reserves an ID in its shard's log before it names it. A draining cell creates reserved IDs and counts them in `duelcast_stage_battles`, so it is not idle. It reserves no more, and the naming is then a `conflict`, while another ID can still be named.
+- **A model-made test of that fix found two holes.** A refused naming still reserved its ID, and an edge that had just started did not know the format, and reserved nothing. The edge now reads the battle first. The test is `Bans.ANamingThatIsRefusedKeepsNoDrainingCellBusy`.
 - **Rejected:** letting an ended battle's `next` change. Its result may be stored, and its viewers have been sent on already.
 - **What remains:** a naming does not wait over 1 s for a cell that is down, and reserves nothing before the upgrade is finalized. A drain can still strand such an ID.
 - **Tests:** `Bans.ADrainingCellCreatesTheNextBattlesThatWereNamedBeforeAndNoOthers` and `tests/bugs/api/drain-strands-a-named-next.py`.
-- **Cost:** one more commit for each call that names a `next`. An ID that is named and never created keeps a draining cell busy for 48 hours. Format 10 has a new command.
+- **Cost:** two more commits for each call that names a `next`. An ID that is named and never created keeps a draining cell busy for 48 hours. Format 10 has a new command.

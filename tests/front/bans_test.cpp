@@ -6,6 +6,7 @@
 #include "contracts/protocol/messages.h"
 #include "front/door.h"
 #include "support/fleet_draft.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -32,6 +33,11 @@ class Bans : public Door {
   bool keeps_out(const std::string& id, const std::string& sub) {
     sim.run_for(100ms);
     return call("GET", at(id), token_of(sub)).result_int() == 403;
+  }
+  void drain_stage() {
+    sim.change_fleet(edited(sim.fleet(), [](Draft& draft) {
+      for (Cell& cell : draft.cells) cell.draining = cell.role == Role::stage;
+    }));
   }
   Peer watch(const std::string& battle, const std::string& credential) {
     Peer peer = open_socket("/v1/watch", credential);
@@ -195,9 +201,7 @@ TEST_F(Bans, ADrainingCellCreatesTheNextBattlesThatWereNamedBeforeAndNoOthers) {
   const std::string unnamed = mint();
   create_at(first, named);
   ok("PUT", at(first) + "/bans/troll");
-  sim.change_fleet(edited(sim.fleet(), [](Draft& draft) {
-    for (Cell& cell : draft.cells) cell.draining = cell.role == Role::stage;
-  }));
+  drain_stage();
   EXPECT_EQ(sim.node(sim.fleet().with_role(Role::stage)[0]).metrics().value("stage_battles"), 2);
   EXPECT_THAT(refusal("PUT", at(first) + "/next", kKey, next_is(unnamed)), StartsWith("409 conflict"));
   ok("POST", at(first) + "/end", kKey, next_is(named));
@@ -205,6 +209,28 @@ TEST_F(Bans, ADrainingCellCreatesTheNextBattlesThatWereNamedBeforeAndNoOthers) {
   ASSERT_EQ(ok("GET", at(first)).at("phase"), "ended");
   create_at(named);
   EXPECT_TRUE(keeps_out(named, "troll"));
+}
+
+TEST_F(Bans, ANamingThatIsRefusedKeepsNoDrainingCellBusy) {
+  const std::string ended = mint();
+  create_at(ended);
+  ok("POST", at(ended) + "/take-down");
+  EXPECT_THAT(refusal("PUT", at(ended) + "/next", kKey, next_is(mint())), StartsWith("410"));
+  EXPECT_THAT(refusal("PUT", at(mint()) + "/next", kKey, next_is(mint())), StartsWith("404"));
+  drain_stage();
+  EXPECT_EQ(sim.node(node_id("stage0")).metrics().value("stage_battles"), 1);
+}
+
+// An edge names it like this if the ID's cell is down, or before the upgrade is finalized.
+TEST_F(Bans, ADrainingCellCreatesANextThatWasNamedBeforeItCouldReserveIt) {
+  const std::string first = mint();
+  const std::string named = mint();
+  create_at(first);
+  edges_stage->run(parse_battle_id(first), command::End{parse_battle_id(named)},
+                   [](const Result<BattlePtr>& ran) { EXPECT_TRUE(ran); });
+  sim.run_for(2s);
+  drain_stage();
+  EXPECT_KNOWN_BUG(EXPECT_NO_THROW(create_at(named)), "draining");
 }
 
 TEST_F(Bans, BadOnesAreRefusedByNameAndChangeNothing) {

@@ -64,12 +64,28 @@ void pass_on(StageClient& stage, const command::Legacy& legacy, Path path, Reply
   run({stage, legacy.heir, command::Ban{legacy.people, /*ahead=*/true}, {}, path, ruled});
 }
 
-// For a command that names an ID under which no battle can be created any more.
-void run_if_repeat(const Errand& errand, const BattleId& next) {
+// Whether the battle, as it was read, would have the command's `next` afterwards.
+bool would_name(const Ruling& read, const command::Command& command) {
+  if (!read.battle) return std::holds_alternative<command::Create>(command);
+  try {
+    stage::wish_holds(*read.battle, command);
+    return true;
+  } catch (const Refusal&) {
+    return false;
+  }
+}
+
+// A reservation keeps a draining cell busy, so a command that is refused anyway makes none. The read also
+// tells an edge that has just started the fleet's format.
+void reserve_and_run(const Errand& errand, const BattleId& next) {
   errand.stage.run(errand.battle, command::Read{}, {}, [errand, next](const Ruling& read) {
-    if (read.battle && read.battle->next == next) return run(errand);
     if (is_transient(read.error.code)) return errand.reply(read);
-    errand.reply({Error{Code::conflict, "the cell of the ID in `next` is draining: name a new ID"}});
+    if (!would_name(read, errand.command)) return run(errand);
+    const bool repeats = read.battle && read.battle->next == next;
+    errand.stage.reserve(next, [errand, repeats](bool draining) {
+      if (!draining || repeats) return run(errand);
+      errand.reply({Error{Code::conflict, "the cell of the ID in `next` is draining: name a new ID"}});
+    });
   });
 }
 
@@ -79,9 +95,7 @@ void run_with_legacy(StageClient& stage, const BattleId& battle, command::Comman
                      const std::optional<command::Tag>& seen, std::function<void(const Ruling&)> reply) {
   const Errand errand{stage, battle, std::move(command), seen, {battle}, std::move(reply)};
   const std::optional<BattleId> next = stage::next_named_by(errand.command);
-  if (!next) return run(errand);
-  stage.reserve(*next,
-                [errand, next](bool draining) { draining ? run_if_repeat(errand, *next) : run(errand); });
+  next ? reserve_and_run(errand, *next) : run(errand);
 }
 
 void ban_in_following(StageClient& stage, const Battle& battle, std::vector<uint64_t> people,
