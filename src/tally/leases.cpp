@@ -5,17 +5,19 @@
 namespace duelcast {
 
 bool Leases::covers(const LogId& shard, Time came) const {
-  const std::optional<Time> asked = last_asked(shard);
-  return asked && came < *asked + tally::AskLease::kLength;
+  const auto found = answered_.find(shard);
+  return found != answered_.end() &&
+         came < std::max(found->second.asked, found->second.entry) + tally::AskLease::kLength;
 }
 
 std::optional<Time> Leases::last_asked(const LogId& shard) const {
-  const auto found = asked_.find(shard);
-  return found != asked_.end() ? std::optional(found->second) : std::nullopt;
+  const auto found = answered_.find(shard);
+  if (found == answered_.end() || found->second.asked == kLongAgo) return std::nullopt;
+  return found->second.asked;
 }
 
 void Leases::grant(const LogId& shard, Time asked) {
-  Time& latest = asked_.try_emplace(shard, asked).first->second;
+  Time& latest = answered_[shard].asked;
   latest = std::max(latest, asked);
 }
 
@@ -26,7 +28,9 @@ void Leases::note_entry(LogIndex index, Time made) {
 
 void Leases::grant_by_entry(const LogId& shard, LogIndex index) {
   const auto later = std::ranges::upper_bound(entries_, index, {}, &Entry::index);
-  if (later != entries_.begin()) grant(shard, std::prev(later)->made);
+  if (later == entries_.begin()) return;
+  Time& latest = answered_[shard].entry;
+  latest = std::max(latest, std::prev(later)->made);
 }
 
 }  // namespace duelcast

@@ -18,8 +18,10 @@ class Leases {
  public:
   // Whether a vote that came at that time may be saved.
   bool covers(const LogId& shard, Time came) const;
-  std::optional<Time> last_asked(const LogId& shard) const;
+  // The shard has answered a tally::AskLease of that time.
   void grant(const LogId& shard, Time asked);
+  // The latest such time. An entry tells of no leader at its time, since a later one may confirm it.
+  std::optional<Time> last_asked(const LogId& shard) const;
 
   // This leader has applied an entry that it made at that time.
   void note_entry(LogIndex index, Time made);
@@ -32,7 +34,13 @@ class Leases {
     Time made;
   };
 
-  std::map<LogId, Time> asked_;
+  // The latest answered question of each kind.
+  struct Answered {
+    Time asked = kLongAgo;
+    Time entry = kLongAgo;
+  };
+
+  std::map<LogId, Answered> answered_;
   // The recent ones, in order.
   std::deque<Entry> entries_;
 };
