@@ -6,4 +6,5 @@
 - **Fix:** a client with a visit says Leave. Behind a proxy, its socket counts as broken if it ends without that.
 - **Test:** `BehindAProxy.ACloseFrameWithoutLeaveIsAnOutage`.
 - **Cost:** the close can wait for clients that show a visit and omit Leave.
-- **Open:** clients of 0.9.0 end their own sockets in this way, so they are still not awaited.
+- **Clients of 0.9.0** say no Leave. No page can send the codes 1011 to 1014, so those now count as broken for them too (`Sockets.AServersCloseCodeIsNoGoodbye`).
+- **Open:** a proxy that stops with 1000, or with no code, sends just what such a client does when it goes (`BehindAProxy.ClientsWithoutVisitsAreAwaitedIfItStopsWithTheirOwnCode`).

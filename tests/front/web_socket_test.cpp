@@ -92,6 +92,15 @@ class Sockets : public testing::TestWithParam<bool> {
 INSTANTIATE_TEST_SUITE_P(, Sockets, testing::Bool(),
                          [](const auto& tls) { return tls.param ? "tls" : "plain"; });
 
+TEST_P(Sockets, AServersCloseCodeIsNoGoodbye) {
+  Peer peer = connect();
+  peer.send(client_frame("echo"));
+  EXPECT_EQ(peer.message().payload, "echo");
+  peer.send(client_frame("\x03\xf4", 0x88));
+  loop.until([&] { return sockets.empty(); });
+  EXPECT_EQ(ending, Socket::Ending::end_of_stream);
+}
+
 TEST_P(Sockets, ASessionLearnsOfPongsAndOfHowItsClientWent) {
   using enum Socket::Ending;
   for (const Socket::Ending way : {end_of_stream, close_frame, going_away, broken}) {

@@ -84,12 +84,12 @@ class BehindAProxy : public OwnWord {
     return join(count, [](Line& line) { line.shows_visit = false; });
   }
   // From a second after zero. Gives how late the close is.
-  Duration close_tabs(std::span<SimViewer* const> viewers) {
+  Duration close_tabs(std::span<SimViewer* const> viewers, Duration gap = 300ms) {
     contest.run_to(kZero + 1s);
     for (SimViewer* viewer : viewers) {
       viewer->line().offline = true;
       viewer->line().reset_at_edges(Socket::Ending::going_away);
-      cluster.run_for(300ms);
+      cluster.run_for(gap);
     }
     const BattlePtr result = final();
     return 1ms * static_cast<int64_t>(result->closed_ms - result->created_ms) - kZero - deadline::kGrace;
@@ -104,6 +104,17 @@ TEST_F(BehindAProxy, ACloseFrameWithoutLeaveIsAnOutage) {
 TEST_F(BehindAProxy, ClientsWithoutVisitsAreAwaitedIfItStops) {
   vote_in_an_outage(join_without_visits(6), Socket::Ending::going_away);
   EXPECT_EQ(final()->points.at(0).total(), 6);
+}
+
+TEST_F(BehindAProxy, ClientsWithoutVisitsAreAwaitedIfItStopsWithTheirOwnCode) {
+  vote_in_an_outage(join_without_visits(6), Socket::Ending::close_frame);
+  EXPECT_GE(final()->points.at(0).total() + final()->voter_count.value().unheard, 6);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(final()->points.at(0).total(), 6), "points");
+}
+
+TEST_F(BehindAProxy, ClosedTabsWithoutVisitsAreNotAwaitedIfTheyAllGoAtOnce) {
+  const Duration late = close_tabs(join_without_visits(6), 0ms);
+  EXPECT_KNOWN_BUG(EXPECT_LE(late / 1ms, 1000), "late");
 }
 
 TEST_F(BehindAProxy, ClosedTabsWithoutVisitsAreNotAwaitedIfOthersStay) {

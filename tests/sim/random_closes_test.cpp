@@ -36,7 +36,7 @@ class RandomClose {
       add_group(draw(0, 9) < 3 ? Fate::vanishes : Fate::leaves, 1, -27s, last);
   }
 
-  void play() {
+  Outcome play() {
     BattlePtr final;
     for (Duration age = kZero + 6s; !final || final->phase == Phase::voting; age += 2s) {
       contest_.run_to(age);
@@ -46,6 +46,7 @@ class RandomClose {
     EXPECT_GE(final->voter_count.value().unheard, lacking) << seed_;
     fmt::print("seed {} lacking {} forced {} closed {}:{}\n", seed_, lacking,
                final->outcome == Outcome::forced, final->closed_ms - final->created_ms - kZero / 1ms, story_);
+    return final->outcome;
   }
 
  private:
@@ -95,6 +96,17 @@ class RandomClose {
   std::string story_;
   uint64_t taps_ = 0;
 };
+
+TEST(CalmCloses, AreNotForcedByQuietVotersWhoGoOneByOne) {
+  int forced = 0;
+  for (uint64_t seed = 3000; seed < 3300; ++seed) {
+    RandomClose battle(seed);
+    battle.plan_drain();
+    forced += battle.play() == Outcome::forced ? 1 : 0;
+  }
+  // Release 0.8.0 forced 38 of 600.
+  EXPECT_LE(forced, 19);
+}
 
 // The parameter picks a slice of the 3,600 seeds.
 class RandomCloses : public testing::TestWithParam<uint64_t> {};
