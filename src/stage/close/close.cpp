@@ -144,9 +144,7 @@ Time Close::lost() {
   return lost_;
 }
 
-Time Close::unsettled() {
-  return std::max<Time>({lost(), missed_, all_doors_full_, created_ + attendance_.stirred()});
-}
+Time Close::unsettled() { return std::max<Time>({lost(), missed_, created_ + attendance_.stirred()}); }
 
 void Close::inherit(std::vector<NodeId> watchers, Time unsettled) {
   inherited_ = std::move(watchers);
@@ -166,9 +164,7 @@ void Close::take(const CallPost::Address& from, const calls::Mark& mark) {
   if (mark.leader != term_.caller) return;
   roll_.take(from, mark);
   if (roll_.calls(from.node)) attendance_.answered(from.node, mark.life, age_at(term_.node.now()));
-  const bool witness = std::ranges::count(witnesses(), from.node) > 0;
-  if (witness) doors_[from.node] = time_of(mark.full);
-  if (!mark.well || !witness) return void(streaks_.erase(from.node));
+  if (!mark.well || std::ranges::count(witnesses(), from.node) == 0) return void(streaks_.erase(from.node));
   const Time echo = time_of(mark.echo);
   const Time now = term_.node.now();
   const Time since = takes_over() ? now - mark.well_for_ms * 1ms : now;
@@ -255,7 +251,7 @@ void Close::call(const Schedule& schedule) {
                        [this](NodeId edge) { return term_.node.fleet().find(edge) != nullptr; });
   roll_.call(call, watching, lost(), sought);
   move_deadline(schedule.due);
-  if (!quiet_.troubled && !crowded_) return;
+  if (!quiet_.troubled) return;
   for (const NodeId edge : witnesses()) {
     if (!roll_.calls(edge) && term_.node.healthy(edge)) calls_.send({edge}, call);
   }
@@ -303,21 +299,6 @@ const absl::flat_hash_set<roster::Name>& Close::banned_names() {
   return banned_;
 }
 
-// A door does not learn whom it turns away, and the sender of a first vote is in no roster. With no loss, one
-// open door among those that its client knows is enough.
-void Close::note_doors(Time due) {
-  crowded_ |= time_of(roll_.sum().full) >= due - deadline::kGrace;
-  if (!crowded_) return;
-  Time all = kNever;
-  for (const NodeId edge : witnesses()) {
-    if (term_.node.healthy(edge) && !term_.node.fleet().find(edge)->draining)
-      all = std::min(all, doors_.try_emplace(edge, kLongAgo).first->second);
-  }
-  // Doors that fill only after the last tap have kept no timely vote out.
-  if (all <= std::max(quiet_.deadline, due) - deadline::kLastTap + deadline::kTransit)
-    all_doors_full_ = std::max(all_doors_full_, all);
-}
-
 // A tie cannot be judged while a lane may have more votes than the log. A new leader proposes that doubt
 // before its first cut.
 bool Close::awaits_lanes() const {
@@ -332,7 +313,6 @@ bool Close::move_deadline(Time due) {
                  [&](const auto& entry) { return now > entry.second.heard + deadline::kWatcherLost; });
   const Time missed = time_of(sum.missed);
   lose(time_of(sum.lost), sum.blame);
-  note_doors(due);
   // A relay's stamps vary with each call's delay.
   const bool returned = missed + deadline::kWatcherLost < std::exchange(missed_, missed);
   extend(if_they_return_, due, lost_, blame_, sum);
@@ -349,7 +329,6 @@ bool Close::extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, const 
   quiet.troubled |= lost > now - deadline::kLossRemembered;
   quiet.deadline = std::max(quiet.deadline, due);
   begin(lost, blame);
-  begin(all_doors_full_, {Cause::door, sum.door});
   if (!quiet.troubled) return true;
   if (time_of(sum.full) <= quiet.deadline) begin(time_of(sum.full), {Cause::door, sum.door});
   if (quiet.witnessed >= quiet.deadline) return true;

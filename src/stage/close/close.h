@@ -75,7 +75,6 @@ class Close {
   void note_wait(const Schedule& schedule, bool signed_off);
   void hear_voters(Time due);
   bool awaits_clearings();
-  void note_doors(Time due);
   const absl::flat_hash_set<roster::Name>& banned_names();
   bool awaits_lanes() const;
   roster::Stamp age_at(Time time) const;
@@ -107,11 +106,6 @@ class Close {
   // Of the call since which the voters count as heard.
   Time attended_ = kNever;
   absl::btree_map<NodeId, Streak> streaks_;
-  // Some door has turned a client away since zero.
-  bool crowded_ = false;
-  // When each witness last did that, and when all of them had.
-  absl::btree_map<NodeId, Time> doors_;
-  Time all_doors_full_ = kLongAgo;
   // When an edge last was: see Summary::behind.
   Time behind_ = kLongAgo;
   absl::flat_hash_set<roster::Name> banned_;
