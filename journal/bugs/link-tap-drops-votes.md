@@ -7,3 +7,4 @@
 - **Test:** "a link that does not leave the page..." and "a viewer who leaves in Firefox..." in `tests/web/page.test.js`. They run in Chromium.
 - **Cost:** a request for each Leave in Firefox, and a form of `visit` that names a socket's. A voter there stays unheard if she closes the page with a vote open, or after her token has expired.
 - **Undone:** saying Leave and resuming at the next tap. A link that failed in between left that tap in no roster.
+- **Wrong guess:** half of the removed frames still sent no beacon, and we blamed a send that throws. Firefox ended their scripts while the page closed its video, so it now leaves first.
