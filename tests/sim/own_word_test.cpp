@@ -127,6 +127,11 @@ TEST_F(BehindAProxy, ClosedTabsWithoutVisitsAreNotAwaitedIfNobodyStays) {
   EXPECT_LE(close_tabs(join_without_visits(6)) / 1ms, 1000);
 }
 
+TEST_F(BehindAProxy, AClientWithoutAVisitOrReportsIsHeardIfNothingFails) {
+  join(1, [](Line& line) { line.shows_visit = line.reports = false; });
+  EXPECT_KNOWN_BUG(EXPECT_EQ(final()->voter_count.value().unheard, 0), "unheard");
+}
+
 TEST_F(BehindAProxy, APongClearsNobody) {
   vote_in_an_outage(join(6, [](Line& line) {
     line.gateway = line.proxied = true;
@@ -234,6 +239,17 @@ TEST_F(OwnWord, OnASocketAlsoEndsAFetchWithItsToken) {
   cluster.run_for(1s);
   cluster.edge(node_id("edge0"))->edge.note_use(battle, voter, HttpUse::watch, [](bool) {});
   EXPECT_EQ(final()->voter_count, (VoterCount{1, 0, 0}));
+}
+
+TEST_F(OwnWord, OnASocketSaysNothingOfALaterFetch) {
+  const Grant voter{.battle = battle, .token = 1};
+  SimViewer& viewer = cluster.add_viewer(0, voter);
+  viewer.join(battle, {});
+  cluster.run_for(2s);
+  viewer.close();
+  cluster.run_for(100ms);
+  cluster.edge(node_id("edge0"))->edge.note_use(battle, voter, HttpUse::watch, [](bool) {});
+  EXPECT_EQ(final()->voter_count, (VoterCount{2, 1, 1}));
 }
 
 TEST_F(OwnWord, OnASocketSaysNothingOfADeviceThatWatchesOverHttp) {

@@ -297,6 +297,7 @@ void Crowd::note(Name name, uint64_t visit, HttpUse use) {
     run.visit.glance = by_visits_;
   }
   run.visit.glance &= use == HttpUse::watch && visit == 0 && stamp < *run.came + kGlance;
+  if (run.visit.glance) run.visit.used = run.came;
   State state = run.visit.state;
   entry.flags |= Entry::kHttp;
   if (use == HttpUse::open_hls) entry.flags |= Entry::kPlayer;

@@ -87,7 +87,7 @@ struct Visitor {
   bool unheard() const { return has_open_run && (!cleared || used_http > signed_off + kReportDelay); }
 
   size_t runs = 0;
-  // It is a glance under the name of a voter on a socket.
+  // It is a glance under the name of a voter who was on a socket after it.
   bool previews = false;
   bool voter = false;
   bool has_open_run = false;
@@ -124,15 +124,14 @@ class Census {
     absl::flat_hash_map<uint64_t, Visitor> visitors;
     roster_.for_each_name([&](const auto& entries) {
       const roster::Stamp heard = last_heard(entries);
-      const bool on_socket = std::ranges::any_of(
-          std::views::values(entries), [](const Entry& entry) { return entry.state != Entry::State::none; });
+      const roster::Stamp on_socket = runs_of(roster_, entries).last_heard;
       for (const auto& [key, entry] : entries) {
         const bool late = roster_.lives.at(key.second).late;
         uint64_t without_visit = entry.runs - entry.cleared;
         for (const roster::Visit& visit : entry.visits) {
           Visitor& visitor = visitors[visit.id];
           visitor.add(visit, visit.counted && (!late || visit.used), heard);
-          visitor.previews = visit.glance && on_socket;
+          visitor.previews = visit.glance && on_socket > *visit.used + kReportDelay;
           if (!visit.counted || late) continue;
           const uint64_t open = visit.state == roster::Visit::State::open ? 1 : 0;
           --count_.voters;
