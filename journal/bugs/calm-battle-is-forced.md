@@ -6,4 +6,5 @@
 - **Fix:** in the last minute, an edge pings a crowd of up to 32 after 2 s of quiet. The wait groups voters more widely, which wins back the votes that the vaguer times had saved by chance. [Visits](../visits.md#quicker-pings) has the figures.
 - **Test:** `CalmCloses.AreNotForcedByQuietVotersWhoGoOneByOne`.
 - **Cost:** such a voter answers a Probe every 2 s for a minute, unless it sends something anyway.
+- **A second cause:** once all others had left, the last few silent voters passed for a tiny audience in an outage, since their edge heard nobody and no host was on air. Four later goodbyes now refute those signs (`VotersWhoVanishOneByOne.DoNotHoldTheCloseIfTheRestLeaveAtZero`).
 - **What stays:** [voters who vanish together](../visits.md#what-no-rule-can-tell-apart), or with no goodbyes among them.

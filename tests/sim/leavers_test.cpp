@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "sim/contest.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -157,7 +156,7 @@ TEST(VotersWhoVanishOneByOne, DoNotHoldTheCloseIfTheRestLeaveAtZero) {
   for (Duration when = -24s; when <= 0s; when += 3s)
     battle.at(when, [viewer = battle.add(1, true)[0]] { viewer->line().offline = true; });
   battle.leave(battle.add(20, true, 1), 1s);
-  EXPECT_KNOWN_BUG(battle.expect_every_vote(), "Outcome::exact");
+  battle.expect_every_vote();
 }
 
 }  // namespace

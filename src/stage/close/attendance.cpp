@@ -350,9 +350,10 @@ std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& au
 bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& moment) {
   const Audience audience(roster, moment);
   bool outage = false;
+  bool deaf = false;
   absl::flat_hash_set<const Roster::Life*> seen;
   for (const Missing& voter : audience.missing) {
-    outage |= !voter.stranded && voter.life->summary.deaf;
+    deaf |= !voter.stranded && voter.life->summary.deaf;
     if (voter.lost == nullptr || !seen.insert(voter.lost).second) continue;
     const NodeId edge = voter.lost->edge;
     sought_.insert(edge);
@@ -363,7 +364,10 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
   const auto sign = [&](Stamp when, int64_t group) {
     const bool with_hosts =
         moment.last_fed >= when - roster::kQuiet - kTogether && moment.last_fed < when + 2 * kTogether;
-    return outage || (!moment.fed && (group > 1 || with_hosts));
+    // Their goodbyes show that clients still got through.
+    const bool reached = std::cmp_greater_equal(
+        audience.goodbyes.end() - std::ranges::upper_bound(audience.goodbyes, when), kFewVoters);
+    return outage || (!reached && (deaf || (!moment.fed && (group > 1 || with_hosts))));
   };
 
   std::vector<Missing> missing = audience.missing;
