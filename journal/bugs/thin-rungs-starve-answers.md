@@ -6,6 +6,7 @@
 - **Fix:** in codec version 6, segments of over 500 ms on a rung below 30 kbit/s take 90%. That leaves 7.5%, about as 500 ms does. A new battle's rungs must be at least 10 kbit/s. A repeat of an earlier creation is still answered.
 - **Tests:** `HardPaths.TenVotesASecondAreAnsweredInTimeOnAThinRungWithLongSegments`, `SeedFinds.AViewerWhoVotesAndSwitchesOnAThinRungGetsNoBridgeLongAfterItsHiccup`, random seed 78 and `Mixing.ARungWithNoRoomForAnswersIsRefused`.
 - **Cost:** none for H.264, whose rungs are at least 100 kbit/s.
+- **Regression:** a model-made test of this fix found that the smaller segments made a few frame rates too high for their rung. Those are taken again (`ThinRungs.ThatVersion5TookAreStillTaken`).
 - **Weighed, not run:** refusing all rungs below 27 kbit/s at 1 s. The load runs' thin profile could then not be played with such segments.
 
 By computation, 10 kbit/s still carries under 20 answers a second, where `viewer_votes_per_s` lets a viewer send 30.

@@ -161,5 +161,12 @@ TEST(Synthetic, AViewerNoticesFramesThatDisagreeWithTheirSegment) {
   EXPECT_THAT(verifying({}, cut.header, track.slice(0, 300)), is_refused(Code::malformed, "ends too early"));
 }
 
+TEST(ThinRungs, ThatVersion5TookAreStillTaken) {
+  for (const Media& media :
+       {Media{.segment_ms = 600, .fps = 10, .rung_bits_per_s = {10'000, 20'000, 20'000, 20'000}},
+        Media{.segment_ms = 1000, .fps = 22, .rung_bits_per_s = {20'000, 20'000, 20'000, 20'000}}})
+    EXPECT_NO_THROW(find_codec(media)->check_media(media));
+}
+
 }  // namespace
 }  // namespace duelcast::synthetic

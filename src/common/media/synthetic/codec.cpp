@@ -163,7 +163,11 @@ class SyntheticCodec final : public Codec {
                            .seating = {0, 1, 2, 3, 4, 5},
                            .counts = std::vector<uint64_t>(kSeats, 1ULL << 34U)};
     const size_t needed = 1 + media.first_frame(1) * (frame_overhead(empty_frame({}, header)) + 1);
-    if (track_room(tracks_budget(media, {}, header)) < needed) {
+    // Where later versions leave more room to answers, the largest battles get fewer frames instead of a
+    // refusal.
+    Media roomiest = media;
+    roomiest.codec_version = 5;
+    if (track_room(tracks_budget(roomiest, {}, header)) < needed) {
       throw Refusal(Code::malformed, fmt::format("a rung of {} bit/s is too low for {} frames a second",
                                                  media.rung_bits_per_s[0], media.fps));
     }
