@@ -53,3 +53,9 @@ A further model-made review only read these rules. It noted that one token whose
 - Letting the platform keep its say after an `iat` that is ahead of it. Its timestamps say 10:00, and a token was issued at 10:02. Either the signer is 2 minutes fast, or the timestamps are two hours slow and the token is old. The machine sees the same in both.
 
 `ALoneFastClock.RefusesNoValidToken` is expected to fail.
+
+**Time servers as a witness.** One case could be told apart after all. A machine whose clock is ahead has mostly lost its time servers, and its neighbour has not. Posts now say whether the kernel takes the clock for synchronized, and such clocks outvote all others.
+So one of two machines that starts ahead takes valid tokens, and so does a majority that is ahead (`TokenClock.OneMachineWithTimeServersOutvotesAllThatAreAhead`). This needs format 10, and ran only in the simulator.
+
+**The two bugs that are left are one.** Without time servers, a lone machine that is ten minutes ahead of a right platform gets the same inputs as a right one whose platform is ten minutes slow. Refusing the token loses votes in the first, and taking it revives an expired token in the second.
+`SlowPlatform.RevivesNoTokenThoughNothingRefutesIt` shows the second, and is expected to fail.

@@ -39,7 +39,7 @@ class SlowPlatform : public Door {
 };
 
 TEST_F(SlowPlatform, RevivesNoTokenOnAMachineWithTimeServers) {
-  sim.has_time_servers = true;
+  sim.synchronized = {node_id("edge0")};
   isolate();
   call_as_platform();
   EXPECT_EQ(status_with(now_s() - 10), 401);
@@ -58,6 +58,13 @@ TEST_F(SlowPlatform, RevivesNoTokenOnceAFreshOneHasShownTheTime) {
   call_as_platform();
   EXPECT_EQ(status_with(now_s() - 10), 401);
   for (const char* odd : {"\"noon\"", "-1", "1e300"}) EXPECT_EQ(status_with(now_s() + 60, odd), 200) << odd;
+}
+
+// The edge gets the same inputs as one whose own clock is ten minutes ahead.
+TEST_F(SlowPlatform, RevivesNoTokenThoughNothingRefutesIt) {
+  isolate();
+  call_as_platform();
+  EXPECT_KNOWN_BUG(EXPECT_EQ(status_with(now_s() - 10), 401), "200");
 }
 
 TEST_F(Door, OnlyThePlatformsTimestampCorrectsAClockThatIsAhead) {

@@ -96,7 +96,8 @@ class Sim {
   Time now() const { return now_; }
   // The true wall time, which no step moves.
   WallMs wall_ms() const;
-  bool has_time_servers = false;
+  // Their machines have time servers.
+  std::set<NodeId> synchronized;
   // Nodes start with it. kOldestFormat is a fleet whose upgrade is not finalized.
   Format format = kFormat;
   std::mt19937_64& rng() { return rng_; }

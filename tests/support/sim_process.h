@@ -21,7 +21,7 @@ class SimProcess : public World, public std::enable_shared_from_this<SimProcess>
   Time now() override;
   WallMs wall_ms() override { return sim_.wall_ms() + clock_.wall_error(sim_.now()) / 1ms; }
   std::optional<WallMs> synchronized_ms() override {
-    return sim_.has_time_servers ? std::optional(sim_.wall_ms()) : std::nullopt;
+    return sim_.synchronized.contains(node_.id()) ? std::optional(sim_.wall_ms()) : std::nullopt;
   }
   uint64_t random() override { return sim_.rng()(); }
   bool healthy(NodeId peer) override { return links_.healthy(peer); }

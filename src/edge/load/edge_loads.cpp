@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "common/clocks/synchronized_time.h"
 #include "contracts/messages/clocks.h"
 #include "runtime/node/link_use.h"
 
@@ -57,6 +58,23 @@ struct Blame {
   static constexpr uint16_t kType = 506 | kNotice;
 };
 
+WallMs time_by(const std::pair<WallMs, Time>& reading, Time now) {
+  return reading.first + (now - reading.second) / 1ms;
+}
+
+std::vector<WallMs> times_by(const auto& readings, Time now) {
+  std::vector<WallMs> times;
+  for (const auto& reading : std::views::values(readings)) {
+    if (now < reading.second + kClockKept) times.push_back(time_by(reading, now));
+  }
+  return times;
+}
+
+WallMs upper_median(std::vector<WallMs> times) {
+  std::ranges::sort(times);
+  return times[times.size() / 2];
+}
+
 }  // namespace
 
 EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
@@ -75,6 +93,10 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
   node.on<WayTimed>([this](NodeId, WayTimed way) { blame(node_.now() - Time(Duration(way.sent_us))); });
   node.on<Blame>([this](NodeId from, Blame) { judge_link(from, /*blamed=*/true); });
   node.on<ClockRead>([this](NodeId from, ClockRead read) { take_clock(from, read.wall_ms); });
+  node.on<SynchronizedTime>([this](NodeId from, SynchronizedTime time) {
+    if (node_.fleet().find(from) != nullptr)
+      synchronized_[node_.fleet().homes().machine_of(from)] = {time.wall_ms, node_.now()};
+  });
   // Ingest nodes judge tokens by the edges' clocks.
   node.on<AskClock>([this](NodeId from, AskClock /*ask*/) { node_.send(from, ClockRead{token_clock()}); });
   node.on<Knock>([](NodeId, Knock) {});
@@ -90,6 +112,7 @@ void EdgeLoads::on_fleet_change() {
   machines.push_back(own);
   peers_.clear();
   clocks_.clear();
+  synchronized_.clear();
   for (const MachineNumber machine : machines)
     std::ranges::remove_copy(homes.machines()[machine].with_role(Role::edge), std::back_inserter(peers_),
                              node_.id());
@@ -175,20 +198,18 @@ bool EdgeLoads::others_closed() const {
 
 WallMs EdgeLoads::token_clock() const {
   const WallMs own = node_.world().wall_ms();
-  std::vector<WallMs> clocks{own};
-  const auto add = [&](const std::pair<WallMs, Time>& reading) {
-    clocks.push_back(reading.first + (node_.now() - reading.second) / 1ms);
-  };
-  for (const auto& reading : std::views::values(clocks_)) {
-    if (node_.now() < reading.second + kClockKept) add(reading);
-  }
+  std::vector<WallMs> clocks = times_by(synchronized_, node_.now());
+  if (const std::optional<WallMs> here = node_.world().synchronized_ms()) clocks.push_back(*here);
+  // These state whole seconds.
+  if (!clocks.empty()) return std::min(own, upper_median(std::move(clocks)) + 1000);
+  clocks = times_by(clocks_, node_.now());
+  clocks.push_back(own);
   if (const std::optional<WallMs> platform = platform_.now()) {
     const bool agrees = *platform + PlatformClock::kSlack / 1ms > own;
     clocks.insert(clocks.end(), clocks.size() == 1 ? 2 : 1, agrees ? own : *platform);
   }
-  if (clocks.size() == 2) add(agreed_);
-  std::ranges::sort(clocks);
-  return std::min(own, clocks[clocks.size() / 2]);
+  if (clocks.size() == 2) clocks.push_back(time_by(agreed_, node_.now()));
+  return std::min(own, upper_median(std::move(clocks)));
 }
 
 void EdgeLoads::take_clock(NodeId from, WallMs wall_ms) {
@@ -305,7 +326,9 @@ void EdgeLoads::post() {
   for (const NodeId peer : peers_) {
     post.missed = node_.hearing().returns_of(node_.now(), peer) > 0;
     if (post.missed && !look_.pending()) look_.set(look_due_ = node_.now() + kLookEvery);
-    if (node_.healthy(peer)) node_.send(peer, post);
+    if (!node_.healthy(peer)) continue;
+    node_.send(peer, post);
+    tell_synchronized_time(node_, peer);
   }
   time_another_way();
   ask_clocks();

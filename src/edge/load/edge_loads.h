@@ -46,7 +46,8 @@ class EdgeLoads : public Part {
   // The upper median of these machines' wall clocks, or this one's if that is earlier. Tokens expire by it,
   // so that an edge whose clock is ahead does not refuse them all. If they are few, a stage cell's count too.
   // So does the platform's, which wins a tie. Without that, this one's counts between two as it ran before
-  // any step that the other has not made.
+  // any step that the other has not made. If time servers keep any of these machines in step, only those
+  // count.
   WallMs token_clock() const;
   PlatformClock& platform_clock() { return platform_; }
   // Sends each of the other machines a packet.
@@ -73,6 +74,8 @@ class EdgeLoads : public Part {
   absl::btree_map<NodeId, Time> failed_at_;
   // By machine: what its wall clock read, and when.
   absl::btree_map<MachineNumber, std::pair<WallMs, Time>> clocks_;
+  // The same for those that time servers keep in step.
+  absl::btree_map<MachineNumber, std::pair<WallMs, Time>> synchronized_;
   // What this machine's wall clock read at the start, or when it last agreed with another's, and when.
   std::pair<WallMs, Time> agreed_{node_.world().wall_ms(), node_.now()};
   PlatformClock platform_{node_};
