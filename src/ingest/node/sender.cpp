@@ -89,6 +89,8 @@ class Sender::Airing final : stage::FeedLine::Listener {
     if (line.media().codec != CodecKind::h264)
       return line.end({Code::unsupported, "a stream needs a battle whose codec is h264"});
     spdlog::info("host {} is on air in {}", sender_.grant_.host, to_string(line.battle()));
+    // No other device was sending, so this one is hers again.
+    if (!sender_.displaced_) sender_.redialled_ = false;
     const Time opened = steady_now();
     maker_ = sender_.maker_for(line);
     maker_->lines[&line] = {.since = opened, .on_starved = [this] { take_own_maker(); }};
