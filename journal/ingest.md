@@ -54,6 +54,11 @@ The last row does without both, and starts each chunk at the quantiser that the 
 
 50 senders need 25 cores, and were not tried. A sender takes about 80 MB.
 
+## Under ThreadSanitizer
+
+`scripts/test-threads` has the steps. All 68 of ingest's tests passed, and a battle with an RTMP and an SRT host, five layouts and 673 mixed segments gave no report.
+With libraries' calls included, that battle gave three, all inside libsrt 1.5: a cycle of locks that needs the start of its listener, and two mutexes that its collector destroys after another thread has used them. They were not traced further.
+
 ## What went wrong
 
 - One run in about 400 of a redial ended with the node gone. 416 further redials did not show it again. By reading, a frame that was queued just before a feed began could be timed by an empty history.

@@ -30,11 +30,8 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 
 ## Hosts, players and clients
 
-- Ingest ends a whole stream if any one of her battles, even a lobby, is on a shard out of reach.
-- A shared encoder's chunks are cut off by the picture alone, so sound that lags it may bring the break into a fourth lobby.
-- A private track that outlasts the first could air once the demuxer opens anew. A data track before the sound is refused. A sender with only sound keeps its place without end.
+- A data track before the sound is refused. A sender with only sound keeps its place without end.
 - `duelcast host --video pipe:0` counts as a file, so its backlog may air the break.
-- The hosts' client prefers a later battle's token to asking the app for a new one.
 - A second player in a tab takes the first one's kept votes.
 
 ## Not tried

@@ -8,3 +8,6 @@
 - **Cost:** none.
 
 The first guess was noise, since 10 of 12 reshuffles passed. But those all had the same 20 uplinks. With 160, the counts were 464 and 395.
+
+No advice avoids the first hold and keeps its gain. A steady host must wait under 200 ms after 30 chunks, and over a third of these uplinks have shown no long delay by then.
+The 69 further holds among 160 hosts fit that. This was worked out on paper, and no other advice was run.

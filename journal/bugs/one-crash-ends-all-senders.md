@@ -18,4 +18,4 @@ These lost on paper:
 ## Still open
 
 libsrt serves all of a port's senders from one socket, and stays in the node. Edges parse chunks' headers with FFmpeg, and mixers decode chunks, each in the node's own process.
-A mixer shares decoded frames among a battle's layouts and threads, so its whole mixing would have to move. That was not tried.
+A mixer shares decoded frames among a battle's layouts and threads, so its whole mixing would have to move. That was not tried, and `tests/bugs/hosts/one-crash-ends-a-mixer.py` is expected to fail.

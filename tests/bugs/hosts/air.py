@@ -1,4 +1,5 @@
 """A small fleet with ingest nodes, real senders, and what a battle shows of them."""
+import os
 import subprocess
 import tempfile
 import threading
@@ -55,3 +56,8 @@ def redialling(nodes, key, source=PLAIN):
 
 def children(node):
     return subprocess.run(["pgrep", "-P", str(node.process.pid)], stdout=subprocess.PIPE, text=True).stdout.split()
+
+
+def threads(node):
+    """Its own and its children's."""
+    return {int(thread) for each in [node.process.pid, *children(node)] for thread in os.listdir(f"/proc/{each}/task")}

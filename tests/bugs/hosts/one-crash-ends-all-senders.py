@@ -12,15 +12,11 @@ def case(fleet):
     (node,) = air.start(fleet)
     battle = air.battle(fleet)
 
-    def threads():
-        processes = [node.process.pid, *air.children(node)]
-        return {int(thread) for process in processes for thread in os.listdir(f"/proc/{process}/task")}
-
     def connect(host):
-        before, key = threads(), fleet.token("host", "--room", host["room"], "--host", host["id"])
+        before, key = air.threads(node), fleet.token("host", "--room", host["room"], "--host", host["id"])
         encoder = air.ffmpeg(f"{air.PLAIN} -f flv {air.rtmp(node, key)}")
         need(lambda: air.feeding(fleet, battle, host["id"]), f"{host['id']} is on air")
-        return encoder, threads() - before
+        return encoder, air.threads(node) - before
 
     (first, _), (second, hers) = map(connect, air.HOSTS)
     if not CONTROL:
