@@ -11,13 +11,8 @@ export class Devices {
   trouble = "";
   /** @type {Kept<boolean>} */
   #kept = new Kept("host");
-  /** The tab's history works where a browser forbids storage, but a frame loses it with the page around it. */
-  #muted = this.#kept.get("muted") ?? history.state?.muted === true;
+  #muted = this.#kept.get("muted") ?? false;
   #openings = 0;
-
-  constructor() {
-    addEventListener("hashchange", () => this.#applyMute());
-  }
 
   get muted() {
     return this.#muted;
@@ -48,7 +43,6 @@ export class Devices {
   #applyMute() {
     for (const track of this.stream?.getAudioTracks() ?? []) track.enabled = !this.#muted;
     this.#kept.set("muted", this.#muted);
-    history.replaceState({ muted: this.#muted }, "");
   }
 }
 

@@ -7,4 +7,5 @@
 - **Test:** "in a frame, her mute outlasts a reload of the page around it" in `tests/web/host-page.test.js`.
 - **Cost:** none.
 
-A frame that is denied storage has nowhere to keep it. Its button then shows that she is not muted before she goes live.
+A frame that is denied storage has nowhere to keep it. Its button then shows that she is not muted before she goes live. `tests/bugs/pages/embedded-host-page-forgets-mute.mjs` is expected to fail.
+Starting muted if the navigation's type is `reload` was tried, and changed nothing in such a frame in Chromium.
