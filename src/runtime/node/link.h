@@ -64,6 +64,8 @@ class Link : public LinkEnd::Listener {
   // Call it before anything that may put the link in use.
   void wake(Time now);
   void hear();
+  Duration write_gap() const;
+  void write_held();
   void signal(LinkEnd::Signal signal, Time now);
   void send_probe(Time now);
   void time_way(Duration round_trip);
@@ -88,6 +90,11 @@ class Link : public LinkEnd::Listener {
   // Messages of a session that has no connection yet.
   std::vector<Bytes> waiting_;
   size_t waiting_bytes_ = 0;
+  // Those that wait for `next_write_`, which are less than a packet together.
+  std::vector<Bytes> held_;
+  size_t held_bytes_ = 0;
+  Time next_write_ = kLongAgo;
+  Timer write_{node_, [this] { flush(); }};
   uint64_t sessions_ = 0;
   // Packets of ended sessions.
   size_t lost_earlier_ = 0;

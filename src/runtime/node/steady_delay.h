@@ -21,14 +21,18 @@ class SteadyDelay {
       since_ = now;
       samples_ = 1;
     }
+    unsettled_ = samples_ < kSettled ? unsettled_ + 1 : 0;
     if (samples_ >= kSamples && now >= since_ + kSpan && least_ > kSpread) delay_ = least_;
   }
   Duration delay() const { return delay_; }
+  // The round trips keep changing, as behind a queue. The start of a lag does not count.
+  bool varies() const { return unsettled_ > kSettled; }
 
  private:
   // What the nodes' own loops may add.
   static constexpr Duration kSpread = 20ms;
   static constexpr size_t kSamples = 5;
+  static constexpr size_t kSettled = 3;
 
   Duration delay_{};
   // Of the round trips `since_` then.
@@ -36,6 +40,8 @@ class SteadyDelay {
   Duration most_{};
   size_t samples_ = 0;
   Time since_;
+  // The round trips since `kSettled` in a row were last alike.
+  size_t unsettled_ = 0;
 };
 
 }  // namespace duelcast
