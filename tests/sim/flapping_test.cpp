@@ -4,7 +4,6 @@
 
 #include "sim/cluster.h"
 #include "sim/level.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -106,8 +105,7 @@ TEST(IdleEdges, GiveWayUntilTheirLinksHold) {
     fleet.cluster.run_for(10s);
     EXPECT_FALSE(gives_way(fleet.cluster, "edge0")) << seed;
   }
-  ASSERT_LT(unaware, kPlays / 2);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(unaware, 0), "unaware");
+  EXPECT_EQ(unaware, 0U);
 }
 
 TEST_F(FailingLinks, MakeTheirEdgeGiveWayUntilTheyHold) {

@@ -16,6 +16,7 @@ constexpr Duration kPostEvery = 1s;
 constexpr Duration kClockKept = 5 * kPostEvery;
 // Few posts get through to an edge whose links keep failing.
 constexpr Duration kFootingKept = 10 * kPostEvery;
+constexpr Duration kWatchedAfterCut = 5 * kPostEvery;
 // An edge is given others' viewers up to this load, and only if it has this much less than they.
 constexpr double kRoomBelow = 0.9;
 constexpr double kLighterBy = 0.2;
@@ -87,6 +88,10 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
     // own.
     const bool stalls = !post.missed && node_.hearing().returns_of(node_.now(), from) > 1;
     firm_[from] = post.permille && post.firm && !stalls ? node_.now() : kLongAgo;
+    // Posts are too rare to show an idle edge whether it keeps being cut off. A full link makes no node deaf,
+    // and after an outage of all no poster is firm, so neither gets more pings from this.
+    if (post.firm && node_.hearing().recovered_since(node_.now() - kWatchedAfterCut))
+      node_.send(from, Knock{});
     judge_link(from, /*blamed=*/false);
   });
   node.on<TimeWay>([this](NodeId from, TimeWay way) { node_.send(from, WayTimed{way.sent_us}); });
