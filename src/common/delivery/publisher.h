@@ -46,9 +46,13 @@ class Publisher : public Part {
       due_;
   Timer push_;
   Time pushed_;
+  struct SinceLoss {
+    Time lost_at = kLongAgo;
+    uint64_t bytes = 0;
+  };
   // In bytes, since the peer's last session ended. A first session is not held back: if this region has just
   // started, there is no gap to bridge.
-  absl::btree_map<NodeId, uint64_t> pictures_abroad_;
+  absl::btree_map<NodeId, SinceLoss> pictures_abroad_;
   // While it drains: when it gives up on those who have found no other node.
   std::optional<Time> stops_at_;
   absl::btree_map<Key, std::unique_ptr<Subscription>> subscriptions_;
