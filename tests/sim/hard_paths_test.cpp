@@ -57,7 +57,9 @@ TEST_F(HardPaths, AViewerWithoutReportsKeepsTheBitrateCapBehindAProxy) {
   EXPECT_KNOWN_BUG(expect_every_promise(), "bitrate");
 }
 
-TEST_F(HardPaths, ARoundTripOf600MsKeepsThePromisesOnAHighRungWithLongSegments) {
+// Gives the promises that broke.
+std::string switch_on_a_round_trip_of_600_ms(uint64_t seed) {
+  Cluster cluster(kSmallCluster, seed);
   BattleSpec spec = thin_battle();
   spec.media.rung_bits_per_s = Media().rung_bits_per_s;
   spec.media.segment_ms = 1000;
@@ -72,7 +74,24 @@ TEST_F(HardPaths, ARoundTripOf600MsKeepsThePromisesOnAHighRungWithLongSegments) 
   }
   for (int tap = 0; tap < 100; ++tap, cluster.run_for(cluster.sim().between(400ms, 600ms)))
     viewers[tap % viewers.size()]->switch_to({seat_focus(tap % 2), 3});
-  EXPECT_KNOWN_BUG(expect_every_promise(), "no fault had touched it");
+  return cluster.finish().scores.examples();
+}
+
+TEST_F(HardPaths, ARoundTripOf600MsLetsTapsBeAnsweredInTimeAndNeedNotCostAPicture) {
+  int flawless = 0;
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    const std::string broken = switch_on_a_round_trip_of_600_ms(seed);
+    EXPECT_THAT(broken, testing::MatchesRegex("(gapless: [^\n]* was sent a bridge [^\n]*\n?)*"));
+    flawless += broken.empty() ? 1 : 0;
+  }
+  EXPECT_GT(flawless, 0);
+}
+
+TEST_F(HardPaths, ARoundTripOf600MsKeepsThePromisesOnAHighRungWithLongSegments) {
+  std::string broken;
+  for (uint64_t seed = 1; seed <= 16 && broken.empty(); ++seed)
+    broken = switch_on_a_round_trip_of_600_ms(seed);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(broken, ""), "no fault had touched it");
 }
 
 TEST_F(HardPaths, ALagOfAThirdOfASecondLeavesNoViewerLongWithoutAPicture) {

@@ -43,8 +43,9 @@ void PathPace::learn(const Arrival& picture, Duration period) {
   const Duration fitting = std::max(period, deadline::kLongestSegment / 2);
   // Half of the first is enough to begin with.
   if (first) us_per_byte_.fill(pace(std::min(delay, period) / 2));
-  std::fill(std::shift_left(us_per_byte_.begin(), us_per_byte_.end(), is_short(period) ? 1 : 2),
-            us_per_byte_.end(), pace(delay));
+  const int places = is_short(period) ? 1 : period < deadline::kLongestSegment ? 2 : 4;
+  std::fill(std::shift_left(us_per_byte_.begin(), us_per_byte_.end(), places), us_per_byte_.end(),
+            pace(delay));
   // No link that fits adds more, and one that is too slow would make its own queue usual.
   most_usual_ = fitting - deadline::kJitter / 2;
 }

@@ -62,7 +62,7 @@ class PathPace {
   static bool smaller(size_t bytes, size_t than) { return bytes * 5 / 4 < than; }
   void learn_service(const Arrival& picture, Duration period);
 
-  // Of the last 2 s of pictures, or four. One hiccup after another must not pass for the path's pace.
+  // Of the last 2 s of pictures or more. One hiccup after another must not pass for the path's pace.
   std::array<float, 8> us_per_byte_{};
   Time last_sent_;
   Time last_arrival_;

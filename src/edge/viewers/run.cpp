@@ -138,6 +138,18 @@ Time Run::ask_for_bridges(Time now) {
   return kNever;
 }
 
+// In a lag, a picture that a stall holds up will come too old, and its bridge would then take as long again.
+// Returns when to look again.
+Time Run::expect_bridges(Time now) {
+  if (!started_ || over_ || bridge_.stream() != nullptr || next_send_ != kNever || cut_at(*next_) != kNever ||
+      current_.stream()->bridges_ahead() == 0)
+    return kNever;
+  const Time due = needed_at_ - kPlayerBuffer + deadline::kUpstreamPatience;
+  if (now < due) return due;
+  fetch_bridges(now, 0us);
+  return kNever;
+}
+
 // Before any head has shown that they are needed.
 void Run::fetch_bridges(Time now, Duration span) {
   if (bridge_.stream() == nullptr) open_bridges(now, *next_);
@@ -248,7 +260,10 @@ Time Run::refuse_at() const {
   const size_t rung =
       std::min(current_.layout().rung(), (target_.stream() != nullptr ? target_ : current_).layout().rung());
   const Duration way = path.pace().delay_of(media().segment_budget(rung)).value_or(0us);
-  return tap_->refuse_at - std::clamp(way - deadline::kTransit, 0us, deadline::kTransit);
+  // A narrow link takes that long for every picture, and leaves nothing of the allowance for jitter.
+  const Duration usual = path.pace().usual(media().segment_budget(rung));
+  const Duration narrow = usual > deadline::kTransit ? usual - deadline::kTransit + deadline::kJitter : 0us;
+  return tap_->refuse_at - std::max(narrow, std::clamp(way - deadline::kTransit, 0us, deadline::kTransit));
 }
 
 // Opens the target of a new tap, and gives up a target that is refused or too late.
@@ -400,9 +415,21 @@ const delivery::Stored* Run::picture_of(Index index) const {
 // Only a picture that has come late may be older than usual, so a run catches up as soon as a lag is over.
 // The messages that begin a run delay its second picture, which must not grow too old for that.
 Duration Run::oldest_picture(Duration age_on_arrival) const {
-  return std::clamp(age_on_arrival + kLateTurn, deadline::kOldestPicture,
-                    current_.stream()->oldest_picture()) -
+  const Duration in_lag = std::min(age_on_arrival + kLateTurn, current_.stream()->oldest_picture());
+  return std::max({deadline::kOldestPicture, in_lag, oldest_on_long_path()}) -
          (started_ ? 0us : Beat::kMoment);
+}
+
+// Until a path's pace is known, each picture waits for news of the last. On a long path that puts a run
+// behind with no fault, so it keeps its pictures for as long as they arrive with a fresh bar.
+Duration Run::oldest_on_long_path() const {
+  const Transit& path = outlet_.transit();
+  if (!started_ || path.round_trip() <= deadline::kTransit) return 0us;
+  const Duration way =
+      path.round_trip() / 2 +
+      path.pace().delay_of(media().segment_budget(current_.layout().rung())).value_or(deadline::kFreshBar);
+  return std::min(deadline::kOldestPicture + 2 * (path.round_trip() - deadline::kTransit),
+                  deadline::kFreshBar - deadline::kJitter - way);
 }
 
 // A stream on a new link may date a cut too early, which must not cost a picture that is in hand.
@@ -452,7 +479,7 @@ Time Run::step(Time now) {
     const Time bridges_due = ask_for_bridges(now);
     do wake = advance(now);
     while (wake == now && !over_);
-    wake = std::min(wake, bridges_due);
+    wake = std::min({wake, bridges_due, expect_bridges(now)});
     const Time rest = rests_until();
     const bool resting = now < rest || (chain_.stream() != nullptr && chain_.stream()->current());
     current_.set_interest({1, !can_shrink(current_.layout(), size_.automatic() != nullptr), resting});

@@ -121,6 +121,7 @@ class Run {
   Code obstacle(Index index) const;
   const delivery::Stored* picture_of(Index index) const;
   Duration oldest_picture(Duration age_on_arrival) const;
+  Duration oldest_on_long_path() const;
   Time cut_at(Index index) const;
   Time too_old_at(Index index) const;
   Time advance(Time now);
@@ -130,6 +131,7 @@ class Run {
   Time try_picture(Time now, Index index);
   Time try_bridge(Time now, Index index);
   Time ask_for_bridges(Time now);
+  Time expect_bridges(Time now);
   Time try_send(Time now, Index index, const delivery::Stored& segment, Feed& from, Time due);
   std::string answers_before(const Feed& from) const;
   bool pooled(Time now) const;
