@@ -107,3 +107,27 @@ That none of 32 seeds had stayed full was chance. Both old tests are back, and `
 | All links up after a cut | Within 1 s | Within 1.01 s |
 
 - **Left:** the other machines still dial a full one, each link every 0.2 to 2 s. The three tests at 85% fail as before: their nodes have too few peers for this rule.
+
+## What kept them full
+
+A count by type of message, on nine machines that were still full 20 s after the hiccup, found no single cause. Pings had given way, and these had taken their place, of about 800 packets a second:
+
+| Messages | More in each second |
+|---|---|
+| Calls and marks, since slow closes overlap and call witnesses | 30 to 210 |
+| Requests to the stage and their answers, such as repeated roster reports | Up to 170 |
+| The cells' appends and pulses | 20 to 120 |
+
+- **Fix:** while a link's round trip is slow and keeps changing, its small messages wait to share packets, for a quarter of the slowness and 120 ms at most. A steady lag is no queue, and nothing waits in it.
+- **Measured** with a budget of 1.18 times the busiest 5 s of 30. These are the seeds with a queue of over 0.2 s at any of five looks, and at all five:
+
+| Change | Seeds | At any | At all |
+|---|---|---|---|
+| None | 96 | 9 | 6 |
+| Detours, lost watchers and roster reports wait longer, and calls are 500 ms apart (left out) | 96 | 7 | 4 |
+| The same with longer waits, and for eager calls too (left out) | 64 | 5 | 3 |
+| Shared packets alone | 96 | 2 | 0 |
+
+- The third row had once given 0 of 48, before other changes added traffic between stage and tally.
+- **Test:** `LinkWrites.*`. The three tests at 85% keep their marks: two give some fleets no room at all, and the third also fails on a passing queue.
+- **Cost:** behind a queue, each hop can take 120 ms longer. It saves only the packets' headers where bytes are the limit, and no real link was measured.

@@ -11,7 +11,7 @@
 | 9400987 | Four viewers of five went offline, so the close waited by its rule | No longer shows on this seed |
 | 9602264 | An edge with no stake was paused together with the leader. The next leader inherits who watches, but not who has a stake, so it took the silence for a loss | Open (`Witnesses.AnEdgeWithNoStake*`, expected to fail). Leaving such edges out would lose a vote that one reads during the election, and recording the stakes needs a new format |
 | 12001601, 12002340, at commit 43b01f4 | A failed edge had had only a duplicate vote of the battle, or a Join with no segment yet. The close rightly waited, and the check gave no spell | The check now counts both as held, as its definition says (`TimedClose.AnEdgeThatHasOnly*`, `TimedClose.AnEdgeHoldsAViewer*`). Both seeds then pass |
-| 13000855, at commit f2f3469 | A battle was created just after its stage's way to the tally had come back. After a long outage a link is dialled only every 2 s, and until then the clock stops. The outage ended before the battle began, so it is no spell | Open (`SeedFinds.ABattleThatBegins*`, expected to fail). No fix was tried. The stop is right, as no vote could count |
+| 13000855, at commit f2f3469 | A battle was created just after its stage's way to the tally had come back. After a long outage a link is dialled only every 2 s, and until then the clock stops. The outage ended before the battle began, so it is no spell | Fixed (`SeedFinds.ABattleThatBegins*`): a node that is not strained dials a cell with no majority in reach every 0.3 s, which is up to six times as often |
 | 13003473, at the same | A relay that was paused before zero woke in the grace, and read that a watcher's session had ended. It dates that loss by its waking, so the close waited 4.5 s from then | Fixed (`SeedFinds.ARelayThatWakes*`). It dates the loss no later than 4 s into its stall. By then a living watcher has moved, and its new parent misses it |
 
 The countdown may not fall faster than the indexes rise, so it cannot make up for a missed cut. Cutting faster afterwards would, but that changes the pace of delivery, and was not tried.

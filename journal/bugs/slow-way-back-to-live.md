@@ -8,7 +8,9 @@
 - **Test:** `ColdResume.ItsBridgesAreAskedForAlongWithItsPicture`, and the first test with `DUELCAST_RESHUFFLE` from 0 to 99.
 - **Cost:** edges may ask several relays for one bridge, and a resumed run may fetch a bridge that it does not need. Not measured.
 
-## In a lag of 150 ms (open)
+## In a lag of 150 ms
+
+[A later fix](lag-leaves-viewers-dark.md) closed this.
 
 `BackToLive.WhileEachBridge*` still fails under 5 of 151 reshuffles, in two ways.
 
@@ -18,7 +20,7 @@
 - **Traced since,** for segments of 1 s: the edge was starved 0.1 s after the Join. A bridge stream notes that it is late, but neither its heads nor its old bridges count as a segment that came. The picture that would have cleared that was unsubscribed by the resume.
 - **Tried, and left out:** a bridge stream that notes no lateness, or one whose new heads count. Either took the misses from 15 to 7 in 300 reshuffles of all six cases, and left those with 500 ms.
   Both change when an edge counts as starved, and neither was run against the other tests. Counting a bridge that follows a young head changed nothing.
-- **Test:** `SeedFinds.AViewerWhoResumesInALag*`, which is expected to fail.
+- **Test:** `SeedFinds.AViewerWhoResumesInALag*`.
 
 ## After a short gap, in a lag
 
@@ -36,9 +38,11 @@
 - **Fix:** whenever a bridge stream starts, its picture's upstream is its first choice.
 - **Test:** `Stranded.BridgesTakeTheWayToWhichTheirPictureHasMoved`.
 
-## Under a lag of over 0.2 s (open)
+## Under a lag of over 0.2 s
 
-- **Test:** `HardPaths.ALagOfAThirdOfASecond*`, which is expected to fail. No picture comes for all its 10 s. At 250 ms, 5 of 8 reshuffles had a gap of 3 to 6 s.
+[The same fix](lag-leaves-viewers-dark.md) closed this up to a third of a second.
+
+- **Test:** `HardPaths.ALagOfAThirdOfASecond*`. No picture came for all its 10 s. At 250 ms, 5 of 8 reshuffles had a gap of 3 to 6 s.
 - **On real processes,** at 220 ms, the lag's first cut reached its mixer 1.45 s old and its edge 0.6 s later. Its bridge took 0.9 s more to fetch.
 - **Showed:** in the simulator, 24 switching viewers under a lag of 220 ms for 5 s. In 4 of 90 reshuffles one was without a picture for 2.2 to 2.3 s. Each of those had had a tap superseded, and its first bridge came 2.4 s after its cut.
 - **Tried in vain:** fetching bridges once a missing picture is 1.05 s old, and fetching them beyond the head while sending the newest picture in place of its bridge.

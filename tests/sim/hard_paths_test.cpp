@@ -94,18 +94,28 @@ TEST_F(HardPaths, ARoundTripOf600MsKeepsThePromisesOnAHighRungWithLongSegments) 
   EXPECT_KNOWN_BUG(EXPECT_EQ(broken, ""), "no fault had touched it");
 }
 
-TEST_F(HardPaths, ALagOfAThirdOfASecondLeavesNoViewerLongWithoutAPicture) {
+// Gives an example of a viewer that was too long without a picture.
+std::string switch_in_a_lag(Cluster& cluster, Duration lag) {
   const BattleId battle = cluster.create(thin_battle(6));
   std::vector<SimViewer*> viewers(12);
   for (size_t i = 0; i < viewers.size(); ++i) viewers[i] = &cluster.join(battle, {}, i % 3);
-  cluster.lag(333ms);
+  cluster.lag(lag);
   for (int tap = 0; tap < 40; ++tap, cluster.run_for(250ms))
     viewers[tap % viewers.size()]->switch_to({seat_focus(cluster.draw(6)), 0});
   cluster.lag(0s);
   cluster.run_for(5s);
   const check::Findings findings = cluster.finish();
-  EXPECT_EQ(findings.way_back.example, "");
   EXPECT_EQ(findings.scores.examples(), "");
+  return findings.way_back.example;
+}
+
+TEST_F(HardPaths, ALagOfAThirdOfASecondLeavesNoViewerLongWithoutAPicture) {
+  EXPECT_EQ(switch_in_a_lag(cluster, 333ms), "");
+}
+
+TEST_F(HardPaths, ALagOfHalfASecondLeavesNoViewerLongWithoutAPicture) {
+  const std::string example = switch_in_a_lag(cluster, 500ms);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(example, ""), "had no live picture");
 }
 
 TEST_F(HardPaths, RunsThatBridgeInALagOfAThirdOfASecondGetPicturesAgain) {
