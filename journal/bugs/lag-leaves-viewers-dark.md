@@ -25,7 +25,7 @@
 
 - The first three fixes and the sixth alone left 16 to 19 of 20 on 8 machines. The others were not measured one by one.
 - **Tests:** `HardPaths.ALagOfAThirdOfASecond*`, `HardPaths.RunsThatBridgeInALag*`, `HardPaths.ASteadyLag*`, `SeedFinds.AViewerWhoResumesInALag*` and `TwoClocks.AFirstQuestionThatWasHeldUp*`.
-- **Cost:** while any of an edge's ways is slow, a late picture may be 0.6 s older, and up to 1.5 s of bridges are mixed in vain. A starved edge behind a slow link goes quiet up to 2 s later. A mixer of 0.9.0 lets early fetches lapse, and they are repeated each round trip.
+- **Cost:** while any of an edge's ways is slow, a late picture may be 0.6 s older, which leaves the bar less margin for a VM's pause that goes unnoticed. Up to 1.5 s of bridges are mixed in vain. A starved edge behind a slow link goes quiet up to 2 s later. A mixer of 0.9.0 lets early fetches lapse, and they are repeated each round trip.
 
 ## What is left
 

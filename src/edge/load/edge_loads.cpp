@@ -90,7 +90,9 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
     firm_[from] = post.permille && post.firm && !stalls ? node_.now() : kLongAgo;
     // Posts are too rare to show an idle edge whether it keeps being cut off. A full link makes no node deaf,
     // and after an outage of all no poster is firm, so neither gets more pings from this.
-    if (post.firm && node_.hearing().recovered_since(node_.now() - kWatchedAfterCut))
+    const Homes& homes = node_.fleet().homes();
+    const bool first_there = homes.machines()[homes.machine_of(from)].with_role(Role::edge).front() == from;
+    if (post.firm && first_there && node_.hearing().recovered_since(node_.now() - kWatchedAfterCut))
       node_.send(from, Knock{});
     judge_link(from, /*blamed=*/false);
   });
