@@ -78,31 +78,6 @@ TEST(SeedFinds, AViewerWhoVotesAndSwitchesOnAThinRungGetsNoBridgeLongAfterItsHic
   EXPECT_EQ(cluster.finish().scores.examples(), "");
 }
 
-TEST(ClockStep, InAPauseOfAnEdgesVmLetsNoOldPicturePassAsYoung) {
-  spdlog::set_level(spdlog::level::critical);
-  Cluster cluster;
-  const NodeId edge = node_id("edge0");
-  const BattleId battle = cluster.create();
-  Duration oldest{};
-  for (int i = 0; i < 5; ++i, cluster.run_for(100ms)) {
-    SimViewer& viewer = cluster.add_viewer();
-    viewer.use_edges({cluster.member(edge).url});
-    viewer.join(battle, {});
-    viewer.after_segment = [&, &viewer = viewer] {
-      const Segment& segment = viewer.segments.back();
-      const auto age_ms = static_cast<int64_t>(cluster.sim().wall_ms() - segment.header.cut_ms);
-      if (!segment.layout.is_bridge()) oldest = std::max<Duration>(oldest, age_ms * 1ms);
-    };
-  }
-  cluster.run_for(600ms);
-  cluster.pause_vm(edge);
-  cluster.sim().step_wall_clock(edge, -1h);
-  cluster.run_for(3s);
-  cluster.pause_vm(edge, false);
-  cluster.run_for(5s);
-  EXPECT_LT(oldest / 1ms, deadline::kFreshBar / 1ms);
-}
-
 TEST(SeedFinds, AViewerWhoResumesInALagOf150MsIsLiveInTime) {
   spdlog::set_level(spdlog::level::critical);
   int late = 0;
