@@ -92,7 +92,8 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
     // and after an outage of all no poster is firm, so neither gets more pings from this.
     const Homes& homes = node_.fleet().homes();
     const bool first_there = homes.machines()[homes.machine_of(from)].with_role(Role::edge).front() == from;
-    if (post.firm && first_there && node_.hearing().recovered_since(node_.now() - kWatchedAfterCut))
+    if (post.firm && post.missed && first_there &&
+        node_.hearing().recovered_since(node_.now() - kWatchedAfterCut))
       node_.send(from, Knock{});
     judge_link(from, /*blamed=*/false);
   });
