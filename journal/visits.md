@@ -44,7 +44,7 @@ One run judged each battle's roster under 1,728 sets of thresholds. These rows a
 | **The same** | **9.5 s** | **13 s** | **854** | **17** |
 | The same | 11 s | 13 s | 845 | 19 |
 
-With [the goodbyes that refute a sign](bugs/calm-battle-is-forced.md) and more frequent Reports, the bold figures are 851 and 21. With pings after 9 s, no set brought the last column under 59. The last row was not taken, since a longer spread lets a steady trickle outnumber those who stay.
+With [the goodbyes that refute a sign](bugs/calm-battle-is-forced.md), the bold figures became 851 and 21. Keeping the old thresholds for over 32 names made them **862 and 21**. With pings after 9 s, no set brought the last column under 59. The last row was not taken, since a longer spread lets a steady trickle outnumber those who stay.
 
 ## One silent edge
 

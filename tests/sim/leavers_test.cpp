@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "sim/contest.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -148,6 +149,19 @@ TEST(VotersWhoVanishOneByOne, DoNotOutnumberTwiceAsManyAsGoTogether) {
   for (Duration when = -26s; when < -2s; when += 1s) battle.vanish(battle.add(1, true), when);
   battle.add(12, true, 1);
   battle.expect_every_vote();
+}
+
+void expect_no_wait_for_four_of(size_t others) {
+  QuietBattle battle;
+  battle.vanish(battle.add(4, true), -10s);
+  battle.leave(battle.add(others, true, 1), 1s);
+  battle.expect_every_vote();
+}
+
+TEST(AnEarlyMinority, DoesNotHoldTheCloseIfTheRestLeaveAtZero) { expect_no_wait_for_four_of(40); }
+
+TEST(AnEarlyMinority, DoesNotHoldASmallBattlesCloseEither) {
+  EXPECT_KNOWN_BUG(expect_no_wait_for_four_of(20), "Outcome::exact");
 }
 
 // No four of them go within 6.5 s.

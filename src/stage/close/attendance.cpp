@@ -22,11 +22,6 @@ using roster::stamp_of;
 constexpr Stamp kTogether = stamp_of(roster::kTogether);
 // Voters who are missed within this time of each other may have gone at once, however often they report.
 constexpr Stamp kAtOnce = kTogether / 2;
-// An outage spreads, so what made a voter vanish may have struck the first this long before it was last
-// heard.
-constexpr Stamp kSpread = 9500ms;
-// One who says goodbye counts as heard until this long before.
-constexpr Stamp kBeforeGoodbye = 2 * kTogether;
 // An HLS audience asks for a playlist at least this often, also through a cache.
 constexpr Stamp kPollEvery = 2500ms;
 // Times are late by their report's way. That must not let a token meet the one that it was renewed into.
@@ -35,6 +30,20 @@ constexpr Stamp kReportDelay = 500ms;
 constexpr size_t kWitnessesAbroad = 4;
 constexpr Stamp kAnswerFromAbroad = 2s;
 constexpr Stamp kStillHeard = Stamp::max();
+
+struct Margins {
+  // What made a voter vanish may have struck the first of its group this long before it was last heard.
+  Stamp spread = kTogether;
+  // One who says goodbye counts as heard until this long before.
+  Stamp before_goodbye = kTogether;
+};
+
+// Edges ping a small audience more often, so its times are too exact to join a group by themselves.
+Margins margins_for(const Roster& roster) {
+  constexpr size_t kSmallAudience = 32;
+  const size_t names = roster.by_visits ? roster.names : roster.entries.size();
+  return names <= kSmallAudience ? Margins{9500ms, 2 * kTogether} : Margins{};
+}
 
 struct Span {
   Stamp from;
@@ -145,7 +154,7 @@ bool has_left(const Entry& last, const auto& entries) {
 
 // The voters on sockets, each by the edge that heard it last.
 struct Attendance::Audience {
-  Audience(const Roster& roster, const Moment& moment) {
+  Audience(const Roster& roster, const Moment& moment) : margins(margins_for(roster)) {
     roster.for_each_name([&](const auto& entries) { add(roster, entries, moment); });
     add_leavers();
     for (const Span& span : heard) oldest = std::max(oldest, std::min(span.to, moment.zero));
@@ -206,8 +215,12 @@ struct Attendance::Audience {
     // One who vanished again just after its move has found no way that works.
     const bool for_edge = last_lost != nullptr && to <= *last_lost->told + roster::kQuiet;
     const Roster::Life* lost = for_edge ? last_lost : stranded ? last_life : nullptr;
-    missing.push_back(
-        {{std::clamp(last_heard - kSpread, came, to), to}, last_heard, last_life, stranded, lost, for_edge});
+    missing.push_back({{std::clamp(last_heard - margins.spread, came, to), to},
+                       last_heard,
+                       last_life,
+                       stranded,
+                       lost,
+                       for_edge});
     heard.push_back({came, missing.back().from});
   }
 
@@ -219,9 +232,10 @@ struct Attendance::Audience {
     auto next = missing.begin();
     Stamp began = kStillHeard;
     for (const Span& span : leavers) {
-      for (; next != missing.end() && next->to >= span.to - kBeforeGoodbye; ++next)
+      for (; next != missing.end() && next->to >= span.to - margins.before_goodbye; ++next)
         began = std::min(began, next->from);
-      const Stamp until = std::clamp(began, span.to - kBeforeGoodbye - kSpread, span.to - kBeforeGoodbye);
+      const Stamp until = std::clamp(began, span.to - margins.before_goodbye - margins.spread,
+                                     span.to - margins.before_goodbye);
       heard.push_back({span.from - (span.to - until), until});
       goodbyes.push_back(span.to);
     }
@@ -244,6 +258,7 @@ struct Attendance::Audience {
     missing = std::move(rest);
   }
 
+  Margins margins;
   std::vector<Missing> missing;
   std::vector<Span> heard;
   std::vector<Span> leavers;
