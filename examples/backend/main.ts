@@ -41,9 +41,9 @@ async function persist<Result>(step: () => Promise<Result>): Promise<Result> {
 }
 
 /** The IDs are chosen before they are used, so that a repeat makes no second battle and no second gift. */
-async function openLobby(number: number, id: string, after?: string): Promise<Round> {
+async function create(number: number, id: string, after?: string): Promise<Round> {
   const settings = { voting_s: votingS, result_s: resultS, reference: `round-${number}` };
-  const battle = await duelcast.create(id, { hosts: HOSTS, start: "manual", await_sign_off: true, ...settings }, after);
+  const battle = await duelcast.create(id, { hosts: HOSTS, await_sign_off: true, ...settings }, after);
   const round = { number, battle, gift: randomUUID(), next: await duelcast.mint(battle) };
   rounds.set(battle, round);
   return round;
@@ -53,7 +53,6 @@ async function openLobby(number: number, id: string, after?: string): Promise<Ro
 async function start(round: Round) {
   const { number, battle, gift } = round;
   round.next = await duelcast.nameNext(battle, round.next);
-  await duelcast.call("POST", `battles/${battle}/start`);
   const vote = { id: gift, host: "ana", points: 100 * number };
   const { verdict } = await duelcast.call<{ verdict: string }>("POST", `battles/${battle}/votes`, vote);
   console.log(`Round ${number} is battle ${battle}. Ana's gift: ${verdict}`);
@@ -68,11 +67,10 @@ async function follow(round: Round, result: Battle) {
   console.log(`Round ${round.number}: ${outcome === "lost" ? "no result" : `${points} (${outcome})`}`);
   for (const { name } of hosts.filter(({ id }) => winners.includes(id))) console.log(`${name} ${claimOf(result)}`);
   if (unheard_voters) console.log(`${unheard_voters} of its voters were not heard to the end`);
-  const next = await persist(() => openLobby(round.number + 1, round.next, round.battle));
-  // The ID changes only if its cell was down when it was named, and has been drained since. If the round has ended,
-  // a real back end then sends its users the new ID itself.
-  if (next.battle !== round.next) await duelcast.nameNext(round.battle, next.battle).catch(console.error);
   await persist(() => duelcast.untilEnded(round.battle));
+  // The ID changes only if its cell was down when it was named, and has been drained since. A real back end then
+  // sends its users the new ID itself.
+  const next = await persist(() => create(round.number + 1, round.next, round.battle));
   await persist(() => start(next));
 }
 
@@ -102,4 +100,4 @@ await once(server.listen(Number(setting("PORT", "8080")), "127.0.0.1"), "listeni
 console.log(`Webhook: http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
 // It names a room, so it opens every round.
 console.log(`Viewer token: ${signToken(tokenKey, { role: "viewer", room: HOSTS[0].room, sub: "fan-1" })}`);
-await start(await openLobby(1, await duelcast.mint()));
+await start(await create(1, await duelcast.mint()));

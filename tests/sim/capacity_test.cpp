@@ -137,6 +137,8 @@ TEST_F(ASlowEdge, GoesOnSheddingUntilItCanCarryTheRest) {
   slow_as_a_fault(0.7);
   cluster->run_for(15s);
   EXPECT_LT(cluster->sim().node(victim).cpu().share(), CpuLoad::kShort);
+  people.resize(260 * edges.size());
+  EXPECT_LT(longest_wait(people, 3s), 700ms);
 }
 
 TEST_F(ASlowEdge, LetsAnotherServeTheTapsThatItIsTooLateFor) {
