@@ -2,38 +2,57 @@
 
 Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the code, unless it says *seen*. None has a test.
 
-## Votes and the close
+## Votes
+
+- A viewer who keeps naming unknown battles may get its room's first votes answered `rate_limited` at an edge that lacks the battle.
+- A lobby's free vote that got `retry` may be `forbidden` for good after the start, since the edge still holds its first copy.
+- `LaneState::revise` may turn a stored `forbidden` into `closed` or `full`. A kept copy under a foreign room's token may shadow the same ID under the viewer's own.
+- One sender's refusals in many battles may use up a lane's room for them.
+- A lane's lease across a VM's suspension, in which the monotonic clock stops, is untried.
+- `step::RecallTime` may have to clear `signed_off`.
+
+## The close
 
 - *Seen:* the spectators of an edge that is killed and restarted at once count as unheard voters. Each reload of the player adds one to `voters`.
-- *Seen once:* a calm close came 1.6 s late near the tally's limit of IDs, in the checker's `spill` with `MATCHES=1 SEED=25386`.
+- *Seen once each:* viewers who vote and leave in a tally's outage are unheard, though their votes count. So is a banned HTTP voter, whose sign-off gets 403.
+- *Seen twice:* a close came 1.6 and 2.9 s late with no fault near it, in the checker's `spill` with `MATCHES=1` (seeds 25386 and 1).
 - *Seen once:* two timely votes were `closed` in a calm battle whose `token` listener failed one time in five.
-- *Seen:* the checker's `doors` with `MATCHES=1 SEED=67` is late back to live, as in 0.9.0.
 - A first vote and a Leave at an edge that lacks the battle should be unheard with no fault (`Viewer::enrolment`).
-- `Edge::keep_vote` dates an HTTP vote by its failed look-up, so a lobby's vote could pass for a later one.
-- A vote that waits in `Battles::get` is not in its edge's mark.
-- `came_after_start` may drop a valid kept vote if the clock has stopped since. One stalled lane makes `may_lack_ban` answer `retry` for the others too.
-- A vote beyond its viewer's limit can make a battle `capped` (`LaneState::decide`).
+- An edge that dies just after its relay wakes may have its loss dated seconds too early (`call_relay.cpp`).
+- A second connection that becomes the first may keep the seat of a visit that has ended (`Crowd::seat`). A voter who signs out and in again on a dead link may not be counted.
+- `Summary::behind` can delay a close by 2.4 s with no spell.
 
-## The stage
+## Load
 
-- `LaneChoice::any_has_room` takes one lane with a leader for a working cell. `Edge::mint` can wait twice for a silent region.
+- *Seen:* the checker's `doors` is late back to live with seeds 67 and 8108, as in 0.9.0.
+- *Seen in one reshuffle:* 2% of the viewers lose their picture again about 4 s after a blackout, in `Recovery.*/For3sBehindAQueue`.
+- *Seen twice on busy cores:* `blackout.toml` at 0.001 closed a battle up to 30 ms too late.
+- In a storm of switches, a slow edge can send all its viewers to a neighbour with little room.
 
-## The operator's tools
+## The stage and the operator's tools
 
 - *Seen:* the new `finalize` exits 0 with format 9 if every node still runs the old release.
-- A draining cell passes for idle if all its mounts have failed, or if it is its region's only tally cell. In a mixed fleet, `--remove` cannot tell whether an old stage member has the file.
+- *Seen once:* `GET battles` is 503 between adding a stage cell and founding it.
+- `LaneChoice::any_has_room` takes one lane with a leader for a working cell. `Edge::mint` can wait twice for a silent region.
+- A `next` that is replaced stays reserved for 48 hours. `--undrain region:X` also undrains a cell that was being retired.
+- A draining cell passes for idle if all its mounts have failed.
 - The last write-ahead file must be writable by the node, which one from a restore may not be.
-- A socket stays tied to the key that opened it, so withdrawing that key closes viewers who have renewed.
 - A cell of one always shows `UNSAFE`, which the backup's steps forbid. With two dead machines, `status` never exits 0 between the two replacements.
-- `--undrain region:X` also undrains a cell that was being retired.
+- `--carry-folders` takes a member that does not answer in time for stopped, and leaves the machine's other members running.
 - With scrapes a minute apart, the alert `FinalLost` should miss a loss just after a restore on a new machine.
+- Behind a CDN, a page's files can still come from two releases, since the recipes go by the client's address.
 
 ## Hosts, players and clients
 
+- *Seen once:* a transcoder with one hung thread leaves its host dark until her encoder dials again.
+- *Seen once:* a `Host` without a `token` listener ends when its first token's key is removed, though it has a valid one.
 - A data track before the sound is refused. A sender with only sound keeps its place without end.
+- A draining ingest node may drop a host from a battle that was a lobby when it was offered. `StageReach` counts full nodes as ways to the stage.
 - `duelcast host --video pipe:0` counts as a file, so its backlog may air the break.
-- A second player in a tab takes the first one's kept votes.
+- `duelcast record` may lose the next battle's start while it copies a large file.
+- A second player in a tab takes the first one's kept votes. With full storage, a reload may not find those that went to the history.
+- The first HLS address does not wait out an outage. Behind a proxy, a stalled playlist's media sequence may fall.
 
 ## Not tried
 
-Rotating token and platform keys under load, `--accept-loss`, the systemd unit, restores in a mixed fleet, a loss of power just after a member's start, rosters of over 65,536 names, and the player in Firefox.
+Rotating platform keys under load, `--accept-loss` under load, the systemd unit, disks that hang during a runbook, restores in a mixed fleet, and rosters of over 65,536 names.

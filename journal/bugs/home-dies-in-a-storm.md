@@ -9,3 +9,4 @@
 - **Fix:** an edge that has just lost a neighbour says Ready as soon as its segments flow. The round trip counts from Ready. The silence on a troubled path is the segment's length and 0.7 s. The first two alone left 4 to 6 refusals.
 - **Test:** `Taps.OfViewersWhoseBattlesMachineDiesShowWithinASecond` (0.47 s, and 0.86 to 0.98 s before), `Taps.OfAViewerWhoHasWaitedForReadyAreServed` and `Terms.*`. `Terms.LossesLengthenTheSilenceUntilTheyStop` pinned the old silence, and now pins the new one.
 - **Cost:** a viewer on a lossy path dials a second edge 0.4 s sooner, at times in vain.
+- **Left:** with all three, one of three runs passed, and the other two refused one tap each. Our guess is a viewer who had just joined, whose first segment comes with 1.5 s of silence. So the case keeps its mark.

@@ -7,7 +7,7 @@
   - An edge with under 250 runs stopped measuring its load. So one that had shed down to that stayed overloaded.
 - **Fix:** an edge that is behind hands a viewer on with its open tap, while a move still fits and others have room. It measures its load until it is relieved.
 - **Test:** `ASlowEdge.LetsAnotherServeTheTapsThatItIsTooLateFor` and `ASlowEdge.GoesOnSheddingUntilItCanCarryTheRest`.
-- **Cost:** none was seen.
+- **Cost:** in a storm of switches, a slow edge can hand on most of its viewers at once. A bound by the others' room was tried first, and left 1 to 30 of 100 taps refused at 500 ms.
 
 ## Tried and left out
 
