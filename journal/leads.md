@@ -49,7 +49,7 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - A data track before the sound is refused. A sender with only sound keeps its place without end.
 - A draining ingest node may drop a host from a battle that was a lobby when it was offered. `StageReach` counts full nodes as ways to the stage.
 - `duelcast host --video pipe:0` counts as a file, so its backlog may air the break.
-- `duelcast record` may lose the next battle's start while it copies a large file.
+- `duelcast record` may lose the next battle's start while it copies a large file, or if that battle's clock is behind.
 - A second player in a tab takes the first one's kept votes. With full storage, a reload may not find those that went to the history.
 - The first HLS address does not wait out an outage. Behind a proxy, a stalled playlist's media sequence may fall.
 

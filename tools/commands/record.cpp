@@ -149,23 +149,26 @@ class Recorder {
     return (newest ? newest->cut_ms : battle.closed_ms) <= last_cut_ms_;
   }
 
-  // A battle that follows is taken up at the moment when the last one ended.
+  // A battle that follows is taken up at the moment when the last one ended. Its stage's clock may be ahead
+  // of that one's, so this machine's bounds the time since.
   Index first_index(const CutHeader& newest, Duration period) const {
-    const WallMs behind = last_cut_ms_ == 0 ? 0 : newest.cut_ms - std::min(newest.cut_ms, last_cut_ms_ + 1);
-    return newest.index - std::min<Index>(newest.index, behind / (period / 1ms));
+    if (last_cut_ms_ == 0 || newest.cut_ms <= last_cut_ms_) return newest.index;
+    const Duration since = std::min<Duration>(static_cast<int64_t>(newest.cut_ms - last_cut_ms_ - 1) * 1ms,
+                                              age_of(last_cut_ms_) - least_age_ + period);
+    return newest.index - std::min<Index>(newest.index, since / period);
   }
 
   // It includes the distance between the stage's clock and this machine's.
-  static Duration age_of(const CutHeader& header) {
-    return client::steady_now().time_since_epoch() - static_cast<int64_t>(header.cut_ms) * 1ms;
+  static Duration age_of(WallMs cut_ms) {
+    return client::steady_now().time_since_epoch() - static_cast<int64_t>(cut_ms) * 1ms;
   }
 
   // Returns the first index that it has neither written nor named as gone.
   Index copy(const Media& media) {
     const std::optional<CutHeader> newest = newest_header();
     if (!newest) return 0;
-    Duration least_age = age_of(*newest);
     Index unwritten = first_index(*newest, media.segment());
+    Duration least_age = age_of(newest->cut_ms);
     size_t behind = newest->index - unwritten;
     std::deque<Fetch> fetches;
     for (Index index = unwritten;; ++index) {
@@ -185,8 +188,8 @@ class Recorder {
       write(segment, media);
       unwritten = index + 1;
       if (segment.header.has(CutHeader::kLast)) return unwritten;
-      const Duration age = age_of(segment.header);
-      least_age = std::min(least_age, age);
+      const Duration age = age_of(segment.header.cut_ms);
+      least_age_ = least_age = std::min(least_age, age);
       behind = (age - least_age) / media.segment();
     }
   }
@@ -210,6 +213,8 @@ class Recorder {
   std::optional<tools::Recording> recording_;
   size_t files_ = 0;
   WallMs last_cut_ms_ = 0;
+  // The least `age_of` a cut of that battle as it arrived.
+  Duration least_age_{};
 };
 
 void record(const RecordOptions& options) {
