@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Only the path between a shard's leader and a lane's leader is cut. Votes go round it, and so must the gift list."""
+"""Two machines are parted, which lead a shard and a lane each. Votes go round that, and so must the gift list."""
 import time
 from rig import CONTROL, drop, main, need, wait
 
