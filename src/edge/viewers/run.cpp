@@ -596,6 +596,8 @@ Time Run::try_bridge(Time now, Index index) {
   const delivery::Stored* bridge = bridge_.stream()->get(index);
   const Time due = bridge != nullptr ? bridge->cut_at + deadline::kYoungestBridge : kNever;
   const delivery::Stored* picture = picture_of(index);
+  // The chain that it has just left may have been the only stream that knew this cut.
+  if (too_old_at(index) == kNever) return kNever;
   const Time cut = too_old_at(index) - deadline::kYoungestBridge;
   const Time shown_until = cut + oldest_picture((picture != nullptr ? picture->arrived : now) - cut);
   // No bridge leads to a younger picture than the newest.
