@@ -12,6 +12,7 @@
 - **Cost:** a fast path reports one segment in 11 at 250 ms, in 5 at 500 ms and in 2 at 1 s. A report costs a third of a thin segment, so by computation that is 1%, 4% and 14% more work for thin viewers.
 - **Side effect:** the close took voters for cut off at once only if no report lay between their losses. With more reports, seven who lost their links a second apart lost their votes. Any 3.25 s now count as at once.
 - **Failed attempts:** a report every 2 s cost viewers of nearly full edges some pictures at 500 ms. A report of each segment after any delay of a quarter period also hit clients that were only busy.
+- **Second side effect:** a client that leaves out the rare reports had to be asked again three times as often, and fell 3.5 s behind in a minute. `Reports.OneThatNeverComesIsAskedForAgain` was eased at first, and is now as it was. Such a client is asked for a report of each segment.
 
 ## Still open
 

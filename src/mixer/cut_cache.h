@@ -36,6 +36,7 @@ class CutCache : private CutSource::Listener {
     Time cut_at;
     Duration doubt{};
     Index kept_from = 0;
+    ClockStamp dated{};
     // As in MixInput.
     Duration decoding{};
     std::shared_ptr<bool> charged;

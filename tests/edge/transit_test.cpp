@@ -205,17 +205,12 @@ class Path : private Socket {
     received_ += write.segment ? 1 : 0;
   }
   void report(const client::Reporter::Report& report) {
-    if (!report) return;
-    if (omits_rare_reports && heard_.report_every > 1 && now_ >= omitted_ + 7s) {
-      omitted_ = now_;
-      return;
-    }
+    if (!report || (omits_rare_reports && heard_.report_every > 1)) return;
     up_.emplace_back(now_ + one_way_ + way_up, *report);
     ++reports;
   }
 
   Kind kind_;
-  Time omitted_;
   Duration one_way_;
   Media media_;
   Bytes zeros_{std::string(2 * bytes(), 0)};

@@ -242,6 +242,32 @@ TEST_F(BridgeRenditions, AHeadFromBeforeAnUnconfirmedPauseIsNotCurrent) {
   cluster->await("a young head", [&] { return taker.stream()->current(); });
 }
 
+// The mixer's sessions outlast its pause, and no new cut tells it of that.
+TEST_F(BridgeRenditions, NoPictureFromBeforeAMixersUnconfirmedPausePassesAsYoung) {
+  start(thin_battle(), 1);
+  const NodeId mixer = node_id("mixer0");
+  const auto pause_stage = [&](bool paused) {
+    for (const NodeId member : cluster->with_role(Role::stage)) cluster->sim().pause(member, paused);
+  };
+  for (Duration pause = 700ms; pause <= 2s; pause += 100ms, cluster->run_for(12s)) {
+    Taker& taker = open(0, {seat_focus(0), 0});
+    cluster->await("a head", [&] { return taker.stream()->current(); });
+    const Index newest = taker.stream()->head()->newest;
+    cluster->blackout();
+    cluster->sim().pause_vm(mixer, true);
+    pause_stage(true);
+    taker.take(newest - 1, newest);
+    cluster->run_for(pause);
+    cluster->blackout(false);
+    cluster->sim().pause_vm(mixer, false);
+    cluster->run_for(1s);
+    pause_stage(false);
+    cluster->await("the picture", [&] { return taker.done(); });
+    EXPECT_LT(flattery(taker.taken.front()) / 1ms, 50) << pause;
+    taker.close();
+  }
+}
+
 TEST_F(BridgeRenditions, AnIdleLinksEndMakesNoPauseOfAClockStep) {
   start();
   const NodeId edge = node_id("edge1");

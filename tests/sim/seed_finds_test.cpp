@@ -78,6 +78,56 @@ TEST(SeedFinds, AViewerWhoVotesAndSwitchesOnAThinRungGetsNoBridgeLongAfterItsHic
   EXPECT_EQ(cluster.finish().scores.examples(), "");
 }
 
+// The lag has used up most of the time that the bar allows.
+TEST(VmPause, InALagLetsNoOldPicturePassAsYoung) {
+  spdlog::set_level(spdlog::level::critical);
+  for (const Role role : {Role::edge, Role::relay, Role::mixer}) {
+    Cluster cluster({.edges = 1, .relays = 1, .mixers = 1, .stage_cells = 1, .tally_cells = 1});
+    const BattleId battle = cluster.create();
+    int64_t oldest_ms = 0;
+    for (int i = 0; i < 3; ++i, cluster.run_for(170ms)) {
+      SimViewer& viewer = cluster.join(battle);
+      viewer.after_segment = [&, &viewer = viewer] {
+        const Segment& segment = viewer.segments.back();
+        const auto age_ms = static_cast<int64_t>(cluster.sim().wall_ms() - segment.header.cut_ms);
+        if (!segment.layout.is_bridge()) oldest_ms = std::max(oldest_ms, age_ms);
+      };
+    }
+    for (Duration lag = 100ms; lag <= 300ms; lag += 100ms, cluster.run_for(2s)) cluster.lag(lag);
+    for (Duration pause = 1450ms; pause >= 700ms; pause -= 50ms, cluster.run_for(8s)) {
+      cluster.pause_vm(cluster.with_role(role).front());
+      cluster.run_for(pause);
+      cluster.pause_vm(cluster.with_role(role).front(), false);
+    }
+    EXPECT_LT(oldest_ms, (deadline::kFreshBar - deadline::kTransit) / 1ms) << name_of(role);
+  }
+}
+
+// The answers that have piled up in its buffer arrive at once, which the bitrate cap leaves out.
+TEST(SeedFinds, AViewerWhoJoinsAnotherBattleJustAfterItsStallDoesNotStallThere) {
+  spdlog::set_level(spdlog::level::critical);
+  Cluster cluster;
+  const std::array battles{cluster.create(), cluster.create()};
+  SimViewer& viewer = cluster.join(battles[0]);
+  Duration longest_gap{};
+  for (int round = 1; round <= 3; ++round) {
+    cluster.run_for(12s + round * 500ms);
+    viewer.stall(true);
+    for (int vote = 0; vote < 25; ++vote, cluster.run_for(2s)) viewer.vote(0);
+    viewer.stall(false);
+    cluster.run_for(100ms);
+    viewer.join(battles[round % 2], {});
+    const auto next_picture = [&, &last = viewer.last_picture] {
+      cluster.await("a picture", [&, before = last] { return last > before; });
+      return last;
+    };
+    const Time first = next_picture();
+    longest_gap = std::max(longest_gap, next_picture() - first);
+  }
+  EXPECT_LE(longest_gap / 1ms, (thin_battle().media.segment() + deadline::kPlayerBuffer) / 1ms);
+  EXPECT_EQ(cluster.finish().scores.examples(), "");
+}
+
 TEST(SeedFinds, AViewerWhoResumesInALagOf150MsIsLiveInTime) {
   spdlog::set_level(spdlog::level::critical);
   int late = 0;

@@ -43,7 +43,7 @@ inline constexpr Duration kYoungestBridge = 1050ms;
 static_assert(kYoungestBridge > 1s && kYoungestBridge < kOldestPicture);
 static_assert(kOldestPicture > kLongestSegment && kOldestPicture + kLongestSegment + kTransit < kFreshBar);
 
-// The longest wait of a session's first segment that may go unseen.
+// The longest wait of a session's first segment, or pause of a VM, that may go unseen.
 inline constexpr Duration kUnseenWait = 600ms;
 static_assert(kOldestPicture + kUnseenWait + 2 * kTransit < kFreshBar);
 

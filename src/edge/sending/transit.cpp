@@ -39,6 +39,7 @@ void Transit::sent_segment(Time now, size_t bytes, bool picture, Duration paced,
             shape.rich()};
   sent.period = shape.period;
   sent.asked = report_every != 0 && count % report_every == 0;
+  sent.rare = sent.asked && report_every > 1;
   reports_each_ = report_every == 1;
   if (pinged_ == Time()) pong_trip_ = {};
   if (sent_.size() == sent_.capacity() && open_ > 0) {
@@ -122,11 +123,15 @@ Time Transit::allowed_at(size_t bytes, const Pacer& pacer) const {
 }
 
 Time Transit::drained(Time before, const Sent& sent) const {
-  // With the small messages behind it.
+  const auto drain = [&](size_t bytes) {
+    return Pacer::at_the_cap(bytes, sent.picture ? sent.plain_bytes : plain_bytes_,
+                             sent.picture ? sent.period : period_);
+  };
   const uint32_t end = &sent == &sent_.back() ? written_ : (&sent + 1)->end - (&sent + 1)->bytes;
-  return std::max(before, sent.at + (sent.reported ? sent.delay : sent.hop_delay)) +
-         Pacer::at_the_cap(sent.bytes + (end - sent.end), sent.picture ? sent.plain_bytes : plain_bytes_,
-                           sent.picture ? sent.period : period_);
+  // More small messages pile up behind it only in an interruption of seconds, which the cap leaves out.
+  const Duration messages = std::min(drain(end - sent.end), kPlayerBuffer);
+  return std::max(before, sent.at + (sent.reported ? sent.delay : sent.hop_delay)) + drain(sent.bytes) +
+         messages;
 }
 
 // The pacer is charged only for what was later than usual, but no delay is sure to last. So this goes by the
@@ -206,6 +211,8 @@ bool Transit::take(Time now, const protocol::Report& report, Pacer& pacer,
   const auto behind = [this](uint8_t count) { return static_cast<uint8_t>(sent_.back().count - count); };
   const size_t next = std::ranges::count_if(
       sent_, [&](const Sent& sent) { return behind(sent.count) >= behind(report.count); });
+  for (size_t i = open_; i < next; ++i)
+    omits_ |= sent_[i].rare && (i + 1 < next || waited > deadline::kHoldAfter);
   const Time slow_before = slow_at_;
   const bool heeded = heeds(now, next, said - waited, pacer.period(), may_probe);
   if (next > 0 && sent_[next - 1].count == report.count) {
@@ -338,7 +345,7 @@ uint8_t Transit::most_unreported(Duration period) const {
 // that. They add little to a large picture, but a small one needs them only on a narrow link.
 uint8_t Transit::report_every(Time now, Duration period, Time lost_at, bool scarce) const {
   if (!reporting_) return 0;
-  if (!measured_) return 1;
+  if (!measured_ || omits_) return 1;
   // A few more tell a proxy from a client that was busy as it joined.
   const uint8_t often = std::min<uint8_t>(most_unreported(period), 4);
   uint8_t seldom = proxied() && age_ < kNewFor ? often : most_unreported(period);

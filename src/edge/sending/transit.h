@@ -107,6 +107,8 @@ class Transit {
     bool picture : 1 = false;
     bool rich : 1 = false;
     bool asked : 1 = false;
+    // Its terms asked for a report of it, and of few others.
+    bool rare : 1 = false;
     bool acknowledged : 1 = false;
     bool reported : 1 = false;
     // The next battle may have another.
@@ -146,6 +148,8 @@ class Transit {
   uint8_t age_ = 0;
   bool reporting_ = false;
   bool reports_each_ = false;
+  // The viewer has left out a rare report. Asking again for each would put it ever further behind.
+  bool omits_ = false;
   bool measured_ = false;
   // Pongs have raised the round trip, and on a narrow link only they can show that it has fallen again.
   bool lengthened_ = false;
