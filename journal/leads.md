@@ -47,10 +47,8 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - *Seen once:* a transcoder with one hung thread leaves its host dark until her encoder dials again.
 - *Seen once:* a `Host` without a `token` listener ends when its first token's key is removed, though it has a valid one.
 - A data track before the sound is refused. A sender with only sound keeps its place without end.
-- A draining ingest node may drop a host from a battle that was a lobby when it was offered. `StageReach` counts full nodes as ways to the stage.
-- `duelcast host --video pipe:0` counts as a file, so its backlog may air the break.
+- `StageReach` counts full nodes as ways to the stage.
 - `duelcast record` may lose the next battle's start while it copies a large file, or if that battle's clock is behind.
-- A second player in a tab takes the first one's kept votes. With full storage, a reload may not find those that went to the history.
 - The first HLS address does not wait out an outage. Behind a proxy, a stalled playlist's media sequence may fall.
 
 ## Not tried

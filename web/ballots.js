@@ -1,11 +1,13 @@
 // What became of a page's votes, in whichever battle they were cast. Open votes and counts outlast a reload.
-import { personOf } from "./client/claims.js";
+import { claimsOf, personOf } from "./client/claims.js";
+import { EarlierTokens } from "./client/earlier-tokens.js";
+import { Viewer } from "./client/viewer.js";
 import { randomId } from "./client/wire.js";
 import { Kept } from "./kept.js";
 
 /**
- * @typedef {import("./client/viewer.js").Viewer} Viewer
- * @typedef {{battle: string, id: string, host: number, token: string}} Ballot The token names whose vote it is.
+ * @typedef {{battle: string, id: string, host: number, token: string, doubted?: boolean}} Ballot The token names whose
+ * vote it is. It is `doubted` once a page has said that it may not have counted.
  */
 
 // A vote's answer that is later than this is worth a word.
@@ -56,9 +58,33 @@ export class Ballots {
     return ballot;
   }
 
-  /** The votes that had no answer when the page was last left. It gives them once. */
-  takeLeftOver() {
-    return this.#leftOver.splice(0);
+  /**
+   * Of the votes that the tab has kept, it gives those of this battle or room, once. It sends the others itself.
+   * @param {string} edge
+   * @param {string} battle
+   * @param {string} token
+   */
+  takeLeftOver(edge, battle, token) {
+    const [all, { room }] = [this.#leftOver.splice(0), claimsOf(token)];
+    const own = all.filter((ballot) => ballot.battle === battle || (room && claimsOf(ballot.token).room === room));
+    const voters = new EarlierTokens((theirs) => Viewer.forOneToken([edge], theirs));
+    for (const ballot of all) if (!own.includes(ballot)) this.#castForAnother(voters, ballot);
+    return own;
+  }
+
+  /**
+   * The vote may be another player's in this tab. If its token has lapsed, it stays kept for that one's next token.
+   * @param {EarlierTokens} voters
+   * @param {Ballot} ballot
+   */
+  async #castForAnother(voters, ballot) {
+    const { verdict } = await voters.settle({ ...ballot, earlierTokens: [ballot.token] });
+    const kept = this.#unanswered.reread(ballot.id);
+    // Its own player has settled it meanwhile, or has passed it on.
+    if (kept?.token !== ballot.token) return;
+    if (verdict === "retry") this.#unanswered.set(ballot.id, { ...ballot, doubted: true });
+    else this.#unanswered.delete(ballot.id);
+    if (verdict !== "retry" || !kept.doubted) this.#note(ballot, verdict);
   }
 
   /**
@@ -84,6 +110,14 @@ export class Ballots {
     const { verdict } = await viewer.vote(ballot.battle, ballot.host, ballot.id, ballot.token);
     this.#open.delete(ballot);
     this.#unanswered.delete(ballot.id);
+    return this.#note(ballot, verdict);
+  }
+
+  /**
+   * @param {Ballot} ballot
+   * @param {string} verdict
+   */
+  #note(ballot, verdict) {
     const counted = verdict === "counted" || verdict === "already_counted";
     this.#outdated = counted;
     if (counted) this.#counts.set(voterKey(ballot.battle, ballot.token), this.countOf(ballot.battle, ballot.token) + 1);

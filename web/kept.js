@@ -19,14 +19,22 @@ function saveInHistory() {
 // A new token in the address makes a new entry.
 addEventListener("hashchange", () => Object.keys(inHistory).length > 0 && saveInHistory());
 
-/** @param {(storage: Record<string, string>) => unknown} use */
+/** @param {(storage: Storage) => unknown} use Says whether it worked. The storage may be denied, or full. */
 function withStorage(use) {
   try {
     use(sessionStorage);
+    return true;
   } catch {
-    use(inHistory);
-    saveInHistory();
+    return false;
   }
+}
+
+/** @param {string} name */
+function forget(name) {
+  withStorage((storage) => storage.removeItem(name));
+  if (!(name in inHistory)) return;
+  delete inHistory[name];
+  saveInHistory();
 }
 
 /**
@@ -36,16 +44,22 @@ function withStorage(use) {
 export class Kept {
   /** @type {Map<string, Value>} */
   #entries = new Map();
+  #name;
   #prefix;
 
   /** @param {string} name */
   constructor(name) {
+    this.#name = name;
     this.#prefix = `${PREFIX}${name}.`;
-    withStorage((storage) => {
-      for (const [key, text] of Object.entries(storage)) {
-        if (key.startsWith(this.#prefix)) this.#entries.set(key.slice(this.#prefix.length), JSON.parse(text));
-      }
-    });
+    withStorage((storage) => this.#read(storage));
+    this.#read(inHistory);
+  }
+
+  /** @param {Record<string, string>} place */
+  #read(place) {
+    for (const [key, text] of Object.entries(place)) {
+      if (key.startsWith(this.#prefix)) this.#entries.set(key.slice(this.#prefix.length), JSON.parse(text));
+    }
   }
 
   values() {
@@ -58,17 +72,30 @@ export class Kept {
   }
 
   /**
+   * What is stored now, which another player may have changed.
+   * @param {string} key
+   * @returns {Value | undefined}
+   */
+  reread(key) {
+    return new Kept(this.#name).get(key);
+  }
+
+  /**
    * @param {string} key
    * @param {Value} value
    */
   set(key, value) {
     this.#entries.set(key, value);
-    withStorage((storage) => Object.assign(storage, { [this.#prefix + key]: JSON.stringify(value) }));
+    const [name, text] = [this.#prefix + key, JSON.stringify(value)];
+    forget(name);
+    if (withStorage((storage) => storage.setItem(name, text))) return;
+    inHistory[name] = text;
+    saveInHistory();
   }
 
   /** @param {string} key */
   delete(key) {
     this.#entries.delete(key);
-    withStorage((storage) => delete storage[this.#prefix + key]);
+    forget(this.#prefix + key);
   }
 }

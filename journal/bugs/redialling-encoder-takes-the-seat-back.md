@@ -13,4 +13,4 @@ These lost on paper:
 - Never disconnecting a displaced encoder. She would not be told that it is off the air.
 - Putting the encoder on air once the later device stops. Her tap on Stop would air the unattended camera.
 
-Still open: an encoder whose connection breaks once more, or was broken when she changed devices, comes back as a new choice. So does one that looks just like the encoder that displaced it, as `tests/bugs/hosts/twin-encoder-takes-the-seat-back.py` shows.
+Still open: an encoder whose connection breaks once more, or was broken when she changed devices, comes back as a new choice.

@@ -224,11 +224,14 @@ class Ingest::Parts : public Part {
   void keep_highest_rank(Sender& newcomer) {
     for (const auto& other : senders_) {
       if (!are_rivals(newcomer, *other) || !other->has_picture() || has_yielded(*other)) continue;
-      (other->rank() <= newcomer.rank() ? *other : newcomer).displace();
+      if (other->rank() <= newcomer.rank()) {
+        other->displace();
+      } else if (other->claim() > newcomer.rank() && !newcomer.too_new_to_yield()) {
+        newcomer.displace();
+      }
     }
   }
 
-  // The encoder that took over may look the same. Its own next dial must then not pass for this one's.
   bool has_twin(const Sender& sender) const {
     return sender.twin_heard > node_.now() - 3 * seats::kRepeat ||
            std::ranges::any_of(senders_, [&](const auto& other) {
@@ -237,13 +240,17 @@ class Ingest::Parts : public Part {
            });
   }
 
+  // Otherwise the same encoder has taken over, after its connection broke or this node asked it to move.
+  bool was_left(const Sender& sender) const {
+    return sender.displaced() && (!has_twin(sender) || (sender.sends() && !stopping_));
+  }
+
   void on_change(Sender& sender) {
     if (const std::optional<Error>& why = sender.ending()) {
       spdlog::info("host {} is disconnected: {}", sender.grant().host, why->message);
       if (why->code == Code::malformed || why->code == Code::unsupported || why->code == Code::too_large)
         ++failed_;
-      if (sender.displaced() && why->code != Code::ended && !has_twin(sender))
-        left_encoders_.add(sender.encoder_key());
+      if (why->code != Code::ended && was_left(sender)) left_encoders_.add(sender.encoder_key());
       return sweep_.set_soon();
     }
     keep_highest_rank(sender);
@@ -253,7 +260,7 @@ class Ingest::Parts : public Part {
   void look_for_battles(Sender& sender) {
     const Grant& grant = sender.grant();
     if (sender.displaced()) return;
-    desk_.await(host_key(grant), sender.rank());
+    desk_.await(host_key(grant), sender.claim());
     if (grant.battle) offer(sender, *grant.battle);
   }
 
@@ -267,7 +274,9 @@ class Ingest::Parts : public Part {
     left_encoders_.note_dial(key, rank);
     for (const auto& sender : senders_) {
       if (sender->encoder_key() == key && sender->connected() < rank) sender->twin_heard = node_.now();
-      if (host_key(sender->grant()) == key && sender->rank() < rank - kClearLead) sender->displace();
+      if (host_key(sender->grant()) == key && sender->rank() < rank - kClearLead &&
+          !sender->too_new_to_yield())
+        sender->displace();
     }
   }
 
@@ -280,7 +289,7 @@ class Ingest::Parts : public Part {
 
   // A host dials again, which costs her nothing between two battles.
   void end_if_due(Sender& sender) {
-    if (draining() && !sender.has_battle_to_finish(draining_since_))
+    if (draining() && !sender.has_battle_to_finish(draining_since_) && sender.check_no_voting_but_in({}))
       sender.end({Code::draining, "this ingest node is draining: use another"});
     if (sender.battles().empty() && gate_.has_expired(sender.grant(), wall_ms()))
       sender.end({Code::unauthorized, "the token has expired"});
@@ -301,6 +310,7 @@ class Ingest::Parts : public Part {
       end_if_due(*sender);
       sender->give_way_if_displaced();
       if (sender->ending()) continue;
+      if (sender->redialled() && sender->sends() && !sender->displaced()) keep_highest_rank(*sender);
       if (has_yielded(*sender)) end_others_of(*sender, has_yielded);
       desk_.await(sender->encoder_key(), sender->connected());
       if (sender->has_picture()) look_for_battles(*sender);

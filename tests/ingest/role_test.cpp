@@ -42,6 +42,7 @@ class Encoder {
     waitpid(id_, nullptr, 0);
   }
 
+  void hang() const { kill(id_, SIGSTOP); }
   bool sends() const {
     siginfo_t info{};
     return waitid(P_PID, id_, &info, WEXITED | WNOHANG | WNOWAIT) == 0 && info.si_pid == 0;
@@ -149,6 +150,16 @@ class IngestRole : public ClusterTest {
     edit_fleet([](FleetFile& file) {
       for (NodeEntry& node : file.nodes) node.member.draining = node.member.role == Role::ingest;
     });
+  }
+
+  void drain_ingests_and_wait() {
+    drain_ingests();
+    ASSERT_TRUE(eventually(
+        [&] { return cluster->admin_get("ingest0", "/readyz").find("draining") != std::string::npos; }));
+  }
+
+  int displacements() {
+    return std::stoi(shell("grep -c 'a newer connection' " + cluster->log_path("ingest0").string()).output);
   }
 
   std::string anas_key() { return token("host --room r1 --host ana"); }
@@ -370,9 +381,7 @@ TEST_F(IngestRole, ADrainingNodeFeedsANewBattleAndIsNotHeldByANewLobby) {
   const std::string first = create(mint());
   const auto encoder = send(film(100), url(kRtmp, anas_key()));
   until_on_air(first);
-  drain_ingests();
-  ASSERT_TRUE(eventually(
-      [&] { return cluster->admin_get("ingest0", "/readyz").find("draining") != std::string::npos; }));
+  drain_ingests_and_wait();
   const std::string second = create(mint());
   until_on_air(second);
   until_on_air(create(mint(), kAna, R"(, "start": "manual")"));
@@ -380,6 +389,36 @@ TEST_F(IngestRole, ADrainingNodeFeedsANewBattleAndIsNotHeldByANewLobby) {
   EXPECT_EQ(encoder->last_words(1500ms), "it still sends");
   insist("POST", "/v1/battles/" + second + "/take-down");
   EXPECT_THAT(encoder->last_words(), HasSubstr("draining"));
+}
+
+TEST_F(IngestRole, ADrainingNodeIsHeldByANewLobbyOnceItVotes) {
+  start();
+  const std::string first = create(mint());
+  const auto encoder = send(film(100), url(kRtmp, anas_key()));
+  until_on_air(first);
+  drain_ingests_and_wait();
+  const std::string second = create(mint(), kAna, R"(, "start": "manual")");
+  until_on_air(second);
+  insist("POST", "/v1/battles/" + second + "/start");
+  // The node goes by readings that are up to 1.5 s old.
+  std::this_thread::sleep_for(1500ms);
+  insist("POST", "/v1/battles/" + first + "/take-down");
+  EXPECT_EQ(encoder->last_words(3s), "it still sends");
+}
+
+TEST_F(IngestRole, AnEncoderThatSheComesBackToDoesNotYieldToOneThatHangs) {
+  start();
+  const std::string battle = create(mint());
+  const std::string show = film(100);
+  const std::string ana = anas_key();
+  auto first = send(show, url(kSrt, ana));
+  until_on_air(battle);
+  const auto second = send(show, url(kRtmp, ana));
+  ASSERT_NE(first->last_words(20s), "it still sends");
+  second->hang();
+  first = send(show, url(kSrt, ana));
+  EXPECT_TRUE(eventually([&] { return has_metric("ingest_senders_on_air 1") && displacements() == 2; }, 20s));
+  until_on_air(battle);
 }
 
 TEST_F(IngestRole, ADeviceThatSheTriesInALobbyLetsHerFinishTheVoting) {

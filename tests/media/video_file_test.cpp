@@ -1,5 +1,7 @@
 #include "ingest/media/video_file.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <boost/asio/ip/tcp.hpp>
@@ -9,6 +11,7 @@
 #include <fstream>
 #include <future>
 
+#include "base/descriptor.h"
 #include "base/files.h"
 #include "common/media/h264/chunk.h"
 #include "ingest/media/live_source.h"
@@ -219,7 +222,7 @@ class Sender {
  public:
   Sender(const std::string& url, const std::string& size) {
     const std::string command =
-        "exec ffmpeg -nostdin -v fatal -re -f lavfi -i \"color=d=60:r=10:s=" + size +
+        "exec ffmpeg -nostdin -y -v fatal -re -f lavfi -i \"color=d=60:r=10:s=" + size +
         ",geq=lum='16+mod(2*N,200)':cb=128:cr=128\" -f lavfi -i sine -c:v libx264 -tune zerolatency -g 5 "
         "-c:a aac -pes_payload_size 0 -flush_packets 1 -f mpegts '" +
         url + "'";
@@ -377,6 +380,37 @@ TEST_F(FedStream, TheLastFramesBeforeASendersPauseAreNotGivenLater) {
   stream->go_on_air();
   send(piece("black"));
   EXPECT_EQ(next_corners(), "....");
+}
+
+TEST_F(FedStream, APipesBacklogIsNotGivenAndItsEndIsTold) {
+  int ends[2];
+  ASSERT_EQ(pipe2(ends, O_CLOEXEC), 0);
+  const Descriptor reading(ends[0]);
+  Descriptor writing(ends[1]);
+  const auto put = [&](const std::string& bytes) {
+    ASSERT_GT(write(ends[1], bytes.data(), bytes.size()), 0);
+  };
+  for (int count = 0; count < 2; ++count) put(piece("white"));
+  auto opened = std::async(std::launch::async, ingest::open_source, "pipe:" + std::to_string(ends[0]));
+  put(piece("white"));
+  stream = opened.get();
+  ASSERT_TRUE(stream->live());
+  std::this_thread::sleep_for(1s);
+  stream->go_on_air();
+  put(piece("black"));
+  EXPECT_EQ(next_corners(), "....");
+  writing = Descriptor();
+  EXPECT_THROW(for (int count = 0; count < 50; ++count) next_corners(), Refusal);
+}
+
+TEST_F(VideoFileTest, AFifoTakesOneWriterAfterAnother) {
+  const std::string fifo = folder_ / "fifo";
+  ASSERT_EQ(mkfifo(fifo.c_str(), 0600), 0);
+  const Listener listener([&] { return ingest::open_source(fifo); });
+  for (const int width : {64, 32}) {
+    const Sender sender(fifo, std::to_string(width) + "x32");
+    ASSERT_TRUE(test::eventually([&] { return listener.width == width; }));
+  }
 }
 
 // Its camera turns from white to black at frame 36.

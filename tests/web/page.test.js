@@ -487,6 +487,50 @@ test("a vote that waits outlasts a reload without storage", async (t) => {
   assert.equal(points, 0);
 });
 
+test("a vote that waits outlasts a reload with full storage", async () => {
+  const link = await breakableLink();
+  const id = await cluster.create(["Ana", "Bo"], LIGHT);
+  await open(id);
+  await page.evaluate(() => {
+    for (let size = 1 << 23; size > 0; size >>= 1) {
+      try {
+        sessionStorage.setItem(`${size}`, "x".repeat(size));
+      } catch {}
+    }
+  });
+  link.cut();
+  await vote(0);
+  await sees("1 vote is waiting");
+  await page.reload();
+  link.dark = false;
+  await sees("Your votes: 1");
+  await takeDown(id);
+});
+
+test("another battle's player in the tab leaves a kept vote to its own, whose token was renewed", async () => {
+  const link = await breakableLink();
+  const [id, other] = [await cluster.create(["Ana", "Bo"], LIGHT), await cluster.create(["Cy", "Di"], LIGHT)];
+  await open(id, viewer({ sub: "a" }));
+  link.cut();
+  await vote(0);
+  await sees("1 vote is waiting");
+  await page.goto(`${cluster.edges[0]}/player/`);
+  // The vote's token expires.
+  await page.evaluate(
+    (token) => {
+      const key = Object.keys(sessionStorage).find((each) => each.startsWith("duelcast.vote."));
+      sessionStorage[key] = JSON.stringify({ ...JSON.parse(sessionStorage[key]), token });
+    },
+    viewer({ sub: "a", exp: 1e9 }),
+  );
+  link.dark = false;
+  await open(other, cluster.token({ role: "viewer", battle: other, sub: "a" }));
+  await sees("1 vote may not have counted");
+  await open(id, viewer({ sub: "a" }));
+  await sees("Your votes: 1");
+  await takeDown(id, other);
+});
+
 test("a kept vote without a sub stays with the first sub that sends it", async () => {
   let [sends, hears] = [false, false];
   await page.routeWebSocket(/watch/, (socket) => {

@@ -1,7 +1,7 @@
 /**
  * What a token says of itself, as a hint. Only an edge can check it.
  * @param {string} token
- * @returns {{role?: string, exp?: number, nbf?: number, sub?: string, battle?: string}}
+ * @returns {{role?: string, exp?: number, nbf?: number, sub?: string, battle?: string, room?: string}}
  */
 export function claimsOf(token) {
   try {

@@ -244,6 +244,7 @@ void FeedLine::resend() {
 void FeedLine::on_battle(const Answer& answer) {
   const bool not_voting = answer.battle && !is_voting(*answer.battle);
   seen_not_voting_ = not_voting ? lines_.node_.now() : kLongAgo;
+  seen_voting_ |= answer.battle && !not_voting;
   if (giving_way_ && not_voting) end({Code::displaced, explain(Code::displaced)});
   if (state_ != State::reading) return;
   asked_ = kNever;
@@ -333,10 +334,9 @@ void FeedLine::admit(const Answer& answer) {
     throw Refusal(Code::unavailable, "this node does not have the battle's codec");
   }
   if (may_ignore_wait(battle, *host, ticket)) waited_ms_ = 0;
-  opened_while_voting_ = is_voting(battle);
   source_.host = host - battle.hosts.data();
   source_.feed.ticket = ticket;
-  source_.feed.since = since_at(ticket);
+  source_.feed.since = yields_ ? std::max<uint64_t>(host->since, 1) : since_at(ticket);
   media_ = battle.spec.media;
   state_ = State::opening;
   resend();

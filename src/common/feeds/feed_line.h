@@ -83,6 +83,7 @@ class FeedLine {
   // Once. `since` is that of the device's last feed. Without one, the host chose the device so long ago.
   void start(const BattleId& battle, uint64_t since, uint64_t waited_ms);
   // Before `start`. The line then ends as displaced if another device is sending to her seat.
+  // Otherwise it takes the seat's present `since`, so that it never outranks the device that she chose last.
   void yield_to_others() { yields_ = true; }
   // Only while it is open. `number` comes back with the answer.
   void send(uint32_t number, Bytes chunk);
@@ -105,7 +106,8 @@ class FeedLine {
   uint64_t since() const { return source_.feed.since; }
   // These hold once it has opened.
   HostNumber host() const { return source_.host; }
-  bool opened_while_voting() const { return opened_while_voting_; }
+  // In any reading of the battle.
+  bool seen_voting() const { return seen_voting_; }
   // When the battle was last read, or kLongAgo if it was voting then.
   Time seen_not_voting() const { return seen_not_voting_; }
   const Media& media() const { return media_; }
@@ -148,7 +150,7 @@ class FeedLine {
   bool yields_ = false;
   bool giving_way_ = false;
   Time seen_not_voting_ = kLongAgo;
-  bool opened_while_voting_ = false;
+  bool seen_voting_ = false;
   Media media_;
   // What the listener was last told.
   size_t rung_ = kRungs - 1;

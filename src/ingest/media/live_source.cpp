@@ -4,6 +4,7 @@
 
 #include <regex>
 
+#include "ingest/media/local_pipe.h"
 #include "ingest/media/video_file.h"
 
 namespace duelcast::ingest {
@@ -14,11 +15,16 @@ constexpr Duration kAtOnce = 100ms;
 
 void tell_of_failure(std::string_view why) { spdlog::warn("waiting for the next sender: {}", why); }
 
+std::unique_ptr<Demuxer> open_demuxer(const std::string& path, const std::stop_token& stop = {}) {
+  if (is_local_pipe(path)) return std::make_unique<Demuxer>(open_local_pipe(path), nullptr);
+  return std::make_unique<Demuxer>(path, stop);
+}
+
 std::unique_ptr<Demuxer> open_first(const std::string& path, bool listens) {
   while (true) {
     const Time began = steady_now();
     try {
-      return std::make_unique<Demuxer>(path);
+      return open_demuxer(path);
     } catch (const Refusal& refusal) {
       // An address that cannot be listened at fails at once. A later failure is a sender's.
       if (!listens || steady_now() - began < kAtOnce) throw;
@@ -58,7 +64,7 @@ void LiveSource::keep_opening(const std::string& address, bool listens) {
          sleep_until(steady_now() + (told ? 10 : 1) * kLook, stop)) {
       if (!listens && has_sender()) continue;
       try {
-        add(std::make_unique<Demuxer>(address, stop));
+        add(open_demuxer(address, stop));
         told = false;
       } catch (const Refusal& refusal) {
         if (!std::exchange(told, true) && !stop.stop_requested()) tell_of_failure(refusal.what());
@@ -98,6 +104,7 @@ std::optional<Take> LiveSource::take(const Order& order, const std::stop_token& 
   for (; !stop.stop_requested(); sleep_until(steady_now() + kLook, stop)) {
     const std::shared_ptr<Playout> playout = winner();
     if (auto taken = playout ? playout->take(order, stop) : std::nullopt) return taken;
+    if (is_last_ && !has_sender()) throw Refusal(Code::malformed, "the video's pipe has ended");
   }
   return std::nullopt;
 }
@@ -112,6 +119,10 @@ std::unique_ptr<Source> open_source(const std::string& path) {
   source->add(std::move(demuxer));
   if (!source->await_picture(false) && !listens)
     throw Refusal(Code::malformed, path + " has no picture that can be decoded");
+  if (is_local_pipe(path) && !is_named_pipe(path)) {
+    source->expect_no_other();
+    return source;
+  }
   source->keep_opening(path, listens);
   source->await_picture(true);
   return source;

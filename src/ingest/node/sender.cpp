@@ -7,6 +7,15 @@
 #include "ingest/media/source.h"
 
 namespace duelcast::ingest {
+namespace {
+
+constexpr Duration kSilentAfter = 2s;
+// By then the last picture of a device that has gone has left its tile.
+constexpr Duration kGoneAfter = 4s;
+// In this time a device that is live finds a new battle.
+constexpr Duration kRedialsWait = 2500ms;
+
+}  // namespace
 
 // Stands for an encoder in the transcoder, which makes a sender's chunks for one battle, or for several that
 // have the same media.
@@ -89,8 +98,6 @@ class Sender::Airing final : stage::FeedLine::Listener {
     if (line.media().codec != CodecKind::h264)
       return line.end({Code::unsupported, "a stream needs a battle whose codec is h264"});
     spdlog::info("host {} is on air in {}", sender_.grant_.host, to_string(line.battle()));
-    // No other device was sending, so this one is hers again.
-    if (!sender_.displaced_) sender_.redialled_ = false;
     const Time opened = steady_now();
     maker_ = sender_.maker_for(line);
     maker_->lines[&line] = {.since = opened, .on_starved = [this] { take_own_maker(); }};
@@ -106,6 +113,8 @@ class Sender::Airing final : stage::FeedLine::Listener {
 
   void on_chunk_answered(uint32_t number, const Error& /*answer*/,
                          const stage::FeedLine::Advice& advice) override {
+    // No other device was sending, so this one is hers again.
+    if (!sender_.displaced_) sender_.redialled_ = false;
     Maker::Wishes& wishes = maker_->lines.at(&line);
     wishes.spare = advice.spare;
     if (advice.index) wishes.offset = *advice.index - number;
@@ -194,9 +203,12 @@ void Sender::offer(const BattleId& battle) {
   const bool fed =
       std::ranges::any_of(airings_, [&](const auto& airing) { return airing->line.battle() == battle; });
   if (fed || !has_picture_ || displaced_ || ending_) return;
+  const Time now = surroundings_.node.now();
+  if (redialled_ && now < first_offers_.try_emplace(battle, now).first->second + kRedialsWait) return;
+  if (too_new_to_yield()) return;
   const auto airing = airings_.emplace_back(std::make_shared<Airing>(*this));
   if (redialled_) airing->line.yield_to_others();
-  airing->line.start(battle, since_, (surroundings_.node.now() - connected_) / 1ms);
+  airing->line.start(battle, since_, (now - connected_) / 1ms);
 }
 
 // Any number of lobbies may wait for her, so beyond the first few battles a lobby shares the newest encoder.
@@ -209,7 +221,7 @@ std::shared_ptr<Sender::Maker> Sender::maker_for(const stage::FeedLine& line) {
     makers.insert(airing->maker_.get());
     if (airing->line.media() == line.media()) newest = airing->maker_;
   }
-  if (newest && makers.size() >= kOwnEncoders && !line.opened_while_voting()) return newest;
+  if (newest && makers.size() >= kOwnEncoders && !line.seen_voting()) return newest;
   return std::make_shared<Maker>(*this, line.media());
 }
 
@@ -229,6 +241,14 @@ void Sender::note_redial() {
   if (!redialled_)
     spdlog::info("host {} had left this encoder, so it yields to any other device", grant_.host);
   redialled_ = true;
+}
+
+bool Sender::sends() const {
+  return has_picture_ && std::max(transcoder_->heard(), pipe_->answered()) > steady_now() - kSilentAfter;
+}
+
+bool Sender::too_new_to_yield() const {
+  return redialled_ && surroundings_.node.now() < connected_ + kGoneAfter;
 }
 
 void Sender::displace() {
@@ -270,7 +290,7 @@ bool Sender::on_air() const {
 
 bool Sender::has_battle_to_finish(Time then) const {
   return std::ranges::any_of(airings_, [then](const auto& airing) {
-    return airing->line.open() && (airing->offered <= then || airing->line.opened_while_voting());
+    return airing->line.open() && (airing->offered <= then || airing->line.seen_voting());
   });
 }
 

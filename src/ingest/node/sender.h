@@ -47,6 +47,12 @@ class Sender : public std::enable_shared_from_this<Sender> {
   Time connected() const { return connected_; }
   // Of a host's senders, the one with the highest wins.
   Time rank() const { return redialled_ ? connected_ - std::chrono::years(1) : connected_; }
+  // The rank that it holds against her other senders. One that has fallen silent displaces none.
+  Time claim() const { return sends() ? rank() : connected_ - std::chrono::years(2); }
+  bool sends() const;
+  bool redialled() const { return redialled_; }
+  // It is so new a redial that a connection which broke before it may still seem to send.
+  bool too_new_to_yield() const;
   // It is the same for all dials with one token, protocol and IP address.
   uint64_t encoder_key() const { return hash64(pipe_->caller(), grant_.token); }
   bool displaced() const { return displaced_.has_value(); }
@@ -57,7 +63,7 @@ class Sender : public std::enable_shared_from_this<Sender> {
   bool feeds(const BattleId& battle) const;
   // Those that she feeds or is about to.
   std::vector<BattleId> battles() const;
-  // Whether she feeds a battle that she had joined by then, or that was voting when she joined it.
+  // Whether she feeds a battle that she had joined by then, or that has been seen voting.
   bool has_battle_to_finish(Time then) const;
 
   // When another node last had a later sender with the same `encoder_key`.
@@ -82,6 +88,8 @@ class Sender : public std::enable_shared_from_this<Sender> {
   uint64_t since_ = 0;
   bool has_picture_ = false;
   bool redialled_ = false;
+  // When a redial was first offered each battle.
+  std::map<BattleId, Time> first_offers_;
   std::optional<Error> displaced_;
   std::optional<Error> ending_;
   std::shared_ptr<Pipe> pipe_;

@@ -6,6 +6,8 @@
 
 #include <csignal>
 
+#include "ingest/media/source.h"
+
 namespace duelcast::ingest {
 namespace {
 
@@ -82,6 +84,7 @@ void Transcoder::carry_stream(const char* format, const std::stop_token& stop) {
   std::string room(32 << 10, 0);
   stream_.own.send(transcoding::Head{format, pipe_->delay().count()});
   while (const size_t count = pipe_->read(room)) {
+    heard_ = steady_now();
     // The supervisor tells why a transcoder has gone.
     if (!stream_.own.send(transcoding::Piece{pipe_->take_loss(), Bytes(room.substr(0, count))})) return;
   }

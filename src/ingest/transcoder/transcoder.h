@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <thread>
 
 #include "ingest/media/pipe.h"
@@ -23,6 +24,8 @@ class Transcoder {
   void order(const transcoding::Order& order);
   // Kills the process. The destructor does that too, and waits for it.
   void stop();
+  // When the last of her bytes came.
+  Time heard() const { return heard_; }
 
  private:
   struct Link {
@@ -38,6 +41,7 @@ class Transcoder {
 
   std::shared_ptr<Pipe> pipe_;
   Listener listener_;
+  std::atomic<Time> heard_ = kLongAgo;
   Link stream_ = new_link();
   Link control_ = new_link();
   std::jthread carrier_;

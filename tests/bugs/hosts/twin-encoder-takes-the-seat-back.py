@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """Ana moves to a second encoder with the same token, protocol and IP address. The first dials again at once, and the second
 should keep the seat. CONTROL=1: the second sends SRT."""
-# KNOWN BUG: the later encoder is disconnected
 import air
 from rig import CONTROL, main, need, wait
 

@@ -1,0 +1,8 @@
+# `duelcast host --video pipe:0` aired its backlog
+
+- **Found by** a model-made reading of the code.
+- **Showed:** what a pipe or FIFO had brought before a battle went on air in it.
+- **Cause:** only an address with `://` counted as live. A pipe was played like a file, from where its reading had stopped.
+- **Fix:** a pipe is a live sender. A FIFO takes one writer after another, and the end of any other pipe ends the command with an error, as before.
+- **Tests:** `FedStream.APipesBacklogIsNotGivenAndItsEndIsTold` and `VideoFileTest.AFifoTakesOneWriterAfterAnother`.
+- **Cost:** a writer must send in real time.

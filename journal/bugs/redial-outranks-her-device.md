@@ -1,0 +1,10 @@
+# A left encoder's redial outranked her device, or yielded to a dead one
+
+- **Found by** a model-made test of the hosts' connectors, in [an earlier fix](redialling-encoder-takes-the-seat-back.md).
+- **Showed:** a redial between two battles put the unattended encoder on air. One during a battle left her dark in its waiting rematch. An encoder that she came back to, or a phone that roamed back to its first address, yielded for good to a connection that had died.
+- **Cause:** a redial that found a seat unfed for a moment opened it with a new `since`. The node took any sender that had once had a picture for sending.
+- **Fix:** a redial takes the seat's present `since`, so it never outranks her last choice. It leaves each battle to her other devices for 2.5 s first. A sender that has been silent for 2 s displaces none.
+  A wrong guess now costs only that wait, so an encoder that a twin has displaced counts as left too.
+- **Tests:** `tests/bugs/hosts/redial-in-the-break-takes-the-seat.py`, `twin-encoder-takes-the-seat-back.py` and `IngestRole.AnEncoderThatSheComesBackToDoesNotYieldToOneThatHangs`.
+- **Cost:** an encoder that she comes back to within 30 s is on air about 4 s later.
+- **Failed:** judging 2.5 s after the dial. The tile still held the last picture of an encoder that had hung just before it.
