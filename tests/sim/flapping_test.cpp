@@ -110,6 +110,25 @@ TEST(IdleEdges, GiveWayUntilTheirLinksHold) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(unaware, 0), "unaware");
 }
 
+TEST(LateAnswers, AreExcusedByALagButNotByResends) {
+  const FleetPtr fleet = make_fleet({.edges = 4, .relays = 4, .mixers = 4, .machines = 4});
+  const std::span<const NodeId> edges = fleet->with_role(Role::edge);
+  for (const bool lossy : {false, true}) {
+    Hearing hearing;
+    hearing.set_fleet(*fleet, edges.front());
+    Time now{1h};
+    for (int second = 0; second < 3; ++second) {
+      now += 1s;
+      for (const NodeId peer : edges.subspan(1)) {
+        hearing.note_round_trip(now, peer, 600ms, lossy);
+        hearing.heard(now, peer, 600ms);
+      }
+    }
+    EXPECT_EQ(hearing.footing(now), lossy ? Hearing::Footing::shaky : Hearing::Footing::firm);
+    EXPECT_EQ(hearing.most_lag(now), lossy ? 0ms : 500ms);
+  }
+}
+
 TEST_F(FailingLinks, MakeTheirEdgeGiveWayUntilTheyHold) {
   flap(node_id("edge0"), [this] { cluster.add_viewer(0).join(battle, {}); });
   cluster.run_for(1s);

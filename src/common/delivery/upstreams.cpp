@@ -115,8 +115,7 @@ bool Upstreams::answered(NodeId peer) const {
 // Upstreams that are heard are most likely waiting for an election, which is soon over.
 bool Upstreams::dry() const {
   // A first segment takes three round trips, to a relay, a mixer and the stage.
-  const Duration patience =
-      kUpstreamPatience + std::min(3 * node_.hearing().most_slowness(node_.now()), kSettle);
+  const Duration patience = kUpstreamPatience + std::min(3 * node_.hearing().most_lag(node_.now()), kSettle);
   return none_healthy_ || segments_.dry(node_.now(), hears_none() ? 0us : patience);
 }
 

@@ -98,6 +98,8 @@ class Link : public LinkEnd::Listener {
   uint64_t sessions_ = 0;
   // Packets of ended sessions.
   size_t lost_earlier_ = 0;
+  // As of the last slow round trip.
+  size_t lost_when_slow_ = 0;
   bool healthy_ = true;
   bool needs_flush_ = false;
   bool overflowed_ = false;
