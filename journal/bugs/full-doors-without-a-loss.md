@@ -1,9 +1,21 @@
-# Full edges keep a first vote out of an `exact` result (open)
+# Full edges kept a first vote out of an `exact` result
+
+**Fixed for edges at their limit of connections. Open for connections that a door leaves unread.**
 
 - **Found by** a model-made review of the design.
 - **Showed:** with no failure, a gift that no edge let in was `closed`, and nobody was unheard.
-- **Cause:** full doors count only within a minute of a loss.
+- **Cause:** past its limit, a door refused every request, and full doors hold a close only within a minute of a loss.
 - **Tried and undone:** once any door was full in the grace, the close waited until one edge near the battle's home had turned nobody away for 4.5 s. That saved the gift.
   A model-made test then made a calm battle a minute late and `forced`, with two spectators of another battle who kept dialling full edges. It also still lost a first vote at another region's full edges.
-- **Why no rule in the close will do:** a door does not learn whom it turns away. So the edges report the same for that gift and for those spectators, and only the first allows a wait. A fix needs a door that reads a request before it refuses it, which was not built.
-- **Test:** `Close.HasAFirstVoteThatMeetsFullDoorsWithoutALoss` is expected to fail, and `Close.IsNotHeldUpByFullDoorsWithoutALoss` is its twin.
+- **Fix:** the door reads first, and [refuses only the watching](../../docs/protocol.md#a-full-edge). It uses the 64 places in which it used to say 503. The close is unchanged, so nobody can hold it this way, and regions make no difference.
+  Connections that send nothing, or stay after their answer, give way to newer ones.
+- **Tests:** `AFullEdge.*`. On real processes, 360 spectators dialled another region's three edges, which had room for 300. A first vote and a gift were sent there 1 s before zero. Both counted, and the close came 5.3 s after zero.
+- **Cost:** a racing viewer spends a turn at such an edge, as at one that has its most viewers, where it was refused at once. A browser now learns `overloaded` there, so without open votes it rests up to 8 s and not 1 s.
+
+## What is left
+
+A door still leaves a connection unread if it [rations them for lack of CPU](../overload.md), or if all 64 places hold requests that are under way. It refuses a viewer's socket while 32 others have a place.
+Each try of a voter then gets in only by chance. No door can read all, since reading costs time and clients can dial without bound.
+An unread connection looks the same for a gift and for another battle's spectator, so a close that waits for the first can be forced by the second. Nor may it count the second as unheard.
+
+`Close.HasAFirstVoteThatMeetsFullDoorsWithoutALoss` is expected to fail, and `Close.IsNotHeldUpByFullDoorsWithoutALoss` is its twin.

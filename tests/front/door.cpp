@@ -8,14 +8,15 @@
 
 namespace duelcast::test {
 
-Door::Door() {
+Door::Door(const HttpOptions& http) {
   boot_cell<Stage>(sim, 1, disks, results);
   boot_cell<Tally>(sim, 101, disks);
   for (const NodeId id : sim.fleet().with_role(Role::mixer)) sim.start<Mixer>(id);
   Edge& edge = sim.start<Edge>(node_id("edge0"));
   the_edge = &edge;
   edges_stage = &edge.stage();
-  door.emplace(loop.io, sim.node(node_id("edge0")), edge, FrontDoorOptions{.keys = {{kKey}, {kTokenKey}}});
+  door.emplace(loop.io, sim.node(node_id("edge0")), edge,
+               FrontDoorOptions{.http = http, .keys = {{kKey}, {kTokenKey}}});
   sim.run_for(2s);
   loop.tick = [this] { sim.run_for(1ms); };
   client.emplace(loop, door->endpoint());

@@ -195,6 +195,7 @@ TEST(Close, IsNotHeldUpByFullDoorsWithoutALoss) {
   EXPECT_NEAR(contest.judge() / 1ms, kClose / 1ms, 300);
 }
 
+// These doors leave their clients unread, as in a flood.
 TEST(Close, HasAFirstVoteThatMeetsFullDoorsWithoutALoss) {
   Contest contest(1, 0s, kSixEdges);
   contest.run_to(kVoting - 2s);

@@ -172,9 +172,11 @@ void dispatch(Call call) {
   if (request.method() == verb::options) return call.respond(preflight());
   if (request.method() == verb::get && (request.url.encoded_path().starts_with("/player") ||
                                         request.url.encoded_path().starts_with("/host"))) {
+    request.need_room();
     return call.respond(player_file(request));
   }
   const Route& route = find_route(call);
+  if (route.if_full == IfFull::refused) request.need_room();
   if (route.callers != kPublic) check_caller(call, route.callers);
   check_query(request, route);
   read_visit(call, route);

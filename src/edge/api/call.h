@@ -62,6 +62,10 @@ inline constexpr Index kMaxIndex = 1ULL << 40U;
 // Who may make a call, one bit each.
 enum Callers : uint8_t { kPublic = 0, kPlatform = 1, kViewer = 2, kHost = 4, kAnyone = 7 };
 
+// What a call gets at an edge that has reached its limit of connections. No close would know of a first vote
+// that was refused there, so all that voting needs is served.
+enum class IfFull : uint8_t { refused, served };
+
 struct Route {
   boost::beast::http::verb method;
   // As in docs/openapi.json.
@@ -70,6 +74,7 @@ struct Route {
   void (*handle)(const Call&);
   // The keys of its query, besides `token`, if it is checked for others.
   std::array<std::string_view, 3> query{};
+  IfFull if_full = IfFull::refused;
 };
 
 std::span<const Route> battle_routes();

@@ -13,6 +13,7 @@ constexpr size_t kRationsInSecond = 10;
 // name in it for a page.
 HttpOptions for_clients(HttpOptions options, Metrics& metrics, Timer& spare_time, const Edge& edge) {
   options.metrics = &metrics;
+  options.handles_extras = true;
   // It fires behind every segment that is due, so handshakes and requests get less of the loop as the viewers
   // need more.
   options.want_spare_time = [&spare_time, &edge] { spare_time.set_in(edge.door_rest()); };

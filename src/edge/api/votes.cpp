@@ -102,8 +102,12 @@ void cast(const Call& call) {
 }  // namespace
 
 std::span<const Route> vote_routes() {
-  static constexpr Route kRoute{
-      boost::beast::http::verb::post, "/v1/battles/{battle}/votes", kPlatform | kViewer, cast, {"visit"}};
+  static constexpr Route kRoute{boost::beast::http::verb::post,
+                                "/v1/battles/{battle}/votes",
+                                kPlatform | kViewer,
+                                cast,
+                                {"visit"},
+                                IfFull::served};
   return {&kRoute, 1};
 }
 

@@ -9,6 +9,8 @@ namespace {
 
 // For a connection with no run.
 constexpr Duration kIdleLimit = 120s;
+// Enough for a long round trip and the votes' answers.
+constexpr Duration kStayToVote = 1500ms;
 // Of any message but NewToken.
 constexpr size_t kMostMessageBytes = 256;
 // With no run to carry a Receipt, a vote that has no answer by then gets one alone.
@@ -27,7 +29,7 @@ constexpr double kRidesFromBusyShare = 1.0 / 3;
 }  // namespace
 
 Viewer::Viewer(Audience& audience, Socket& socket, Grant grant, const TokenChecker* keys,
-               Edge::UsesTokens uses_tokens)
+               Edge::UsesTokens uses_tokens, Edge::Stay stay)
     : audience_(audience),
       number_(audience.add(*this)),
       wake_(
@@ -37,9 +39,11 @@ Viewer::Viewer(Audience& audience, Socket& socket, Grant grant, const TokenCheck
       idle_at_(grant.battle && !grant.only_watches ? last_heard_ + deadline::kVoteRetry : kNever),
       grant_(std::move(grant)),
       keys_(keys),
-      uses_tokens_(std::move(uses_tokens)) {
+      uses_tokens_(std::move(uses_tokens)),
+      stay_(stay) {
   wake_.set(std::min(last_heard_ + kIdleLimit, idle_at_));
-  audience.welcome(number_);
+  stay == Edge::Stay::to_watch ? audience.welcome(number_)
+                               : send_away(opened_ + kStayToVote, Code::overloaded);
 }
 
 // A racing client speaks only now, so its wait so far is no part of the round trip.
@@ -147,6 +151,10 @@ void Viewer::join(const protocol::Join& request) {
   leave();
   if (!may_tap()) {
     return outlet_.queue(protocol::JoinRefused{request.request, Code::rate_limited});
+  }
+  if (stay_ == Edge::Stay::to_vote) {
+    ++audience_.counters.refused_joins;
+    return outlet_.queue(protocol::JoinRefused{request.request, Code::overloaded});
   }
   ++runs_;
   reconnect_to_renew_from_ = request.reports ? kNever : Time();
@@ -611,7 +619,8 @@ Time Viewer::keep_alive(Time now) {
 void Viewer::close(Code code, const std::string& message) {
   if (std::exchange(closed_, true)) return;
   // Otherwise its next edge could not tell which battle it is back in.
-  sent_on_ = (run_ || grant_.battle) && (code == Code::draining || code == Code::overloaded);
+  sent_on_ = stay_ == Edge::Stay::to_watch && (run_ || grant_.battle) &&
+             (code == Code::draining || code == Code::overloaded);
   // One who answers no pings may be cut off, and has not left because this edge gives up.
   sent_on_ |= audience_.node().now() > last_heard() + 2 * roster::kQuiet;
   protocol::Goodbye goodbye{code, message};

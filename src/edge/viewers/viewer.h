@@ -13,7 +13,7 @@ class Viewer : public Session, private Prefetching {
  public:
   // Without `keys`, its token cannot be replaced or revoked.
   Viewer(Audience& audience, Socket& socket, Grant grant, const TokenChecker* keys,
-         Edge::UsesTokens uses_tokens);
+         Edge::UsesTokens uses_tokens, Edge::Stay stay);
   ~Viewer() override;
 
   void expect_message(int step) const override;
@@ -157,6 +157,7 @@ class Viewer : public Session, private Prefetching {
   // Since it first showed a visit, it gets probes in place of pings.
   Time probed_from_ = kNever;
   std::optional<Asked> asked_;
+  Edge::Stay stay_;
   bool has_reported_ = false;
   bool may_be_banned_ = false;
   // Its run has yet to get its battle.

@@ -49,6 +49,8 @@ class Connection : public Pollable {
   Channel release();
 
   bool open() const { return state_ == State::open; }
+  // It has finished, and the kernel has all that was written.
+  bool lingering() const { return state_ == State::lingering; }
   bool client_stays() const { return open() && !channel_.hung_up(); }
   bool plain() const { return channel_.plain(); }
   bool handshaking() const { return open() && channel_.handshaking(); }

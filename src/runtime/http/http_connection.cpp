@@ -74,13 +74,15 @@ std::string escape_rest(std::string_view target) {
 }  // namespace
 
 HttpConnection::HttpConnection(Poller& poller, Channel channel, const HttpOptions& options,
-                               const HttpHandler& handler, Lobby& lobby)
-    : Connection(poller, std::move(channel)), Guest(lobby), options_(options), handler_(handler) {
+                               const HttpHandler& handler, Lobby& lobby, bool extra)
+    : Connection(poller, std::move(channel)), Guest(lobby, extra), options_(options), handler_(handler) {
+  set_progress(Progress::silent);
   poller_.set_deadline(*this, options_.request_time);
 }
 
 void HttpConnection::on_readable() {
   if (!open() || goes_first_) return read();
+  set_progress(Progress::under_way);
   if (!handshaking() && try_turn()) return;
   pause_reading(true);
   wait_for_turn();
@@ -129,6 +131,7 @@ void HttpConnection::on_progress() {
   if (!open()) {
     std::string().swap(input_);
     parser_.reset();
+    if (lingering()) set_progress(Progress::answered);
     return hold(queued());
   }
   pause_reading(input_.size() > kMaxHeaderBytes);

@@ -13,7 +13,7 @@ class HttpConnection final : public Connection, private Lobby::Guest {
  public:
   // `options`, `handler` and `lobby` outlive it.
   HttpConnection(Poller& poller, Channel channel, const HttpOptions& options, const HttpHandler& handler,
-                 Lobby& lobby);
+                 Lobby& lobby, bool extra);
 
  private:
   // Beast's own would add trailers to the headers, where no proxy in front has checked them.

@@ -16,9 +16,7 @@ namespace {
 using boost::asio::ip::tcp;
 using namespace http;
 
-// Past the limit, this many connections at once are kept long enough to be told so. The rest are just closed.
-constexpr size_t kMaxRefusing = 64;
-constexpr Duration kRefusalTime = 1s;
+constexpr Duration kExtraRequestTime = 1s;
 
 // Leaves room for links, files and FrameFiles.
 size_t connections_that_fit() {
@@ -60,12 +58,14 @@ struct HttpServer::Parts {
       : options(std::move(given)),
         handler(std::move(handler)),
         metrics(options.metrics != nullptr ? *options.metrics : unread_metrics),
-        refused(metrics.counter("client_connections_refused_total", "Connections turned away at the limit.")),
+        refused(metrics.counter("client_connections_refused_total",
+                                "Connections past the limit, which may only vote.")),
         io(io),
         lobby(std::make_shared<Lobby>(metrics, options.max_unfinished_bytes, [this] { want_turn(); })),
         poller(io, metrics) {
     if (options.max_connections == 0) options.max_connections = connections_that_fit();
-    refusal_options.request_time = kRefusalTime;
+    extra_options.request_time = kExtraRequestTime;
+    extra_options.keeps_alive = false;
     if (options.tls) tls = load_tls(*options.tls, tickets, *lobby);
     forget_old_keys();
     listener = &poller.make<Listener>(*lobby, io, options.listen, tls != nullptr,
@@ -93,19 +93,21 @@ struct HttpServer::Parts {
     // Browsers keep a connection open after asking where to connect. It must not cost a viewer its place.
     const bool full = connections >= options.max_connections && !lobby->make_room();
     if (full) ++refused;
-    if (full && connections >= options.max_connections + kMaxRefusing) return;
+    if (full && connections >= options.max_connections + kExtraPlaces && !lobby->make_room_for_extra())
+      return;
     poller.make<HttpConnection>(Channel(std::move(socket), tls ? tls->native_handle() : nullptr),
-                                full ? refusal_options : options, full ? refuse : handler, *lobby);
+                                full ? extra_options : options, full ? handle_extra : handler, *lobby, full);
   }  // The poller owns it.
 
   HttpOptions options;
   HttpHandler handler;
-  HttpOptions refusal_options = options;
-  HttpHandler refuse = [](const HttpRequest& /*request*/, const Respond& respond) {
-    HttpResponse response =
-        HttpResponse::error({Code::overloaded, "this node has no room for more connections"});
-    response.closes = true;
-    respond(std::move(response));
+  HttpOptions extra_options = options;
+  HttpHandler handle_extra = [this](HttpRequest request, const Respond& respond) {
+    const size_t places = options.max_connections + kExtraPlaces;
+    request.extra_places =
+        places - std::clamp(poller.traffic().connections - lobby->extras(), options.max_connections, places);
+    if (!options.handles_extras) request.need_room();
+    handler(request, respond);
   };
   Tickets tickets;
   TlsContext tls;

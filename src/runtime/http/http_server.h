@@ -19,6 +19,9 @@ class Poller;
 }  // namespace http
 class Metrics;
 
+// Past its limit of connections, a server keeps this many more at once, each for one request.
+inline constexpr size_t kExtraPlaces = 64;
+
 // Valid until the handler returns.
 struct HttpRequest {
   using Message = boost::beast::http::request<boost::beast::http::string_body>;
@@ -29,12 +32,16 @@ struct HttpRequest {
   std::string path() const { return url.path(); }
   std::optional<std::string> query(std::string_view name) const;
   std::string_view header(std::string_view name) const { return message[name]; }
+  // Throws Refusal if it came past the limit, unless over `kept` of the extra places are left.
+  void need_room(size_t kept = kExtraPlaces) const;
 
   const Message& message;
   boost::urls::url_view url;
   // The handler sets it for a caller whom it trusts. The connection's next request then waits behind no
   // crowd.
   mutable bool goes_first = false;
+  // Set if its connection came past the limit: so many of the places for those are not held by WebSockets.
+  std::optional<size_t> extra_places{};
 };
 
 struct HttpResponse {
@@ -79,6 +86,8 @@ struct HttpOptions {
   // Upgraded ones included. A further one displaces the longest idle HTTP connection, or else gets a 503.
   // 0 is as many as the descriptor limit allows.
   size_t max_connections = 0;
+  // In place of that 503 the handler gets the request, and must call HttpRequest::need_room.
+  bool handles_extras = false;
   size_t max_body_bytes = 64 * 1024;
   // For all unfinished handshakes, requests and responses. Past it, the oldest one's connection is dropped.
   size_t max_unfinished_bytes = 64 * 1024 * 1024;

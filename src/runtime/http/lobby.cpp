@@ -6,6 +6,15 @@
 
 namespace duelcast::http {
 
+Lobby::Guest::Guest(Lobby& lobby, bool extra) : lobby_(lobby), extra_(extra) {
+  if (extra_) ++lobby_.extras_;
+}
+
+Lobby::Guest::~Guest() {
+  leave();
+  if (extra_) --lobby_.extras_;
+}
+
 bool Lobby::Guest::try_turn() {
   if (lobby_.spent_ >= Poller::kTurn) return false;
   const auto start = std::chrono::steady_clock::now();
@@ -40,7 +49,15 @@ void Lobby::Guest::set_idle(bool idle) {
   lobby_.idle_.push_back(*this);
 }
 
+void Lobby::Guest::set_progress(Progress progress) {
+  if (!extra_) return;
+  yielding_.unlink();
+  if (progress == Progress::silent) lobby_.yielding_.push_back(*this);
+  if (progress == Progress::answered) lobby_.yielding_.push_front(*this);
+}
+
 void Lobby::Guest::leave() {
+  yielding_.unlink();
   lobby_.bytes_ -= std::exchange(bytes_, 0);
   holding_.unlink();
   set_idle(false);
@@ -71,6 +88,12 @@ void Lobby::serve() {
 bool Lobby::make_room() {
   if (idle_.empty()) return false;
   turn_away(idle_.front());
+  return true;
+}
+
+bool Lobby::make_room_for_extra() {
+  if (yielding_.empty()) return false;
+  turn_away(yielding_.front());
   return true;
 }
 

@@ -16,15 +16,18 @@ class Lobby {
  public:
   class Guest {
    public:
-    explicit Guest(Lobby& lobby) : lobby_(lobby) {}
+    // An `extra` one came when the server had reached its limit of connections.
+    explicit Guest(Lobby& lobby, bool extra = false);
     Guest(const Guest&) = delete;
     Guest& operator=(const Guest&) = delete;
-    virtual ~Guest() { leave(); }
+    virtual ~Guest();
 
    protected:
+    enum class Progress : uint8_t { silent, under_way, answered };
+
     // `late` if it has waited too long for a handshake.
     virtual void take_turn(bool late) = 0;
-    // Only for one that is idle or holds memory.
+    // Only for one that is idle or extra, or holds memory.
     virtual void turn_away() {}
 
     // Calls `take_turn` at once, unless such calls have had their share of the loop since the last `serve`.
@@ -35,6 +38,9 @@ class Lobby {
     // away before this returns.
     void hold(size_t bytes);
     void set_idle(bool idle);
+    // An extra one gives way to a newer one, unless it is under way.
+    void set_progress(Progress progress);
+    bool extra() const { return extra_; }
     void leave();
 
     Lobby& lobby_;
@@ -47,9 +53,11 @@ class Lobby {
     // Among the idle, or among those who wait for a turn.
     Hook waiting_;
     Hook holding_;
+    Hook yielding_;
     std::chrono::steady_clock::time_point since_;
     size_t bytes_ = 0;
     bool idle_ = false;
+    bool extra_;
   };
 
   // Well within a client's patience, so that no handshake is made for one that has given up.
@@ -64,6 +72,9 @@ class Lobby {
   uint64_t refusals() const { return refused_handshakes_; }
   // Sends away the guest that has been idle longest, if there is one.
   bool make_room();
+  // Sends away an extra one that has its answer, or else the one that has been silent longest.
+  bool make_room_for_extra();
+  size_t extras() const { return extras_; }
   // Somebody waits for a turn.
   bool has_line() const { return !line_.empty(); }
   size_t idle() const { return idle_count_; }
@@ -88,6 +99,9 @@ class Lobby {
   std::chrono::steady_clock::duration spent_{};
   size_t bytes_ = 0;
   size_t idle_count_ = 0;
+  size_t extras_ = 0;
+  // The next to give way is first.
+  List<&Guest::yielding_> yielding_;
   // Each has the longest there first.
   List<&Guest::waiting_> idle_;
   List<&Guest::waiting_> line_;

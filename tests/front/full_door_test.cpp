@@ -1,0 +1,93 @@
+// An edge that has reached its limit of connections refuses only the watching.
+#include <fmt/format.h>
+
+#include <list>
+
+#include "contracts/protocol/messages.h"
+#include "front/door.h"
+
+namespace duelcast::test {
+namespace {
+
+using testing::HasSubstr;
+
+class AFullEdge : public Door {
+ protected:
+  AFullEdge() : Door({.max_connections = 1}) {}
+
+  Peer connect() { return {loop, door->endpoint()}; }
+  int handshake(const std::string& path, const std::string& credential) {
+    return peers.emplace_back(connect()).call(handshake_text(path + "?token=" + credential)).result_int();
+  }
+  std::string vote_text(std::string_view bearer, std::string_view more = "") const {
+    return request_text("POST", battle + "/votes", bearer,
+                        fmt::format(R"({{"id": "{}", "host": "bo"{}}})", to_string(VoteId{1, 1}), more));
+  }
+  std::string gift() { return connect().call(vote_text(kKey, R"(, "points": 500)")).body(); }
+  double connections() { return sim.node(node_id("edge0")).metrics().value("client_connections"); }
+
+  const std::string battle = create(R"("voting_s": 60)");
+  const std::string own = token({id_of(battle)});
+  // It displaces the idle connection by which the battle was created.
+  const Peer occupant = open_socket("/v1/votes", kKey);
+  std::list<Peer> peers;
+};
+
+TEST_F(AFullEdge, TakesAFirstVoteAndAGiftOverHttp) {
+  EXPECT_EQ(connect().call(request_text("GET", battle + "/edges", own)).result_int(), 200);
+  EXPECT_EQ(connect().call(request_text("OPTIONS", battle + "/votes")).result_int(), 204);
+  Peer voter = connect();
+  EXPECT_THAT(voter.call(vote_text(own)).body(), HasSubstr(R"("counted")"));
+  EXPECT_EQ(voter.rest(), "");
+  EXPECT_THAT(gift(), HasSubstr(R"("counted")"));
+}
+
+TEST_F(AFullEdge, RefusesTheWatching) {
+  for (const std::string& target : {battle, battle + "/segments/0-0/1", std::string("/player/")})
+    EXPECT_THAT(connect().call(request_text("GET", target, own)).body(), HasSubstr("overloaded")) << target;
+  const auto expires = static_cast<int64_t>(sim.wall_ms() / 1000 + 600);
+  EXPECT_EQ(handshake("/v1/watch", sign_token(kTokenKey, {TokenRole::viewer,
+                                                          {.battle = id_of(battle), .only_watches = true},
+                                                          expires})),
+            503);
+  EXPECT_EQ(handshake("/v1/feed", token({.battle = id_of(battle), .host = "ana"})), 503);
+}
+
+TEST_F(AFullEdge, TakesTheVotesBehindAJoinThatItRefuses) {
+  Peer peer = connect();
+  const Response response =
+      peer.call(handshake_text("/v1/watch?token=" + own) +
+                client_frame(protocol::encode(protocol::Join{.request = 1, .battle = id_of(battle)})) +
+                client_frame(protocol::encode(protocol::CastVote{1, id_of(battle), {1, 1}, 1})));
+  ASSERT_EQ(response.result_int(), 101);
+  EXPECT_EQ(next<protocol::JoinRefused>(peer).code, Code::overloaded);
+  EXPECT_EQ(next<protocol::VoteAnswers>(peer).items.at(0).answer.verdict, Verdict::counted);
+  sim.run_for(2s);
+  EXPECT_EQ(next<protocol::Goodbye>(peer).code, Code::overloaded);
+}
+
+TEST_F(AFullEdge, KeepsPlacesForThePlatformAndForRequests) {
+  // The viewers' sockets stay, since the fleet's time hardly moves.
+  const auto tick = std::exchange(loop.tick, [this] { sim.run_for(1us); });
+  while (handshake("/v1/watch", token({.room = std::to_string(peers.size())})) == 101)
+    ASSERT_LE(peers.size(), kExtraPlaces / 2);
+  EXPECT_EQ(handshake("/v1/votes", kKey), 101);
+  while (handshake("/v1/votes", kKey) == 101) ASSERT_LT(peers.size(), kExtraPlaces);
+  loop.tick = tick;
+  EXPECT_THAT(gift(), HasSubstr(R"("counted")"));
+}
+
+TEST_F(AFullEdge, TakesAGiftAmongConnectionsThatSendNothing) {
+  while (peers.size() < 3 * kExtraPlaces) peers.push_back(connect());
+  EXPECT_THAT(gift(), HasSubstr(R"("counted")"));
+  EXPECT_LE(connections(), 1 + kExtraPlaces);
+}
+
+TEST_F(AFullEdge, TakesAGiftAmongRefusedClientsThatNeverHangUp) {
+  while (peers.size() < 2 * kExtraPlaces) ASSERT_EQ(handshake("/v1/feed", own), 503);
+  EXPECT_THAT(gift(), HasSubstr(R"("counted")"));
+  EXPECT_LE(connections(), 1 + kExtraPlaces);
+}
+
+}  // namespace
+}  // namespace duelcast::test
