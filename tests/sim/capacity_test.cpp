@@ -222,7 +222,7 @@ class ASlowerEdgeInAFinale : public ASlowEdgeInAFinale {
 TEST_F(ASlowerEdgeInAFinale, LosesNoPictureAndDelaysNoClose) {
   const BattlePtr final = play(0.7, -1s);
   const auto length = 1ms * static_cast<int64_t>(final->closed_ms - final->created_ms);
-  EXPECT_KNOWN_BUG(EXPECT_LE(length, kVoting + 6s), "length");
+  EXPECT_LE(length, kVoting + 6s);
   EXPECT_KNOWN_BUG(expect_every_promise(), "was sent a bridge");
 }
 

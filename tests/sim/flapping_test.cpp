@@ -97,7 +97,7 @@ TEST(IdleEdges, GiveWayUntilTheirLinksHold) {
   spdlog::set_level(spdlog::level::critical);
   constexpr uint64_t kPlays = 60;
   uint64_t unaware = 0;
-  for (uint64_t seed = 1; seed <= kPlays; ++seed) {
+  for (uint64_t seed = 1; seed <= kPlays || (unaware == 0 && seed <= plays_to_show(400, kPlays)); ++seed) {
     FailingFleet fleet(seed);
     fleet.flap(node_id("edge0"));
     fleet.cluster.run_for(1s);

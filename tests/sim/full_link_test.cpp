@@ -164,7 +164,8 @@ TEST(FullLinks, ComeToRestAfterAHiccupThoughNearlyAllWasInUse) {
 
 TEST(FullLinks, ComeToRestAfterAHiccupThoughTheirBusiestSecondsLeftRoom) {
   const auto expect_rest = [] {
-    for (uint64_t seed = 1; seed <= 16; ++seed) ASSERT_LT(queue_after_hiccup(seed, 0.85, 6), kAtRest) << seed;
+    for (uint64_t seed = 1; seed <= plays_to_show(64, 16); ++seed)
+      ASSERT_LT(queue_after_hiccup(seed, 0.85, 6), kAtRest) << seed;
   };
   EXPECT_KNOWN_BUG(expect_rest(), "queue_after_hiccup");
 }

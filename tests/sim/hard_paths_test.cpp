@@ -77,21 +77,8 @@ std::string switch_on_a_round_trip_of_600_ms(uint64_t seed) {
   return cluster.finish().scores.examples();
 }
 
-TEST_F(HardPaths, ARoundTripOf600MsLetsTapsBeAnsweredInTimeAndNeedNotCostAPicture) {
-  int flawless = 0;
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
-    const std::string broken = switch_on_a_round_trip_of_600_ms(seed);
-    EXPECT_THAT(broken, testing::MatchesRegex("(gapless: [^\n]* was sent a bridge [^\n]*\n?)*"));
-    flawless += broken.empty() ? 1 : 0;
-  }
-  EXPECT_GT(flawless, 0);
-}
-
 TEST_F(HardPaths, ARoundTripOf600MsKeepsThePromisesOnAHighRungWithLongSegments) {
-  std::string broken;
-  for (uint64_t seed = 1; seed <= 16 && broken.empty(); ++seed)
-    broken = switch_on_a_round_trip_of_600_ms(seed);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(broken, ""), "no fault had touched it");
+  for (uint64_t seed = 1; seed <= 16; ++seed) EXPECT_EQ(switch_on_a_round_trip_of_600_ms(seed), "") << seed;
 }
 
 // Gives an example of a viewer that was too long without a picture.
@@ -276,8 +263,12 @@ TEST_F(HardPaths, EdgesThatAreAllShortOfCpuKeepTheirViewersPromises) {
   cluster.run_for(10s);
   slow_down(1);
   cluster.run_for(10s);
-  // Chance decides whether taps or pictures suffer.
-  EXPECT_KNOWN_BUG(expect_every_promise(), "a viewer of");
+  const check::Scores scores = cluster.finish().scores;
+  for (const check::Promise promise : check::kPromises) {
+    if (promise == check::Promise::gapless || promise == check::Promise::switching) continue;
+    EXPECT_EQ(scores[promise].violations, 0) << name_of(promise);
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(scores.examples(), ""), "was sent a bridge");
 }
 
 }  // namespace

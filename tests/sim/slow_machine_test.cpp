@@ -26,6 +26,8 @@ class StolenCores : public testing::TestWithParam<uint16_t> {
 
   // `watching` are further viewers on its edges, at a high bitrate.
   void start(size_t battles, size_t watching = 0) {
+    viewers.clear();
+    tapping_ = true;
     cluster.emplace(Shape{.edges = kEdges,
                           .relays = kMachines,
                           .mixers = 2 * kMachines,
@@ -33,7 +35,8 @@ class StolenCores : public testing::TestWithParam<uint16_t> {
                           .tally_cells = 1,
                           .cell_size = 5,
                           .logs = 5,
-                          .machines = kMachines});
+                          .machines = kMachines},
+                    ++plays_);
     const Homes& homes = cluster->sim().fleet().homes();
     victims = cluster->beside(node_id("relay3"));
     const MachineNumber slow = homes.machine_of(victims.front());
@@ -132,13 +135,18 @@ class StolenCores : public testing::TestWithParam<uint16_t> {
   }
 
   double usual_bytes_per_s_ = 0;
+  uint64_t plays_ = 0;
   bool tapping_ = true;
 };
 
 TEST_P(StolenCores, CostNoPicture) { expect_no_bridge({.longest = 200ms, .link = 20}); }
 
 TEST_P(StolenCores, CostNoPictureThoughTheLinkIsLeftTooNarrow) {
-  EXPECT_KNOWN_BUG(expect_no_bridge({.longest = 200ms, .link = 2}), "bridges");
+  const auto play = [this] {
+    for (uint64_t i = 0; i < plays_to_show(10, 1) && (i == 0 || bridges() == 0); ++i)
+      expect_no_bridge({.longest = 200ms, .link = 2});
+  };
+  EXPECT_KNOWN_BUG(play(), "bridges");
 }
 
 TEST_P(StolenCores, MakeIdleEdgesHandOnTheViewersThatTheLinkCannotCarry) {

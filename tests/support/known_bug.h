@@ -9,6 +9,15 @@
 
 namespace duelcast {
 
+// A bug that shows only by chance is looked for in up to `most` plays. Sanitizers leave no time for that.
+constexpr uint64_t plays_to_show([[maybe_unused]] uint64_t most, [[maybe_unused]] uint64_t sanitized) {
+#ifdef __SANITIZE_ADDRESS__
+  return sanitized;
+#else
+  return most;
+#endif
+}
+
 inline void expect_known_bug(const std::function<void()>& check, std::string_view reason) {
   testing::TestPartResultArray results;
   {

@@ -157,14 +157,19 @@ bool Transit::wants_ping(Time now) const {
          (reports_each_ ? slow || lengthened_ : slow && !hidden() && usual() > kSlack / 2);
 }
 
+// A long path has more jitter.
+bool Transit::is_longer(Duration trip) const {
+  return trip > round_trip_ + std::max(kSlack, round_trip_ / 4);
+}
+
 void Transit::take_pong(Time now) {
   answered_in(now - pinged_);
   // It may have waited for the segment before it, or through a stall.
   const Duration trip = now < heard_ + 2 * kAtTheEnds || now > pinged_ + kPingsApart ? 0us : now - pinged_;
   const Duration lasting = std::min<Duration>(trip, std::exchange(pong_trip_, trip));
   // A second pong has to bear it out, whose ping waits until nothing is in flight.
-  if (trip > round_trip_ + kSlack) pinged_ = {};
-  if (lasting <= round_trip_ + kSlack) return;
+  if (is_longer(trip)) pinged_ = {};
+  if (!is_longer(lasting)) return;
   if (!hidden()) longer_hop_ = lasting;
   round_trip_ = lasting;
   lengthened_ = true;
@@ -384,7 +389,7 @@ Time Transit::report_due() const {
 
 bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
   if (!following()) return true;
-  if (pinged_ == Time() && pong_trip_ > round_trip_ + kSlack) return false;
+  if (pinged_ == Time() && is_longer(pong_trip_)) return false;
   // Where TCP sees the whole path, what is held up after an acknowledgement is more likely the report.
   // A lost one comes again a round trip after the next.
   const Duration repair =
@@ -413,6 +418,10 @@ bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
   if (lossy_) return looked_ <= overdue_at(*oldest);
   const Time news = overdue_at(*oldest) - kSlack;
   const Duration in_flight = pacer.period() * (sent_.end() - oldest);
+  // A far proxy's acknowledgement is no such news.
+  if (oldest->asked && !oldest->acknowledged && proxied())
+    return looked_ <= overdue_at(*oldest) &&
+           in_flight - kAtTheEnds < round_trip_ + pace_.usual(oldest->bytes);
   return looked_ <= news && oldest->at + in_flight - kAtTheEnds < news;
 }
 

@@ -118,6 +118,7 @@ class Transit {
   bool following() const { return open_ < sent_.size(); }
   // That, or TCP has lately missed a delay, as it does when a viewer reads slowly.
   bool hidden() const;
+  bool is_longer(Duration trip) const;
   // When the player is through with this segment, if it is with the one before at `ends`.
   Time played(Time ends, const Sent& sent) const;
   // When a picture must go, to find the player's buffer as long as it should be, or kNever.
