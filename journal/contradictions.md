@@ -21,3 +21,24 @@ A model-made reading of 0.4.0 found sixteen contradictions. A model that wrote n
 | D14 | The protocol and OpenAPI differed on a vote's `points`, unknown keys in `media`, and a known host's name | Gone. Both have `points`, refuse those keys, and need the body only for a known host whose name or room is not the default |
 | D15 | Another body under one ID is a `conflict`, but another `next` is not | Gone. Both name the exception |
 | D16 | The docs named a release that the changelog called unreleased, without formats or a fixture | Gone. 0.4.0 and each later release has its section, its format versions and a fixture |
+
+## In 0.9.0
+
+A second model-made reading found fifteen more. These verdicts are by a model that wrote some of the fixes.
+
+| | The contradiction | Verdict |
+|---|---|---|
+| D17 | A timely vote may be missing in three cases only, but any unawaited group's could be | Open. The guarantees give the three again, and the rest are known issues |
+| D18, D25 | No open bug was said to lose data, and the known issues lacked broken promises | Gone. The README names each loss and wrong answer |
+| D19 | A replaced machine may return, but after `--carry-folders` it could post a second result | Fixed. The carry stops the cells that it moves |
+| D20 | Released programs keep working, but the changelog breaks some | Each such change has its reason and its upgrade step |
+| D21 | Every release opens earlier folders, but not those two formats away | Gone. That limit is on links |
+| D22 | `openapi.json` refused `await_sign_off` | Fixed |
+| D23 | The peak has never passed, and the README left out the failed run with TLS | Open. The README says both |
+| D24 | A valid vote gets no other lasting answer, but a retry got `expired`, or `forbidden` after a ban | The second is fixed, and the first is open |
+| D26 | Runs are gapless through a minute, but the player joins anew after 15 s | The guarantees now allow a client that choice. The edge keeps the minute |
+| D27 | Nothing from a break is shown, but a steady delay airs it | Open |
+| D28 | The bitrate cap and a full edge's viewers | Open |
+| D29 | Folders name no viewer, but the roster does | Gone. The security page says that it holds unkeyed hashes |
+| D30 | A slow machine took work after one minute, or two | Fixed. It is one |
+| D31 | A lobby's hosts, a forfeit in a lobby, and the banner's `If-Match` | Gone |

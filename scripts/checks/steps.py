@@ -69,6 +69,8 @@ def program_tests():
         # The auditor plays several runs at once.
         seconds, cores = (200, 10) if file.parent.name == "auditor" else (60, 4)
         yield Job(f"clients:{file.relative_to('tests')}", Kind.TIMED, command, seconds, cores, limit_s=1800)
+    checker = ["node", "tests/checker/run.mjs", "minority"]
+    yield Job("clients:checker", Kind.TIMED, checker, seconds=100, cores=3, environment={"SECONDS_OF_LOAD": "30"})
     for case in lines_of("tests/bugs/run", "--list"):
         yield Job(f"bugs:{case}", Kind.TIMED, ["tests/bugs/run", case], seconds=60, cores=2)
     audit = "node --import tsx tests/auditor/main.ts --faults upgrade --seed 1 --seconds 16 --viewers 30"
