@@ -15,3 +15,6 @@ That scenario was not kept. These are single runs of ours:
 | 2,000 in 10, thin | All, at 0.7 | All | 1.226 |
 
 **Weighed, not run:** a run that its link holds up could rest its stream, and fetch only what it sends. But a fetched picture takes three messages, which is what [kept busy mixers full](busy-mixers-stay-full.md), and after a blackout every run is held up.
+
+**Tried and undone:** a run only stood by once its viewer had left an acknowledged segment unread for a second. With 1,500 thin viewers in 100 battles, a fifth slow and 15% stalling, that gave 1.035 in place of 1.041, in one run each.
+The test still gave 1.39. A viewer is 0.8 s behind after each stall, so three pictures have been mixed before its next stall shows. That gain is too small for a further fetch on the way back to live.
