@@ -316,7 +316,7 @@ size_t LaneState::revise(std::string_view batch, bool confirmed, std::span<VoteA
       answer = {Verdict::expired};
     } else if (box->status == Status::sealed) {
       if (box->ids.find(vote.id, box->ids.prepare(vote.id)).host == kNoHost)
-        answer = {box->full ? Verdict::full : Verdict::closed};
+        answer = {refusals_.find(poll, vote).value_or(box->full ? Verdict::full : Verdict::closed)};
     } else if (!confirmed) {
       answer = {Verdict::retry};
       ++withheld;

@@ -106,6 +106,28 @@ TEST_F(Door, AGiftForAMistypedHostIsRefusedBeforeTheClose) {
       "503 unavailable");
 }
 
+TEST_F(Door, AGiftThatCountedOnceItsHostWasCorrectedIsNotRefusedAfterTheClose) {
+  const std::string corrected = create();
+  const std::string uncorrected = create();
+  ok("POST", corrected + "/votes", kKey, gift_for("ana"));
+  for (const std::string& battle : {corrected, uncorrected}) ok("POST", battle + "/end");
+  for (const Duration wait : {0s, 130s}) {
+    sim.run_for(wait);
+    EXPECT_EQ(ok("POST", corrected + "/votes", kKey, gift_for("anna")),
+              boost::json::value({{"verdict", "already_counted"}, {"host", "ana"}, {"points", 5}}));
+    EXPECT_THAT(refusal("POST", uncorrected + "/votes", kKey, gift_for("anna")),
+                testing::StartsWith("404 unknown_host"));
+  }
+}
+
+TEST_F(Door, AGiftThatOvertookItsBattlesCreationCountsWhenItIsSentAgain) {
+  const std::string battle = "/v1/battles/" + std::string(ok("POST", "/v1/battle-ids").at("id").as_string());
+  EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift_for("bo")),
+              testing::StartsWith("404 unknown_battle"));
+  ok("PUT", battle, kKey, R"({"hosts": [{"id": "ana"}, {"id": "bo"}]})");
+  EXPECT_EQ(ok("POST", battle + "/votes", kKey, gift_for("bo")).at("verdict"), "counted");
+}
+
 TEST_F(Door, EveryResultSaysWhetherThePlatformHasVouchedForItsGifts) {
   const std::string silent = create(R"("voting_s": 2)");
   const std::string vouched = create(R"("voting_s": 2)");

@@ -210,6 +210,18 @@ class AFirstVote : public AKeptVote {
     // They are kept once they have waited for the stage.
     cluster.run_for(3s);
   }
+  // In battles that do not exist, and that come before this one in any order of IDs.
+  void vote_astray(const Grant& grant, uint64_t battles) {
+    cluster.sim().after(1ms, edge, [=, this] {
+      for (uint64_t nonce = 1; nonce <= battles; ++nonce)
+        cluster.edge(edge)->edge.vote(
+            {battle.shard, nonce}, {{1, 1}}, [](VoteAnswer) {}, &grant);
+    });
+    cluster.run_for(2ms);
+  }
+  static Grant in_room(uint64_t person, const char* room = "host0") {
+    return {.room = room, .token = person, .person = person};
+  }
   Verdict gift() {
     std::optional<Verdict> verdict;
     cluster.sim().after(1ms, edge, [&] {
@@ -263,6 +275,49 @@ TEST_F(AFirstVote, IsKeptThoughItsRoomNamesTooManyUnknownBattles) {
   }
   cluster.run_for(3s);
   EXPECT_EQ(points(0), 1);
+}
+
+TEST_F(AFirstVote, CountsAtOnceThoughAnotherTokenOfItsRoomNamesTooManyUnknownBattles) {
+  vote_astray(in_room(666), 100);
+  EXPECT_EQ(vote("edge0", in_room(1), 0), Verdict::counted);
+}
+
+TEST_F(AFirstVote, ThatWasRateLimitedDoesNotCount) {
+  vote_astray(in_room(666), 20);
+  EXPECT_EQ(vote("edge0", in_room(666), 0), Verdict::rate_limited);
+  cluster.run_for(5s);
+  EXPECT_EQ(points(0), 0);
+  EXPECT_EQ(vote("edge0", in_room(666), 0), Verdict::counted);
+}
+
+TEST_F(AFirstVote, DoesNotWaitBehindTheStrayVotesThatAnotherTokenLeftInAnOutage) {
+  cut_off(true);
+  EXPECT_EQ(vote("edge0", in_room(666), 1), Verdict::retry);
+  vote_astray(in_room(666), 1000);
+  EXPECT_EQ(vote("edge0", in_room(667), 0), Verdict::retry);
+  cut_off(false);
+  EXPECT_EQ(points(0), 1);
+}
+
+TEST_F(AFirstVote, IsKeptBesideACopyUnderAnotherRoomsTokenOrForAWrongHost) {
+  cut_off(true);
+  EXPECT_EQ(vote("edge0", in_room(1, "elsewhere"), 0), Verdict::retry);
+  EXPECT_EQ(vote("edge0", in_room(1), 0), Verdict::retry);
+  EXPECT_EQ(vote("edge0", in_room(2), 5), Verdict::retry);
+  EXPECT_EQ(vote("edge0", in_room(2), 1), Verdict::retry);
+  cut_off(false);
+  EXPECT_EQ(points(0), 1);
+  EXPECT_EQ(points(1), 1);
+}
+
+TEST_F(AFirstVote, CountsForTheFirstHostThatItNamed) {
+  cut_off(true);
+  for (const uint64_t person : {1, 2, 3}) {
+    for (const uint64_t turn : {0, 1}) EXPECT_EQ(vote("edge0", person, (person + turn) % 2), Verdict::retry);
+  }
+  cut_off(false);
+  EXPECT_EQ(points(0), 1);
+  EXPECT_EQ(points(1), 2);
 }
 
 TEST_F(AFirstVote, CountsAfterAFloodForALogThatTheStageLacks) {

@@ -198,6 +198,16 @@ TEST(LaneState, TheFirstCopyOfAVoteDecidesThroughASnapshotASpillAndASeal) {
   EXPECT_EQ(cast(state, banned(3)), Verdict::retry);
 }
 
+TEST(LaneState, AStoredRefusalIsNotRevisedByTheSeal) {
+  LaneState state(1);
+  std::array answers{VoteAnswer{cast(state, banned(1))}};
+  state.obey({.seal = {{kPoll, 0}}});
+  BatchWriter writer;
+  writer.add(kPoll, {{1, 0}});
+  state.revise(writer.take().view(), true, answers);
+  EXPECT_EQ(answers[0].verdict, Verdict::forbidden);
+}
+
 TEST(LaneState, AFloodOfRefusedVotesShutsOutOnlyItsSender) {
   LaneState state(1);
   uint64_t id = 0;

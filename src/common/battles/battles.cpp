@@ -14,7 +14,7 @@ constexpr Duration kSweepPeriod = 500ms;
 constexpr Duration kAskEvery = 100ms;
 constexpr size_t kMaxWaiting = 200'000;
 // A room is in one battle at a time.
-constexpr int kMaxGuesses = 16;
+constexpr size_t kMaxGuesses = 16;
 // It ends the counting if two relays with different fleet files take each other for their parent.
 constexpr int64_t kMostViewers = 1'000'000'000;
 
@@ -60,8 +60,8 @@ void Battles::get(const BattleId& id, const Grant* grant, Test test, Reply<Held>
     return reply(Error{Code::overloaded, "too many requests are waiting for the stage"});
   if (source_.cut_off(id))
     return reply(Error{Code::unavailable, "this node cannot reach the battle's stage"});
-  if (!entries_.contains(id) && !may_look_up(grant))
-    return reply(Error{Code::rate_limited, "this room's tokens have named too many unknown battles"});
+  if (grant != nullptr && !may_look_up(id, *grant))
+    return reply(Error{Code::rate_limited, "this token has named too many unknown battles"});
 
   const Time now = node_.now();
   EntryPtr& entry = entries_[id];
@@ -74,9 +74,15 @@ void Battles::get(const BattleId& id, const Grant* grant, Test test, Reply<Held>
   sweep_.set_by(now + kSweepPeriod);
 }
 
-// Only a room's token can name IDs that the platform never did.
-bool Battles::may_look_up(const Grant* grant) {
-  return grant == nullptr || grant->battle || ++guesses_[grant->room] <= kMaxGuesses;
+// A token's own battle is one that the platform has named.
+bool Battles::may_look_up(const BattleId& id, const Grant& grant) {
+  if (grant.battle == id || entries_.contains(id)) return true;
+  sweep_.set_by(node_.now() + kSweepPeriod);
+  std::vector<BattleId>& guesses = guesses_[{grant.room, grant.token}];
+  std::erase_if(guesses, [&](const BattleId& guess) { return guess == id || find(guess) != nullptr; });
+  if (guesses.size() == kMaxGuesses) return false;
+  guesses.push_back(id);
+  return true;
 }
 
 void Battles::ask(const BattleId& id) {
@@ -150,8 +156,6 @@ void Battles::on_watched(const BattleId& id, const Result<BattlePtr>& battle) {
   if (listener_ != nullptr && !battle) listener_->on_watched(id, battle);
   if (!entry->battle) {
     entry->asking = false;
-    if (battle && !entry->waiting.empty() && entry->waiting[0].grant)
-      --guesses_[entry->waiting[0].grant->room];
     return learn(entry, battle, battle ? 0 : entry->questions);
   }
   if (battle) return learn(entry, battle, 0);

@@ -46,6 +46,10 @@ class Battles : private BattleSource::Listener {
   // checked.
   void get(const BattleId& id, const Grant* grant, Test test, Reply<Held> reply);
 
+  // Whether `grant` may have the stage asked for this battle. Each token may name only a few at a time that
+  // are not known here, whatever other tokens do. Beyond that, `get` says `rate_limited`.
+  bool may_look_up(const BattleId& id, const Grant& grant);
+
   // Neither the stage nor a relay can tell this node of changes.
   bool cut_off(const BattleId& id) const { return source_.cut_off(id); }
 
@@ -94,7 +98,6 @@ class Battles : private BattleSource::Listener {
   };
   using EntryPtr = std::shared_ptr<Entry>;
 
-  bool may_look_up(const Grant* grant);
   void ask(const BattleId& id);
   void report(const BattleId& id);
   void on_watched(const BattleId& id, const Result<BattlePtr>& battle) override;
@@ -112,8 +115,8 @@ class Battles : private BattleSource::Listener {
   UsageReporter usage_{node_, source_};
   absl::flat_hash_map<BattleId, EntryPtr> entries_;
   absl::flat_hash_map<BattleId, int64_t> added_;
-  // By room: the battles that its tokens have named since the last sweep, and that are not known to exist.
-  absl::flat_hash_map<std::string, int> guesses_;
+  // By room and token: the battles that it has named since the last sweep, and that were not known here.
+  absl::flat_hash_map<std::pair<std::string, uint64_t>, std::vector<BattleId>> guesses_;
   size_t waiting_ = 0;
   uint64_t& confirmations_;
   Timer sweep_;

@@ -30,13 +30,13 @@ void LateGifts::note(const BattleId& battle, std::span<const Vote> votes, bool c
   }
 }
 
-LateGifts::Answered LateGifts::before(StageClient& stage, Answered answered) && {
+LateGifts::Answered LateGifts::before(StageClient& stage, Answered answered, Verdict doubted) && {
   if (gifts_.empty()) return answered;
-  return [&stage, gifts = std::move(gifts_),
+  return [&stage, doubted, gifts = std::move(gifts_),
           answered = std::move(answered)](std::span<const VoteAnswer> answers) {
     std::map<BattleId, std::vector<std::vector<Noted>>> late;
     for (const Noted& gift : gifts) {
-      if (answers[gift.place].verdict != Verdict::expired) continue;
+      if (answers[gift.place].verdict != doubted) continue;
       auto& reads = late[gift.battle];
       if (reads.empty() || reads.back().size() == stage::GiftQuery::kMost) reads.emplace_back();
       reads.back().push_back(gift);
@@ -49,8 +49,12 @@ LateGifts::Answered LateGifts::before(StageClient& stage, Answered answered) && 
         for (const Noted& gift : some) query.ids.push_back(gift.vote.id);
         ++lookup->open_reads;
         stage.read_gifts(battle, std::move(query), [lookup, some = std::move(some)](const auto& read) {
-          for (const Noted& gift : some)
-            lookup->answers[gift.place] = answer_from(read, gift.vote, gift.current);
+          for (const Noted& gift : some) {
+            VoteAnswer& answer = lookup->answers[gift.place];
+            const VoteAnswer listed = answer_from(read, gift.vote, gift.current);
+            if (answer.verdict == Verdict::expired || listed.saved() || listed.verdict == Verdict::retry)
+              answer = listed;
+          }
           if (--lookup->open_reads == 0) lookup->answered(lookup->answers);
         });
       }

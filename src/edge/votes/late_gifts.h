@@ -5,7 +5,8 @@
 
 namespace duelcast {
 
-// Answers the gifts of one cast from their battles' ledgers, where the lanes have forgotten their IDs.
+// Answers the gifts of one cast from their battles' ledgers, where the lanes have forgotten their IDs or
+// were not asked.
 class LateGifts {
  public:
   using Answered = std::function<void(std::span<const VoteAnswer>)>;
@@ -14,7 +15,8 @@ class LateGifts {
   void note(const BattleId& battle, std::span<const Vote> votes, bool current);
   size_t votes() const { return votes_; }
   // What takes the lanes' answers in place of `answered`. Without gifts, that is `answered` itself.
-  Answered before(StageClient& stage, Answered answered) &&;
+  // It looks up the gifts whose verdict is `doubted`.
+  Answered before(StageClient& stage, Answered answered, Verdict doubted = Verdict::expired) &&;
 
  private:
   struct Noted {

@@ -48,9 +48,6 @@ bool hears_tally(Node& node, const Battle& battle) {
   });
 }
 
-// In a battle that limits free votes, each person has IDs of her own.
-VoteId key_of(const Vote& vote, const Grant& grant) { return {vote.id.low ^ grant.person, vote.id.high}; }
-
 uint64_t viewer_of(const Grant& grant) { return grant.person != 0 ? grant.person : grant.token; }
 
 // Puts together answers that come in pieces.
@@ -72,6 +69,12 @@ class Gathering {
 };
 
 }  // namespace
+
+// In a battle that limits free votes, each person has IDs of her own.
+Voting::Unchecked::Key Voting::Unchecked::key() const {
+  const uint64_t opens = grant.battle ? BattleHash()(*grant.battle) : hash64(grant.room);
+  return {{vote.id.low ^ grant.person, vote.id.high}, mix64(opens, host_id ? hash64(*host_id) : vote.host)};
+}
 
 Vote Voting::Unchecked::vote_in(const Battle& battle) const {
   return host_id ? Vote{vote.id, host_number(battle, *host_id)} : vote;
@@ -108,10 +111,11 @@ void Voting::await_stage(const BattleId& id, const Grant* grant, std::span<const
                          const std::optional<std::string>& host_id, VoteRouter::Answered answered,
                          VoteRouter::Asker asker, Enrol enrol) {
   std::optional<Unchecked> viewers;
-  if (grant != nullptr) viewers = Unchecked{votes[0], *grant, node_.now(), std::move(enrol), host_id};
+  if (grant != nullptr)
+    viewers = Unchecked{votes[0], *grant, node_.now(), std::move(enrol), host_id, ++turns_};
   // In an outage, resends would use up the room.
   if (const auto same = unchecked_.find(id);
-      viewers && same != unchecked_.end() && same->second.contains(key_of(votes[0], *grant)))
+      viewers && same != unchecked_.end() && same->second.contains(viewers->key()))
     return answer_all(1, Verdict::retry, answered);
   if (!router_.reserve(votes.size())) {
     if (viewers) keep_unchecked(id, *viewers);
@@ -139,8 +143,10 @@ void Voting::await_stage(const BattleId& id, const Grant* grant, std::span<const
         if (!copy && copy.error().code == Code::forbidden && viewers && grant->battle.value_or(id) == id)
           battle = battles_.find(id);
         if (battle == nullptr) {
-          if (viewers && is_transient(copy.error().code)) keep_unchecked(id, *viewers);
-          return answer_all(count, verdict_for(copy.error().code), answered);
+          // Every other verdict says that the attempt was not taken.
+          const Verdict verdict = verdict_for(copy.error().code);
+          if (viewers && verdict == Verdict::retry) keep_unchecked(id, *viewers);
+          return answer_all(count, verdict, answered);
         }
         if (viewers && viewers->enrol) viewers->enrol();
         cast_in(*battle, grant, votes_in(*battle), answered, asker);
@@ -238,7 +244,7 @@ void Voting::keep_unchecked(const BattleId& id, const Unchecked& unchecked) {
     if (const Battle* battle = battles_.find(id)) cast_kept(*battle, unchecked);
     return;
   }
-  if (unchecked_[id].emplace(key_of(unchecked.vote, unchecked.grant), unchecked).second) {
+  if (unchecked_[id].emplace(unchecked.key(), unchecked).second) {
     ++unchecked_by_viewer_[viewer_of(unchecked.grant)];
     ++unchecked_votes_;
   }
@@ -277,21 +283,23 @@ void Voting::review_kept() {
 
 // No copy passes the test, so the stage confirms it, with every ban up to the arrival of these votes.
 void Voting::check(const BattleId& id) {
-  const auto [first, asking] = *unchecked_.at(id).begin();
+  // One voter who may ask is enough for all.
+  const auto may_ask = [&](const Unchecked& each) { return battles_.may_look_up(id, each.grant); };
+  if (std::ranges::none_of(std::views::values(unchecked_.at(id)), may_ask)) return;
   battles_.get(
-      id, battles_.find(id) == nullptr ? &asking.grant : nullptr,
-      [](const Battle& /*copy*/) { return false; },
-      [this, id, first = first, asked = node_.now()](const Result<Battles::Held>& copy) {
+      id, nullptr, [](const Battle& /*copy*/) { return false; },
+      [this, id, asked = node_.now()](const Result<Battles::Held>& copy) {
         const bool listed = stage::is_listed(node_.fleet(), id.shard);
         if (!copy && is_transient(copy.error().code) && listed) return;
-        const bool only_first = !copy && copy.error().code == Code::forbidden;
         std::vector<Unchecked> due;
         absl::erase_if(unchecked_[id], [&](const auto& each) {
-          const bool judged = only_first ? each.first == first : each.second.arrived <= asked;
+          const bool judged = each.second.arrived <= asked;
           if (judged) due.push_back(each.second);
           return judged;
         });
         if (unchecked_[id].empty()) unchecked_.erase(id);
+        // An ID counts for the first host that it named.
+        std::ranges::stable_sort(due, {}, &Unchecked::turn);
         for (const Unchecked& unchecked : due) {
           release(unchecked);
           if (copy) cast_kept(*(*copy)->battle, unchecked);
@@ -382,6 +390,12 @@ void Voting::cast_in(const Battle& battle, const Grant* grant, std::span<const V
   if (!votes.empty() && rules.pass_unchanged(votes))
     return router_.cast(battle.ballot, votes, std::move(answered), asker);
 
+  if (battle.phase != Phase::voting) {
+    // A gift for a host who never came may have counted for another.
+    LateGifts unseated;
+    unseated.note(battle.id, votes, false);
+    answered = std::move(unseated).before(battles_.stage(), std::move(answered), Verdict::unknown_host);
+  }
   std::vector<VoteAnswer> answers(votes.size());
   std::vector<Vote> passed;
   std::vector<size_t> places;

@@ -28,7 +28,13 @@ class Voting {
     Enrol enrol;
     // In place of the vote's host number.
     std::optional<std::string> host_id{};
+    // Its place in the order of arrival.
+    uint64_t turn = 0;
 
+    // Beside the ID it has all for which one copy of a vote may be refused, and another not.
+    using Key = std::pair<VoteId, uint64_t>;
+
+    Key key() const;
     Vote vote_in(const Battle& battle) const;
   };
 
@@ -102,12 +108,13 @@ class Voting {
   Timer forget_routes_{node_, [this] { forget_routes(); }};
   // The battles whose viewers' votes the router may hold.
   absl::btree_map<BattleId, Poll> kept_;
-  absl::btree_map<BattleId, absl::btree_map<VoteId, Unchecked>> unchecked_;
+  absl::btree_map<BattleId, absl::btree_map<Unchecked::Key, Unchecked>> unchecked_;
   // When the votes came that wait for the stage's word, by battle.
   std::multiset<std::pair<BattleId, Time>> awaiting_stage_;
   size_t unchecked_votes_ = 0;
   absl::flat_hash_map<uint64_t, size_t> unchecked_by_viewer_;
   uint64_t askers_ = 0;
+  uint64_t turns_ = 0;
   Timer review_kept_{node_, [this] { review_kept(); }};
 };
 
