@@ -9,17 +9,13 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - `LaneState::revise` may turn a stored `forbidden` into `closed` or `full`. A kept copy under a foreign room's token may shadow the same ID under the viewer's own.
 - One sender's refusals in many battles may use up a lane's room for them.
 - A lane's lease across a VM's suspension, in which the monotonic clock stops, is untried.
-- `step::RecallTime` may have to clear `signed_off`.
 
 ## The close
 
-- *Seen:* the spectators of an edge that is killed and restarted at once count as unheard voters. Each reload of the player adds one to `voters`.
-- *Seen once each:* viewers who vote and leave in a tally's outage are unheard, though their votes count. So is a banned HTTP voter, whose sign-off gets 403.
 - *Seen twice:* a close came 1.6 and 2.9 s late with no fault near it, in the checker's `spill` with `MATCHES=1` (seeds 25386 and 1).
 - *Seen once:* two timely votes were `closed` in a calm battle whose `token` listener failed one time in five.
-- A first vote and a Leave at an edge that lacks the battle should be unheard with no fault (`Viewer::enrolment`).
 - An edge that dies just after its relay wakes may have its loss dated seconds too early (`call_relay.cpp`).
-- A second connection that becomes the first may keep the seat of a visit that has ended (`Crowd::seat`). A voter who signs out and in again on a dead link may not be counted.
+- A voter who signs out and in again on a dead link may not be counted.
 - `Summary::behind` can delay a close by 2.4 s with no spell.
 
 ## Load

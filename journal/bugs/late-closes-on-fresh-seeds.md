@@ -13,6 +13,9 @@
 | 12001601, 12002340, at commit 43b01f4 | A failed edge had had only a duplicate vote of the battle, or a Join with no segment yet. The close rightly waited, and the check gave no spell | The check now counts both as held, as its definition says (`TimedClose.AnEdgeThatHasOnly*`, `TimedClose.AnEdgeHoldsAViewer*`). Both seeds then pass |
 | 13000855, at commit f2f3469 | A battle was created just after its stage's way to the tally had come back. After a long outage a link is dialled only every 2 s, and until then the clock stops. The outage ended before the battle began, so it is no spell | Fixed (`SeedFinds.ABattleThatBegins*`): a node that is not strained dials a cell with no majority in reach every 0.3 s, which is up to six times as often |
 | 13003473, at the same | A relay that was paused before zero woke in the grace, and read that a watcher's session had ended. It dates that loss by its waking, so the close waited 4.5 s from then | Fixed (`SeedFinds.ARelayThatWakes*`). It dates the loss no later than 4 s into its stall. By then a living watcher has moved, and its new parent misses it |
+| 22001312, at commit b60e367 | The same relay woke to find that a watcher had restarted, and dated that by its waking too | Fixed (`SeedFinds.ARelayThatWakesAndFinds*`) by the same rule. Edges report sooner once no screen shows time, so they have then moved within 2.25 s |
+| 22004772, at the same | The stage could not hear the tally's leader when the battle was created, and so began with a stopped clock. The followers spoke for it, and votes counted | Fixed (`SeedFinds.ABattleWhoseStage*`): a follower's word will do, as it does later in a battle |
+| 22002066, at the same | Four viewers of five stopped reading for 23 to 34 s, so the close waited by its rule | Open. It is [a majority that falls silent](../visits.md#what-no-rule-can-tell-apart) |
 
 The countdown may not fall faster than the indexes rise, so it cannot make up for a missed cut. Cutting faster afterwards would, but that changes the pace of delivery, and was not tried.
 

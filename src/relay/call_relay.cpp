@@ -13,10 +13,16 @@ CallRelay::CallRelay(Node& node, WatchersOf watchers_of)
 
 // The watchers of a relay that stands still notice that by their next report, and move. Whoever is lost after
 // that is missed by its new parent.
+Time CallRelay::watchers_moved(Time last_tap) const {
+  const Time stalled = node_.now() - stalls_.unread();
+  const Time report = std::clamp(last_tap, stalled, stalled + roster::kReportEvery - roster::kReportAtEnd) +
+                      roster::kReportAtEnd;
+  return report + World::kLinkReset;
+}
+
 void CallRelay::lose_watcher(const BattleId& id) {
-  constexpr Duration kMove = roster::kReportEvery + World::kLinkReset;
   Time& lost = entry_for(id).lost;
-  lost = std::max(lost, node_.now() - std::max(stalls_.unread() - kMove, 0us));
+  lost = std::max(lost, std::min(node_.now(), watchers_moved()));
 }
 
 CallRelay::Entry& CallRelay::entry_for(const BattleId& id) {
@@ -40,9 +46,11 @@ void CallRelay::take(const CallPost::Address& from, const calls::Call& call) {
 void CallRelay::take(const CallPost::Address& from, const calls::Mark& mark) {
   const auto found = entries_.find(mark.battle);
   if (found == entries_.end()) return;
-  found->second.roll.take(from, mark);
+  RollCall& roll = found->second.roll;
+  const calls::Call& call = roll.last_call();
+  roll.take(from, mark, watchers_moved(call.time_of(call.hear_from, roll.called())));
   std::ranges::copy(mark.reports, std::back_inserter(found->second.reports));
-  if (found->second.roll.complete()) answer(found->second);
+  if (roll.complete()) answer(found->second);
 }
 
 void CallRelay::answer(Entry& entry) {

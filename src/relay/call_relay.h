@@ -24,6 +24,7 @@ class CallRelay {
     std::vector<roster::Report> reports{};
   };
 
+  Time watchers_moved(Time last_tap = kNever) const;
   Entry& entry_for(const BattleId& id);
   void take(const CallPost::Address& from, const calls::Call& call);
   void take(const CallPost::Address& from, const calls::Mark& mark);

@@ -54,6 +54,19 @@ TEST_F(DoorsVoters, AreClearedByLeavingOrByASignOffAfterZero) {
   EXPECT_THAT(count(), testing::Pair(2, 0));
 }
 
+TEST_F(DoorsVoters, AreClearedByASignOffThatIsRefusedForABan) {
+  const std::string banned =
+      sign_token(kTokenKey, {.grant = {.battle = id_of(battle), .host = "al"},
+                             .expires_s = static_cast<int64_t>(sim.wall_ms() / 1000 + 600)});
+  ok("POST", battle + "/votes?visit=0123456789abcdef", banned,
+     fmt::format(R"({{"id": "{}", "host": "bo"}})", to_string(VoteId{1, 1})));
+  ok("PUT", battle + "/bans/al");
+  sim.run_for(100ms);
+  for (const std::string visit : {"0123456789abcdef", "fedcba9876543210"})
+    EXPECT_EQ(call("POST", battle + "/sign-off?visit=" + visit, banned, "{}").result_int(), 403);
+  EXPECT_THAT(count(), testing::Pair(1, 0));
+}
+
 TEST_F(DoorsVoters, OfOneTokenDoNotPassForAnAudience) {
   const std::string shown = create(R"("voting_s": 5, "result_s": 60, "media": {"codec": "h264"})");
   const std::string one = token({id_of(shown)});

@@ -167,6 +167,18 @@ TEST_F(AVisit, IsUnheardIfItHasGivenUpAVote) {
   EXPECT_EQ(unheard(), 1);
 }
 
+TEST_F(AVisit, DoesNotClearTheNextThatTakesOverItsSecondConnection) {
+  Peer second = open_socket("/v1/watch", token({.battle = id_of(brief)}));
+  send(second, protocol::CastVotes{{{1, id_of(brief), {1, 1}, 1}}, true, 1});
+  next<protocol::VoteAnswers>(second);
+  send(viewer, protocol::Leave{protocol::Leave::Votes::answered});
+  protocol::Join join{2, id_of(brief)};
+  join.visit = 2;
+  send(second, join);
+  next<Segment>(second);
+  EXPECT_EQ(unheard(), 1);
+}
+
 TEST_F(AVisit, IsUnheardWhileAVoteStandsRefused) {
   get_a_vote_back();
   echo_to_the_end(false);

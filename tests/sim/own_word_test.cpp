@@ -198,6 +198,16 @@ TEST_F(OwnWord, ClearsNoVoterWhoseLastVoteIsThenHandedBack) {
   EXPECT_EQ(result->points.at(2).total(), 1);
 }
 
+TEST_F(OwnWord, ComesWithFirstVotesAtAnEdgeThatLacksTheBattle) {
+  client::EdgeNumber edge = 0;
+  while (cluster.edge(node_id("edge" + std::to_string(edge)))->edge.copy_of(battle) != nullptr) ++edge;
+  SimViewer& viewer = cluster.join(cluster.create(), {}, edge);
+  for (uint64_t id = 1; id <= 2; ++id) viewer.resend({.battle = battle, .vote = {{id, 1}, 0}});
+  viewer.close();
+  EXPECT_EQ(final()->voter_count, (VoterCount{1, 0, 0}));
+  EXPECT_EQ(final()->points.at(0).total(), 2);
+}
+
 TEST_F(OwnWord, IsNotNeededFromABannedViewer) {
   cluster.add_viewer(0, {.battle = battle, .person = 7}).join(battle, {});
   join(1);
@@ -214,6 +224,28 @@ TEST_F(OwnWord, IsMissingFromASpectatorWhoMayHaveSignedInAtASilentEdge) {
   spectator.line().offline = true;
   cluster.cut(node_id("edge2"));
   EXPECT_EQ(final()->voter_count, (VoterCount{3, 1, 1}));
+}
+
+TEST_F(OwnWord, IsMissingFromSuchASpectatorThoughItsEarlierSocketLingers) {
+  join(3);
+  SimViewer& spectator = cluster.add_viewer(1, {.battle = battle, .only_watches = true});
+  spectator.use_edges({cluster.member(node_id("edge1")).url, cluster.member(node_id("edge2")).url});
+  spectator.join(battle, {});
+  contest.run_to(kZero - 8s);
+  spectator.line().lose_address();
+  contest.run_to(kZero - 4s);
+  spectator.line().offline = true;
+  cluster.cut(node_id("edge2"));
+  EXPECT_EQ(final()->voter_count, (VoterCount{3, 1, 1}));
+}
+
+TEST_F(OwnWord, IsNotNeededFromTheSpectatorsOfAnEdgeThatRestarts) {
+  for (int i = 0; i < 40; ++i)
+    cluster.add_viewer(2, {.battle = battle, .only_watches = true}).join(battle, {});
+  contest.run_to(kZero - 10s);
+  cluster.crash(node_id("edge2"));
+  cluster.restart(node_id("edge2"));
+  EXPECT_EQ(final()->voter_count, (VoterCount{0, 0, 0}));
 }
 
 // No other node knows that this edge has a voter of the battle.

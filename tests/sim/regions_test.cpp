@@ -386,6 +386,24 @@ TEST_P(Regions, ACloseDoesNotAwaitADeadOneWhoseSpectatorHasMoved) {
   EXPECT_EQ(final->voter_count.value().unheard, 0);
 }
 
+TEST_P(Regions, ACloseDoesNotAwaitADeadOneWhoseManySpectatorsHaveMovedAndThenLeft) {
+  cluster.clients_go_abroad = true;
+  const BattleId battle = create(kHome, 20s);
+  SimViewer& near = join(battle, edge_of(battle, kHome, 0));
+  std::vector<SimViewer*> spectators(40);
+  for (SimViewer*& spectator : spectators) {
+    spectator = &cluster.add_viewer(kMachines, {.battle = battle, .only_watches = true});
+    spectator->join(battle, {});
+  }
+  cluster.run_for(3s);
+  cluster.power_off_region(kAbroad);
+  cluster.run_for(12s);
+  for (SimViewer* spectator : std::span(spectators).last(3)) spectator->close();
+  const BattlePtr final = final_of(battle, near);
+  EXPECT_LE(final->closed_ms - final->created_ms, 26'400);
+  EXPECT_EQ(final->voter_count.value().unheard, 0);
+}
+
 // It might have signed in and voted there, had the region only been cut off.
 TEST_P(Regions, ACloseDoesNotAwaitADeadOneWhoseSpectatorHasGone) {
   const BattlePtr final = final_after_a_spectators_region_dies(false);

@@ -8,6 +8,7 @@
 #include "sim/contest.h"
 #include "sim/level.h"
 #include "sim/partition.h"
+#include "support/fleet_draft.h"
 #include "support/known_bug.h"
 
 namespace duelcast::test {
@@ -34,25 +35,57 @@ TEST(SeedFinds, ABattleThatBeginsAsAnOutageEndsClosesInTime) {
   EXPECT_EQ(late, "");
 }
 
-TEST(SeedFinds, ARelayThatWakesInTheGraceAndMissesAChildDelaysNoClose) {
+TEST(SeedFinds, ABattleWhoseStageHearsOnlyTheTallysFollowersBeginsWithARunningClock) {
+  spdlog::set_level(spdlog::level::critical);
+  Cluster cluster;
+  const NodeId leader = node_id("tally0");
+  cluster.sim().change_fleet(edited(cluster.sim().fleet(), [&](Draft& draft) {
+    for (Member& member : draft.members)
+      member.draining = member.role == Role::tally && member.id() != leader;
+  }));
+  cluster.create();
+  cluster.run_for(3s);
+  for (const NodeId stage : cluster.with_role(Role::stage)) cluster.sim().block(leader, stage, true);
+  cluster.run_for(2s);
+  SimViewer& viewer = cluster.join(cluster.create(thin_battle(2, kVoting)));
+  EXPECT_TRUE(cluster.vote(viewer, 0).saved());
+  cluster.run_for(kClose + 3s);
+  EXPECT_EQ(cluster.finish().close_delay.example, "");
+  EXPECT_FALSE(viewer.segments.front().header.has(CutHeader::kClockStopped));
+}
+
+// The relays at the top of the tree stand still between those ages, and the others die.
+std::string lateness_after_relays_fail(uint64_t seed, Duration from, Duration until, bool restart) {
   const Shape shape{
       .edges = 30, .relays = 15, .mixers = 30, .stage_cells = 1, .tally_cells = 1, .machines = 15};
-  std::string late;
-  for (Duration wake = 1550ms; wake < 2300ms; wake += 50ms) {
-    Contest contest(wake / 1ms, 0s, shape);
-    Cluster& cluster = contest.cluster;
-    std::vector<NodeId> paused;
-    contest.run_to(1s);
-    for (const NodeId relay : cluster.with_role(Role::relay)) {
-      const bool has_parents =
-          !delivery::parent_relays(cluster.sim().fleet(), relay, contest.battle, 0).empty();
-      has_parents ? cluster.crash(relay) : cluster.pause(paused.emplace_back(relay));
-    }
-    contest.run_to(kVoting + wake);
-    for (const NodeId relay : paused) cluster.pause(relay, false);
-    contest.judge();
-    late += cluster.finish().close_delay.example;
+  Contest contest(seed, 0s, shape);
+  Cluster& cluster = contest.cluster;
+  const auto is_top = [&](NodeId relay) {
+    return delivery::parent_relays(cluster.sim().fleet(), relay, contest.battle, 0).empty();
+  };
+  contest.run_to(from);
+  for (const NodeId relay : cluster.with_role(Role::relay))
+    is_top(relay) ? cluster.pause(relay) : cluster.crash(relay);
+  contest.run_to(until);
+  for (const NodeId relay : cluster.with_role(Role::relay)) {
+    if (is_top(relay)) cluster.pause(relay, false);
+    if (!is_top(relay) && restart) cluster.restart(relay);
   }
+  contest.judge();
+  return cluster.finish().close_delay.example;
+}
+
+TEST(SeedFinds, ARelayThatWakesInTheGraceAndMissesAChildDelaysNoClose) {
+  std::string late;
+  for (Duration wake = 1550ms; wake < 2300ms; wake += 50ms)
+    late += lateness_after_relays_fail(wake / 1ms, 1s, kVoting + wake, false);
+  EXPECT_EQ(late, "");
+}
+
+TEST(SeedFinds, ARelayThatWakesAndFindsAChildRestartedDelaysNoClose) {
+  std::string late;
+  for (Duration wake = 3900ms; wake < 4400ms; wake += 100ms)
+    late += lateness_after_relays_fail(wake / 1ms, kClose - 400ms, kClose + wake, true);
   EXPECT_EQ(late, "");
 }
 

@@ -22,7 +22,8 @@ class RollCall {
             std::span<const NodeId> sought = {});
   // The next call is the first of another close.
   void begin_anew();
-  void take(const CallPost::Address& from, const calls::Mark& mark);
+  // If this node has just stood still, its watchers had other parents by `moved`.
+  void take(const CallPost::Address& from, const calls::Mark& mark, Time moved = kNever);
 
   const calls::Call& last_call() const { return call_; }
   Time called() const { return called_; }
@@ -44,7 +45,9 @@ class RollCall {
     Time listed{};
     // Of the first call since it was last heard.
     Time asked = kNever;
-    // How long this node had stood still by then.
+    // The same before its last mark.
+    Time answered = kLongAgo;
+    // How long this node had stood still when it was `asked`.
     Duration stood{};
     // It has been silent with a stake since then.
     Time missed = kLongAgo;

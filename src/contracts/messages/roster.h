@@ -17,6 +17,8 @@ inline constexpr Duration kQuiet = 9s;
 inline constexpr Duration kPongWait = 1500ms;
 // It reports at least this often while it has voters.
 inline constexpr Duration kReportEvery = 2500ms;
+// The same once no screen shows time any more.
+inline constexpr Duration kReportAtEnd = 750ms;
 // Voters whose sockets end within this time may have been cut off together.
 inline constexpr Duration kTogether = 6500ms;
 // Fewer could all be on bad links of their own.
@@ -36,6 +38,8 @@ inline bool is_kept(Name name, uint8_t halvings) { return name <= UINT64_MAX >> 
 using Stamp = std::chrono::duration<int32_t, std::milli>;
 inline constexpr Stamp kNoStamp{std::numeric_limits<int32_t>::min() / 2};
 constexpr Stamp stamp_of(Duration age) { return std::chrono::floor<Stamp>(age); }
+// The roster's times are late by their report's way, so those from two edges have no order within this.
+inline constexpr Stamp kReportDelay = 500ms;
 
 // A Stamp in a message or on disk.
 struct When {
@@ -121,6 +125,17 @@ struct Entry {
   }
 };
 
+// One socket's stay at an edge, while it watches and may not vote.
+struct Spectator {
+  // A life lists so many. A later one takes the place of one who has gone.
+  using Place = uint16_t;
+  static constexpr Place kPlaces = 1024;
+
+  uint64_t visit = 0;
+  When came;
+  When went{};
+};
+
 // Of one life. The counts are of all its runs, whether or not their names are kept.
 struct Summary {
   uint64_t began = 0;
@@ -159,6 +174,8 @@ struct Report {
   std::vector<std::pair<Name, Entry>> entries{};
   // Each node that gets it adds its sender, and the answer goes back that way.
   std::vector<NodeId> way{};
+  wire::Since<10> since10{};
+  std::vector<std::pair<Spectator::Place, Spectator>> spectators{};
 };
 
 // The log has that report.

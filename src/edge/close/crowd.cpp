@@ -1,6 +1,5 @@
 #include "edge/close/crowd.h"
 
-#include "contracts/messages/spectators.h"
 #include "edge/viewers/viewer.h"
 
 namespace duelcast {
@@ -290,7 +289,8 @@ void Crowd::note(Name name, uint64_t visit, HttpUse use) {
   const bool surplus = visit != 0 && !voter.can_list(visit >> 1U);
   Run& run = run_for(voter, (visit == 0 || surplus ? name : visit) >> 1U, true);
   // A roster without visits counts the names that it keeps by itself.
-  const bool counted = by_visits_ || run.visit.counted || (!entry.has(Entry::kHttp) && !reporter.keeps(name));
+  const bool counted = run.visit.counted || (by_visits_ ? use != HttpUse::banned
+                                                        : !entry.has(Entry::kHttp) && !reporter.keeps(name));
   const auto before = std::tuple(entry.flags, run.visit.state, run.visit.counted, run.visit.glance);
   if (!run.came) {
     run.came.set(stamp);
@@ -305,7 +305,7 @@ void Crowd::note(Name name, uint64_t visit, HttpUse use) {
   if (use != HttpUse::watch) {
     state = State::open;
     if (use == HttpUse::sign_off && !surplus) state = State::signed_off;
-    if (use == HttpUse::leave && !surplus) state = State::left;
+    if (use >= HttpUse::leave && !surplus) state = State::left;
     entry.flags &= ~Entry::kHttpSignedOff;
     if (use >= (by_visits_ ? HttpUse::goodbye : HttpUse::sign_off)) entry.flags |= Entry::kHttpSignedOff;
     // The first opening of HLS is dated by `came`.
@@ -325,6 +325,10 @@ void Crowd::note(Name name, uint64_t visit, HttpUse use) {
   reporter.note(0us);
 }
 
+void Crowd::note_left(Name name, uint64_t visit, uint64_t socket) {
+  if (by_visits_) clear(voters_[name], {node_.now(), name, visit >> 1U, State::left, socket});
+}
+
 void Crowd::note_poll() {
   if (!serves_http()) reporter.note(0us);
   used_http_ = used_ = node_.now();
@@ -334,25 +338,8 @@ void Crowd::note_poll() {
 
 Crowd::Spectator Crowd::add_spectator(uint64_t visit) {
   used_ = node_.now();
-  if (spectators_.use_count() == 1) reporter.note(0us);
-  auto spectator = std::make_shared<std::pair<Spectator, uint64_t>>(spectators_, visit);
-  if (by_visits_ && visit != 0)
-    spectators_visits_.emplace_back(std::shared_ptr<const uint64_t>(spectator, &spectator->second));
-  restate_spectators();
-  return spectator;
-}
-
-// The count and the list change together, so that a report lists only those whom it counts.
-void Crowd::restate_spectators() {
-  summary_.spectators = spectators_.use_count() - 1;
-  std::erase_if(spectators_visits_, [](const auto& visit) { return visit.expired(); });
-  if (spectators_visits_.size() > Entry::kMostVisits) spectators_visits_.erase(spectators_visits_.begin());
-  std::vector<roster::Visit>& listed = spectators_entry_.visits;
-  const auto id_of = [](const auto& visit) { return *visit.lock(); };
-  if (std::ranges::equal(spectators_visits_, listed, {}, id_of, &roster::Visit::id)) return;
-  listed.clear();
-  for (const auto& visit : spectators_visits_) listed.push_back({id_of(visit)});
-  reporter.note(roster::kSpectators, spectators_entry_, haste());
+  reporter.note(spectators_.count() == 0 ? 0us : haste());
+  return spectators_.add(by_visits_ ? visit : 0, used_);
 }
 
 void Crowd::await(Name name, RosterReporter::Saved saved) {
@@ -364,7 +351,7 @@ void Crowd::answer(const calls::Call& call, calls::Mark& mark) {
   const Time now = node_.now();
   set_overtime(call.overtime);
   if (now < hear_from_) {
-    hear_from_ = now + Duration(static_cast<int64_t>(call.hear_from - call.stamp));
+    hear_from_ = call.time_of(call.hear_from, now);
     zero_ = call.zero;
     round_.set_by(closing() ? hear_from_ : now);
   }
@@ -428,8 +415,10 @@ Time Crowd::tend(Name name, Voter& voter, Seat& seat, Duration quiet) {
 
 void Crowd::go_round(Duration quiet, Hearing& hearing) {
   Time next = kNever;
-  if (spectators_.use_count() > 1) used_ = node_.now();
-  restate_spectators();
+  const uint32_t spectators = spectators_.count();
+  if (spectators > 0) used_ = node_.now();
+  spectators_.sweep(node_.now());
+  if (spectators_.count() < spectators) reporter.note(haste());
   went_away_.erase(went_away_.begin(), went_away_.lower_bound(node_.now() - roster::kRecent));
   if (const auto gone = went_away_.lower_bound(node_.now() - kProxyStop);
       gone != went_away_.end() && seats_ <= kSmallCrowd)
@@ -489,7 +478,7 @@ roster::Summary Crowd::summarize() const {
   };
   roster::Summary summary = summary_;
   summary.busy = !clearings_.empty() || (seats_ > 0 && (!closing() || std::ranges::any_of(voters_, busy)));
-  if (draining_) summary.spectators = 0;
+  summary.spectators = draining_ ? 0 : spectators_.count();
   summary.serves_http = !draining_ && serves_http();
   summary.past_taps = node_.now() >= hear_from_;
   summary.busy |= !summary.past_taps && (summary.spectators > 0 || summary.serves_http);

@@ -6,6 +6,7 @@
 #include "contracts/messages/calls.h"
 #include "edge/close/http_use.h"
 #include "edge/close/reporter.h"
+#include "edge/close/spectator_list.h"
 #include "edge/votes/voting.h"
 
 namespace duelcast {
@@ -49,9 +50,10 @@ class Crowd {
   void note_version(const Battle& battle);
   // `visit` is 0 if the request has none.
   void note(roster::Name name, uint64_t visit, HttpUse use);
+  // Clears such a visit once the votes that this socket has sent are decided.
+  void note_left(roster::Name name, uint64_t visit, uint64_t socket);
   void note_poll();
-  // A socket that watches and may not vote holds one.
-  using Spectator = std::shared_ptr<const void>;
+  using Spectator = SpectatorList::Ticket;
   Spectator add_spectator(uint64_t visit);
   // Until the log has the name's runs at this edge.
   void await(roster::Name name, RosterReporter::Saved saved);
@@ -150,7 +152,6 @@ class Crowd {
   bool may_vouch(const Seat& seat) const;
   // Its run ends once its client says that all its votes are answered.
   static bool signs_out(const Seat& seat, const Run* run);
-  void restate_spectators();
   // Returns when to look at the seat again, if before the next round.
   Time tend(roster::Name name, Voter& voter, Seat& seat, Duration quiet);
   void clear(Voter& voter, Clearing clearing);
@@ -170,10 +171,7 @@ class Crowd {
   Retrace last_round_;
   size_t seats_ = 0;
   uint64_t last_own_id_ = kOwnIds;
-  Spectator spectators_ = std::make_shared<char>();
-  // The visits of the newest of them, and as they were last reported.
-  std::vector<std::weak_ptr<const uint64_t>> spectators_visits_;
-  roster::Entry spectators_entry_;
+  SpectatorList spectators_{reporter};
   // Those who have lately parted in that way, and count as dropped so far.
   std::multimap<Time, roster::Name> went_away_;
   roster::Summary summary_;

@@ -5,7 +5,8 @@
 namespace duelcast {
 
 // What a voter does over HTTP. One that says `goodbye` is no longer awaited, but may yet see time and tap. A
-// `sign_off` holds for the present zero, and `leave` for good.
-enum class HttpUse : uint8_t { watch, vote, open_hls, goodbye, sign_off, leave };
+// `sign_off` holds for the present zero, and `leave` for good. One that is `banned` leaves too, but
+// cannot become a voter by that.
+enum class HttpUse : uint8_t { watch, vote, open_hls, goodbye, sign_off, leave, banned };
 
 }  // namespace duelcast

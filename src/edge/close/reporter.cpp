@@ -32,6 +32,10 @@ void RosterReporter::note(roster::Name name, const roster::Entry& entry, Duratio
   note(within);
 }
 
+void RosterReporter::note(roster::Spectator::Place place, const roster::Spectator& spectator) {
+  unsaved_spectators_[place] = {spectator, next()};
+}
+
 void RosterReporter::await(uint64_t number, Saved saved) {
   if (number <= saved_) return saved(true);
   waits_.push_back({number, node_.now() + deadline::kHandBackRelayed, std::move(saved)});
@@ -52,6 +56,7 @@ void RosterReporter::take(const roster::Reported& reported) {
   halvings_ = std::max(halvings_, reported.halvings);
   absl::erase_if(unsaved_,
                  [this](const auto& each) { return each.second.second <= saved_ || !keeps(each.first); });
+  absl::erase_if(unsaved_spectators_, [this](const auto& each) { return each.second.second <= saved_; });
   if (saved_ >= sent_) patience_ = std::clamp(2 * (node_.now() - sent_at_), kLeastPatience, kMostPatience);
   unanswered_since_ = saved_ >= sent_ ? kNever : sent_at_;
   schedule();
@@ -67,6 +72,8 @@ roster::Report RosterReporter::make() {
   roster::Report report{battle_, node_.id(), life_, ++made_, {stamp_of(node_.now()).count()}, summarize_()};
   report.entries.reserve(unsaved_.size());
   for (const auto& [name, unsaved] : unsaved_) report.entries.emplace_back(name, unsaved.first);
+  for (const auto& [place, unsaved] : unsaved_spectators_)
+    report.spectators.emplace_back(place, unsaved.first);
   return report;
 }
 

@@ -23,6 +23,8 @@ class RosterReporter {
   // The summary has changed, or that entry. A report is to go within that time.
   void note(Duration within);
   void note(roster::Name name, const roster::Entry& entry, Duration within);
+  // It goes with the next report.
+  void note(roster::Spectator::Place place, const roster::Spectator& spectator);
   // The number of the first report that will have what was noted so far.
   uint64_t next() const { return made_ + 1; }
   // `saved` may run at once.
@@ -55,6 +57,7 @@ class RosterReporter {
   uint8_t halvings_ = 0;
   // Each with the number of the first report that has it.
   absl::btree_map<roster::Name, std::pair<roster::Entry, uint64_t>> unsaved_;
+  absl::btree_map<roster::Spectator::Place, std::pair<roster::Spectator, uint64_t>> unsaved_spectators_;
   // The numbers of the last report of each kind.
   uint64_t made_ = 0;
   uint64_t sent_ = 0;

@@ -8,6 +8,7 @@ namespace duelcast {
 namespace {
 
 constexpr Duration kTick = 500ms;
+static_assert(kTick + deadline::kCallEvery <= roster::kReportAtEnd);
 
 }  // namespace
 
@@ -52,7 +53,9 @@ void Voters::await(const Voter& voter, RosterReporter::Saved saved) {
 }
 
 void Voters::note(const BattleId& id, const Grant& grant, HttpUse use, RosterReporter::Saved saved) {
-  const std::optional<Voter> voter = admit(id, grant);
+  Grant admitted = grant;
+  if (use == HttpUse::banned) admitted.person = 0;
+  const std::optional<Voter> voter = admit(id, admitted);
   if (!voter) return saved(true);
   find(id)->note(voter->name, grant.visit, use);
   await(*voter, std::move(saved));
@@ -61,6 +64,11 @@ void Voters::note(const BattleId& id, const Grant& grant, HttpUse use, RosterRep
 void Voters::note_vote(const BattleId& id, const Grant& grant) {
   if (const std::optional<Voter> voter = admit(id, grant))
     find(id)->note(voter->name, grant.visit, HttpUse::vote);
+}
+
+void Voters::note_left(const BattleId& id, const Grant& grant, uint64_t socket) {
+  if (const std::optional<Voter> voter = admit(id, grant))
+    find(id)->note_left(voter->name, grant.visit, socket);
 }
 
 // The battle may come here only for this vote, so it is noted again with its answer.

@@ -30,6 +30,8 @@ class Voters : public Part {
   using Answered = std::function<void(VoteAnswer)>;
   Answered note_vote(const BattleId& id, const Grant& grant, Answered answered);
   void note_vote(const BattleId& id, const Grant& grant);
+  // That vote came on a socket whose visit has said Leave since.
+  void note_left(const BattleId& id, const Grant& grant, uint64_t socket);
   void note_poll(const BattleId& id);
   // From any viewer's socket.
   void note_message(Time now) { last_message_ = now; }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/hash.h"
 #include "edge/viewers/layout_choice.h"
 
 namespace duelcast {
@@ -136,7 +137,14 @@ void Viewer::ask_stage(Layout layout, auto then) {
 void Viewer::take_visit(protocol::Visit visit) {
   if (visit == 0) return;
   if (visit >> 56U != 0) throw Refusal(Code::malformed, "a visit must be below 2^56");
-  visit_ = visit;
+  // A visit says Leave only on its first connection.
+  if (const protocol::Visit last = std::exchange(visit_, visit); last != 0 && last != visit) {
+    const auto ended =
+        std::ranges::partition(seats_, [](const Seat& seat) { return seat.way != Crowd::Way::second; });
+    for (const Seat& seat : ended) give_up_seat(seat, Crowd::Parting::dropped);
+    seats_.erase(ended.begin(), ended.end());
+    unseated_.reset();
+  }
   probed_from_ = std::min(probed_from_, last_heard_);
 }
 
@@ -223,22 +231,27 @@ void Viewer::vote(const protocol::CastVote& request, bool doubled) {
       run_ && audience_.voting.in_rush() && audience_.pressure().busy_share() > kRidesFromBusyShare;
   const Time due = rides ? last_heard_ + kAnswerRide - outlet_.transit().round_trip() : last_heard_;
   const bool seated = find_seat(request.battle) != nullptr;
+  if (!seated && !unseated_) {
+    const uint64_t made_up = mix64(number_, last_heard_.time_since_epoch().count());
+    unseated_ = std::make_shared<Unseated>(Unseated{visit_ != 0 ? visit_ << 1U : made_up});
+  }
   const Crowd* crowd = audience_.voters.find(request.battle);
-  auto answered = [&audience = audience_, number = number_, request, due,
-                   unanswered =
-                       crowd != nullptr ? crowd->add_vote() : nullptr](std::span<const VoteAnswer> answers) {
-    if (Crowd* same = is_lasting(answers[0]) ? nullptr : audience.voters.find(request.battle))
-      same->note_handed_back(number);
-    Viewer* viewer = audience.find(number);
-    prefetch(viewer, sizeof(Viewer));
-    if (viewer == nullptr || viewer->closed_) return;
-    const Seat* seat = viewer->find_seat(request.battle);
-    if (seat == nullptr || seat->saved || !answers[0].saved())
-      return viewer->take_answer(request, answers[0], due);
-    viewer->await_roster(*seat, [request, answer = answers[0]](Viewer& same, bool saved) {
-      same.take_answer(request, saved ? answer : VoteAnswer{Verdict::retry});
-    });
-  };
+  auto answered =
+      [&audience = audience_, number = number_, request, due, unseated = seated ? nullptr : unseated_,
+       unanswered = crowd != nullptr ? crowd->add_vote() : nullptr](std::span<const VoteAnswer> answers) {
+        if (Crowd* same = is_lasting(answers[0]) ? nullptr : audience.voters.find(request.battle))
+          same->note_handed_back(number);
+        if (unseated && !is_lasting(answers[0])) unseated->may_lack_votes = true;
+        Viewer* viewer = audience.find(number);
+        prefetch(viewer, sizeof(Viewer));
+        if (viewer == nullptr || viewer->closed_) return;
+        const Seat* seat = viewer->find_seat(request.battle);
+        if (seat == nullptr || seat->saved || !answers[0].saved())
+          return viewer->take_answer(request, answers[0], due);
+        viewer->await_roster(*seat, [request, answer = answers[0]](Viewer& same, bool saved) {
+          same.take_answer(request, saved ? answer : VoteAnswer{Verdict::retry});
+        });
+      };
   const VoteRouter::Asker asker{uint64_t{1} << 48U | uint64_t{number_} << 16U | request.tag};
   audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered, asker,
                         seated ? Voting::Enrol() : enrolment(request.battle, doubled));
@@ -309,6 +322,10 @@ void Viewer::end_visit(protocol::Leave::Votes votes) {
   for (const Seat& seat : seats_)
     votes < given_up ? leave_seat(seat) : give_up_seat(seat, Crowd::Parting::closed);
   seats_.clear();
+  if (const auto unseated = std::exchange(unseated_, {})) {
+    unseated->ended = true;
+    unseated->may_lack_votes = votes == given_up || refused_too_many_ || !refused_.empty();
+  }
   visit_ = 0;
   leave();
 }
@@ -361,11 +378,12 @@ void Viewer::seat_for_vote(const BattleId& id, bool doubled) {
 // like one who voted over HTTP, where a visit loses its lowest bit.
 Voting::Enrol Viewer::enrolment(const BattleId& id, bool doubled) const {
   Grant voter = grant_;
-  voter.visit = visit_ << 1U;
-  return [&audience = audience_, number = number_, id, doubled, voter] {
-    Viewer* viewer = audience.find(number);
+  voter.visit = unseated_->visit;
+  return [&audience = audience_, number = number_, id, doubled, voter, unseated = unseated_] {
+    Viewer* viewer = unseated->ended ? nullptr : audience.find(number);
     if (viewer != nullptr && !viewer->closed_) viewer->seat_for_vote(id, doubled);
     if (viewer == nullptr || viewer->find_seat(id) == nullptr) audience.voters.note_vote(id, voter);
+    if (unseated->ended && !unseated->may_lack_votes) audience.voters.note_left(id, voter, number);
   };
 }
 

@@ -65,6 +65,14 @@ class Viewer : public Session, private Prefetching {
     bool saved = false;
   };
 
+  // What has become of a visit while its votes waited for their battle, and so had no seat.
+  struct Unseated {
+    // As a Grant has it.
+    uint64_t visit = 0;
+    bool ended = false;
+    bool may_lack_votes = false;
+  };
+
   // A ping of a client that answers no Probe. Its Report of a later segment is its own word.
   struct Asked {
     Time ping;
@@ -152,6 +160,7 @@ class Viewer : public Session, private Prefetching {
   // If its run is a resumed one: when it last had a picture.
   std::optional<Time> pictured_;
   absl::InlinedVector<Seat, 1> seats_;
+  std::shared_ptr<Unseated> unseated_;
   Crowd::Spectator spectator_;
   protocol::Visit visit_ = 0;
   // Since it first showed a visit, it gets probes in place of pings.

@@ -16,6 +16,7 @@ namespace {
 using roster::Entry;
 using roster::kFewVoters;
 using roster::kNoStamp;
+using roster::kReportDelay;
 using roster::Stamp;
 using roster::stamp_of;
 
@@ -24,8 +25,6 @@ constexpr Stamp kTogether = stamp_of(roster::kTogether);
 constexpr Stamp kAtOnce = kTogether / 2;
 // An HLS audience asks for a playlist at least this often, also through a cache.
 constexpr Stamp kPollEvery = 2500ms;
-// Times are late by their report's way. That must not let a token meet the one that it was renewed into.
-constexpr Stamp kReportDelay = 500ms;
 // So many edges near a lost one abroad are called, and have this long to answer on new links.
 constexpr size_t kWitnessesAbroad = 4;
 constexpr Stamp kAnswerFromAbroad = 2s;
@@ -329,17 +328,20 @@ std::optional<Stamp> Attendance::stranded(const Roster& roster, const Audience& 
 std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& audience, const Fleet& fleet,
                                         const Moment& moment) {
   const Homes& homes = fleet.homes();
-  const Spectators spectators(roster);
+  const auto is_lost_abroad = [&](const Roster::Life& life) {
+    return moment.now > life.lapses() && homes.is_abroad(life.edge, moment.cell);
+  };
+  const Spectators spectators(roster, is_lost_abroad);
   absl::btree_map<RegionNumber, const Roster::Life*> regions;
   for (const auto& [number, life] : roster.lives) {
-    if (moment.now <= life.lapses() || !homes.is_abroad(life.edge, moment.cell)) continue;
+    if (!is_lost_abroad(life)) continue;
     const roster::Summary& summary = life.summary;
     const auto named = audience.open_runs.find(number);
     const bool has_nameless =
         roster.halvings > 0 && summary.began - summary.left - summary.signed_off >
                                    (named != audience.open_runs.end() ? named->second : 0);
-    const bool served = audience.stranding.contains(&life) || has_nameless ||
-                        spectators.stranded(number) > 0 || summary.serves_http;
+    const bool served = audience.stranding.contains(&life) || has_nameless || spectators.stranded(life) > 0 ||
+                        summary.serves_http;
     if (!served || is_back(roster, life)) continue;
     sought_.insert(life.edge);
     const Roster::Life*& last = regions[homes.region_of(life.edge)];

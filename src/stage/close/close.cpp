@@ -26,6 +26,7 @@ constexpr Duration kLateClose = 1s;
 constexpr size_t kLoggedWaits = 8;
 // A large roster is looked at less often, so that this takes a small share of the time.
 constexpr Duration kRestForEntry = 2us;
+constexpr int64_t kSpectatorsPerEntry = 4;
 
 using calls::stamp_of;
 using Cause = calls::Blame::Cause;
@@ -262,7 +263,9 @@ void Close::hear_voters(Time due) {
   const Time now = term_.node.now();
   const bool settled = time_of(roll_.sum().settled) >= quiet_.deadline;
   if (std::exchange(heard_settled_, settled) == settled && now < next_hearing_) return;
-  next_hearing_ = now + kRestForEntry * static_cast<int64_t>(staged_.roster.entries.size());
+  next_hearing_ = now + kRestForEntry * std::ssize(staged_.roster.entries);
+  for (const Roster::Life& life : std::views::values(staged_.roster.lives))
+    next_hearing_ += kRestForEntry * std::ssize(life.spectators) / kSpectatorsPerEntry;
   const bool heard = attendance_.heard(staged_.roster, term_.node.fleet(),
                                        {.now = age_at(now),
                                         .zero = age_at(due - deadline::kGrace),

@@ -160,7 +160,7 @@ bool VotingClock::look() {
   const Time now = term_.node.now();
   if (awaits_tally_) {
     const Cell* cell = term_.node.fleet().find_cell(staged_.battle.ballot.lanes.front().cell);
-    awaits_tally_ = cell != nullptr && !uses_.choice.works(*cell) && staged_.age() < kBreak;
+    awaits_tally_ = cell != nullptr && !uses_.choice.is_led(*cell) && staged_.age() < kBreak;
   }
   const bool broken = now > listens_from_ + kBreak &&
                       (awaits_tally_ || !uses_.lanes.current_within(staged_.battle.ballot, kBreak) ||

@@ -254,7 +254,7 @@ void Desk::admit(step::RunCommand& step, const BattleSpec& spec) {
   }
   step.lanes = uses_.choice.pick(term_.shard.log, turn_++);
   if (step.lanes.empty()) throw Refusal(Code::unavailable, "no tally cell is known to work");
-  step.clock_stopped = !uses_.choice.works(*term_.node.fleet().find_cell(step.lanes.front().cell));
+  step.clock_stopped = !uses_.choice.is_led(*term_.node.fleet().find_cell(step.lanes.front().cell));
   const auto limits = uses_.settings.agreed();
   if (!limits) throw Refusal(Code::unavailable, "the stage has not heard its members' settings");
   const std::optional<uint64_t> unused = uses_.serials.first_unused(step.lanes);

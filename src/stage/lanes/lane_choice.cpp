@@ -1,6 +1,7 @@
 #include "stage/lanes/lane_choice.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "contracts/placement/homes.h"
 #include "contracts/placement/ways.h"
@@ -76,6 +77,12 @@ bool LaneChoice::works(const Cell& cell) {
     if (leaders_.leader({0, cell.number, log}) != NodeId::none) return true;
   }
   return false;
+}
+
+bool LaneChoice::is_led(const Cell& cell) {
+  return std::ranges::any_of(std::views::iota(LogNumber{0}, cell.logs), [&](LogNumber log) {
+    return leaders_.reader({0, cell.number, log}) != NodeId::none;
+  });
 }
 
 bool LaneChoice::any_has_room() {

@@ -23,6 +23,8 @@ class LaneChoice : public Part {
   std::vector<LogId> lanes_in(const Cell& cell, size_t count);
   // Whether some lane has a leader. One election does not make a cell sick.
   bool works(const Cell& cell);
+  // The same, though this node may hear only that leader's followers. Votes count then too.
+  bool is_led(const Cell& cell);
   // Whether one of its own cells works, is not draining and has room for a new battle's votes.
   bool any_has_room();
   // Calls back, perhaps at once, when what `works` says of these cells is fresh.

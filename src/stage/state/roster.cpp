@@ -10,9 +10,7 @@ namespace duelcast::stage {
 namespace {
 
 using roster::Entry;
-
-// Times are late by their report's way. That must not put a vote behind the sign-off that followed it.
-constexpr roster::Stamp kReportDelay = 500ms;
+using roster::kReportDelay;
 
 // One name's runs at all edges, in a roster without visits.
 struct Runs {
@@ -155,10 +153,13 @@ class Census {
       roster::Stamp& told = last_told.try_emplace(life.edge, *life.told).first->second;
       told = std::max(told, *life.told);
     }
-    const Spectators spectators(roster_);
-    for (const auto& [number, life] : roster_.lives) {
-      if (life.late || life.summary.past_taps || *life.told < last_told[life.edge]) continue;
-      add_unheard(spectators.stranded(number), *life.told);
+    const auto is_silent = [&](const Roster::Life& life) {
+      return !life.late && !life.summary.past_taps && *life.told >= last_told[life.edge];
+    };
+    const Spectators spectators(roster_, is_silent);
+    for (const Roster::Life& life : std::views::values(roster_.lives)) {
+      if (!is_silent(life)) continue;
+      add_unheard(spectators.stranded(life), *life.told);
       if (count_.unheard == 0 && life.summary.serves_http) add_unheard(1, *life.told);
     }
   }
@@ -211,6 +212,12 @@ void Roster::take(const roster::Report& report, roster::Stamp now, bool late) {
   life.summary.polled.shift(shift);
   const bool outdated = report.summary.overtime != overtime;
   if (outdated) reopen(life.summary);
+  for (auto [place, spectator] : report.spectators) {
+    spectator.came.shift(shift);
+    spectator.went.shift(shift);
+    life.spectators.resize(std::max<size_t>(life.spectators.size(), place + 1));
+    life.spectators[place] = spectator;
+  }
   for (auto [name, entry] : report.entries) {
     if (outdated) entry.reopen();
     for (roster::When* when : {&entry.came, &entry.heard, &entry.missed, &entry.pictured, &entry.voted})

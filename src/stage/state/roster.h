@@ -33,6 +33,9 @@ struct Roster {
     roster::Summary summary;
     // It began when no screen showed time any more, so its runs do not count.
     bool late = false;
+    wire::Since<10> since10{};
+    // By place.
+    std::vector<roster::Spectator> spectators{};
 
     // Its edge is lost if it has not reported again by then.
     roster::Stamp lapses() const { return *told + roster::stamp_of(roster::kReportEvery + 1s); }

@@ -2,41 +2,50 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "contracts/messages/spectators.h"
 #include "stage/state/roster.h"
 
 namespace duelcast::stage {
 
-// Follows a roster's spectators from edge to edge.
+// Follows the spectators of a roster's lost edges to their next ones.
 class Spectators {
  public:
-  explicit Spectators(const Roster& roster) : roster_(roster) {
-    for (const auto& [number, life] : roster.lives) {
-      for (const roster::Visit& visit : listed_by(number)) {
-        roster::Stamp& seen = seen_.try_emplace(visit.id, *life.told).first->second;
-        seen = std::max(seen, *life.told);
+  Spectators(const Roster& roster, const std::predicate<const Roster::Life&> auto& is_lost) {
+    const auto lives = std::views::values(roster.lives);
+    for (const Roster::Life& life : lives) {
+      if (!is_lost(life)) continue;
+      for (const roster::Spectator& spectator : life.spectators) {
+        if (!spectator.went) last_.try_emplace(spectator.visit);
+      }
+    }
+    if (last_.empty()) return;
+    for (const Roster::Life& life : lives) {
+      for (const auto& [visit, came, went] : life.spectators) {
+        const auto found = last_.find(visit);
+        if (found != last_.end() && *came > found->second.came)
+          found->second = {*came, went ? *went : *life.told};
       }
     }
   }
 
-  // How many of a lost life's no other edge has reported since. They may have signed in there.
-  uint32_t stranded(uint64_t number) const {
-    const Roster::Life& life = roster_.lives.at(number);
-    const auto moved = static_cast<uint32_t>(std::ranges::count_if(
-        listed_by(number), [&](const roster::Visit& visit) { return seen_.at(visit.id) > life.lapses(); }));
+  // How many of a lost life's have not been seen elsewhere since. They may have signed in there.
+  uint32_t stranded(const Roster::Life& life) const {
+    const auto has_moved = [&](const roster::Spectator& spectator) {
+      if (spectator.went) return false;
+      const Stay& last = last_.at(spectator.visit);
+      return last.came > *spectator.came + roster::kReportDelay && last.seen > *life.told;
+    };
+    const auto moved = static_cast<uint32_t>(std::ranges::count_if(life.spectators, has_moved));
     return life.summary.spectators - std::min(moved, life.summary.spectators);
   }
 
  private:
-  std::span<const roster::Visit> listed_by(uint64_t life) const {
-    const auto found = roster_.entries.find({roster::kSpectators, life});
-    if (found == roster_.entries.end()) return {};
-    return found->second.visits;
-  }
+  struct Stay {
+    roster::Stamp came = roster::kNoStamp;
+    roster::Stamp seen = roster::kNoStamp;
+  };
 
-  const Roster& roster_;
-  // By visit: the last report that had it.
-  absl::flat_hash_map<uint64_t, roster::Stamp> seen_;
+  // By visit.
+  absl::flat_hash_map<uint64_t, Stay> last_;
 };
 
 }  // namespace duelcast::stage
