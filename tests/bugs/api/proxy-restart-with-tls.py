@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""The HAProxy recipe with its line for TLS, in front of a stand-in for an edge. After a restart all viewers dial at once, so
+"""Each proxy's recipe with its lines for TLS, in front of a stand-in for an edge. After a restart all viewers dial at once, so
 only the first connection may cost a key exchange."""
-import re, socket, ssl, threading
+import socket, ssl, threading
 from cluster import main
-from proxy import PROXY, certificate, launch, recipe_of
+from proxy import PROXY, certificate, start_haproxy, start_nginx
 from rig import request
 
 CALLS = 20
@@ -25,14 +25,16 @@ def case(cluster):
             threading.Thread(target=answer, args=[door.accept()[0]], daemon=True).start()
 
     threading.Thread(target=serve, args=[socket.create_server(("127.3.0.1", 7000))], daemon=True).start()
-    line = re.search(r"  default-server ssl.*\n", open("docs/operations.md").read())[0]
-    line = re.sub(r"ca-file \S+", f"ca-file {pem}", line).replace("live.example", "live")
-    recipe = re.sub("bind .*", "bind %s:%d" % PROXY, recipe_of("haproxy", "backend"))
-    text = "global\n  maxconn 500\n  nbthread 1\n" + recipe.replace("defaults\n", f"defaults\n{line}")
-    launch(["haproxy", "-q", "-db", "-f"], f"{cluster.folder}/haproxy.cfg", text, PROXY)
-    for _ in range(CALLS):
-        request(PROXY, "GET", "/edge0/viewer", timeout=10)
-    return len(costs) == CALLS and sum(costs) <= 1, f"{sum(costs)} of {len(costs)} connections cost a key exchange"
+    for start in (start_haproxy, start_nginx):
+        costs.clear()
+        proxy = start(cluster, edge_tls=True)
+        for _ in range(CALLS):
+            request(PROXY, "GET", "/edge0/viewer", timeout=10)
+        proxy.kill()
+        proxy.wait()
+        if len(costs) != CALLS or sum(costs) > 1:
+            return False, f"{sum(costs)} of {len(costs)} connections cost {proxy.args[0]} a key exchange"
+    return True, "only each proxy's first connection cost a key exchange"
 
 
 main(case)

@@ -29,6 +29,12 @@ def certificate(cluster):
     return path
 
 
+def lines_for_tls(cluster, first_words):
+    """The manual's lines for edges with TLS, if those have the cluster's certificate."""
+    lines = re.search(f"{first_words}[^`]*", open("docs/operations.md").read())[0]
+    return lines.replace("/etc/ssl/certs/ca-certificates.crt", certificate(cluster)).replace("live.example", "live")
+
+
 def launch(command, path, text, address):
     open(path, "w").write(text)
     proxy = subprocess.Popen([*command, path])
@@ -37,18 +43,23 @@ def launch(command, path, text, address):
     return proxy
 
 
-def start_nginx(cluster, tls=False, address=PROXY):
+def start_nginx(cluster, tls=False, address=PROXY, edge_tls=False):
     f = tempfile.mkdtemp(dir=cluster.folder)
     more = " ssl; ssl_certificate {0}; ssl_certificate_key {0}".format(certificate(cluster)) if tls else ""
     recipe = recipe_of("nginx", "upstream").replace("/var/log/nginx", f)
     recipe = recipe.replace("server {", "server { listen %s:%d%s;" % (*address, more))
+    if edge_tls:
+        recipe = recipe.replace("proxy_pass http:", "proxy_pass https:")
+        recipe = recipe.replace("server {", "server {\n" + lines_for_tls(cluster, "proxy_ssl_verify on"))
     temp = "".join(f"{kind}_temp_path {f}/{kind};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     head = f"daemon off; master_process off; user root; pid {f}/pid; events {{}}"
     text = f"{head} http {{ access_log off; {temp}\n{recipe} }}"
     return launch(["nginx", "-e", "stderr", "-c"], f"{f}/nginx.conf", text, address)
 
 
-def start_haproxy(cluster, tls=False, address=PROXY):
+def start_haproxy(cluster, tls=False, address=PROXY, edge_tls=False):
     bind = "bind %s:%d" % address + (f" ssl crt {certificate(cluster)}" if tls else "")
     text = "global\n  maxconn 500\n" + re.sub("bind .*", bind, recipe_of("haproxy", "backend"))
+    if edge_tls:  # each thread has a TLS session of its own
+        text = text.replace("defaults\n", "  nbthread 1\ndefaults\n" + lines_for_tls(cluster, "default-server ssl"))
     return launch(["haproxy", "-q", "-db", "-f"], f"{cluster.folder}/haproxy-{address[1]}.cfg", text, address)
