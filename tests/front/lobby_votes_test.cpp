@@ -21,6 +21,15 @@ TEST_F(Door, ALobbyVoteThatWasRefusedDoesNotCountByACopyThatItsLinkHeldUp) {
   EXPECT_THAT(slow.call(request.substr(10)).body(), testing::HasSubstr("forbidden"));
 }
 
+TEST_F(Door, ALobbysFreeVoteThatMustBeRetriedIsNotToldToWaitForTheStart) {
+  const std::string battle = create(R"("start": "manual")");
+  const std::string vote = fmt::format(R"({{"id": "{}", "host": "bo"}})", to_string(VoteId{1, 1}));
+  sim.pause(node_id("tally0"), true);
+  loop.tick = [this] { sim.run_for(20ms); };
+  EXPECT_THAT(refusal("POST", battle + "/votes", token({id_of(battle)}), vote),
+              testing::EndsWith("send it again under the same ID"));
+}
+
 TEST_F(Door, AVoteFromBeforeTheCreationDoesNotCountByACopyThatItsLinkHeldUp) {
   const std::string battle = "/v1/battles/" + std::string(ok("POST", "/v1/battle-ids").at("id").as_string());
   const std::string viewer = token({id_of(battle)});

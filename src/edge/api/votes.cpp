@@ -44,7 +44,7 @@ std::string why_retry(const Battle* battle, const Sent& sent) {
         "no host of this battle has the ID \"{}\" so far: seat her or correct it, and send the gift again",
         sent.host);
   }
-  if (battle != nullptr && battle->in_lobby())
+  if (battle != nullptr && sent.vote.gift != 0 && battle->in_lobby())
     return "send the vote again under the same ID, once the battle has started";
   return "the vote may not be saved: send it again under the same ID";
 }
