@@ -9,7 +9,7 @@
   A model-made test then made a calm battle a minute late and `forced`, with two spectators of another battle who kept dialling full edges. It also still lost a first vote at another region's full edges.
 - **Fix:** the door reads first, and [refuses only the watching](../../docs/protocol.md#a-full-edge). It uses the 64 places in which it used to say 503. The close is unchanged, so nobody can hold it this way, and regions make no difference.
   Connections that send nothing, or stay after their answer, give way to newer ones.
-- **Tests:** `AFullEdge.*`. On real processes, 360 spectators dialled another region's three edges, which had room for 300. A first vote and a gift were sent there 1 s before zero. Both counted, and the close came 5.3 s after zero.
+- **Tests:** `AFullEdge.*`. On real processes, 360 spectators dialled another region's three edges, which had room for 300. A first vote and a gift were sent there 1 s before zero. Before the fix both were `closed`, and the other host won. Now both counted, and the close came 5.3 s after zero.
 - **Cost:** a racing viewer spends a turn at such an edge, as at one that has its most viewers, where it was refused at once. A browser now learns `overloaded` there, so without open votes it rests up to 8 s and not 1 s.
 
 ## What is left
