@@ -14,7 +14,6 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 
 - *Seen twice:* a close came 1.6 and 2.9 s late with no fault near it, in the checker's `spill` with `MATCHES=1` (seeds 25386 and 1).
 - *Seen once:* two timely votes were `closed` in a calm battle whose `token` listener failed one time in five.
-- An edge that dies just after its relay wakes may have its loss dated seconds too early (`call_relay.cpp`).
 - A voter who signs out and in again on a dead link may not be counted.
 - `Summary::behind` can delay a close by 2.4 s with no spell.
 
@@ -52,4 +51,6 @@ Rotating platform keys under load, `--accept-loss` under load, the systemd unit,
 
 ## Tried and held
 
+- Edges that die 50 to 650 ms after their relay wakes cost no vote in 48 simulated closes. By reading, `BattleState::finalize` clears `signed_off` after a `step::RecallTime`.
+- A viewer who leaves in a tally's outage is unheard by [the roster's rule](../docs/close.md#the-roster), since its vote stood refused when it left.
 - In one reshuffle of an earlier tree, 2% lost their picture again after the blackout of `Recovery.*/For3sBehindAQueue`. 330 reshuffles of b60e3672 passed, 80 of them at 250 ms. The cause is unknown.

@@ -68,4 +68,4 @@ In each row, every node that the stage can reach gets the same packets in both h
 For the second row we weighed passing over spectators who show a visit, since the protocol tells their pages to offer no vote before a sign-in is answered. But the client sends a vote that its app casts regardless, and an app may vote over HTTP.
 [That case](bugs/cut-region-hides-new-voters.md) would lose its votes again.
 
-Outside this proof lies a dead region whose viewers have all moved, but are too many to be listed. Listing all would only help if not one of them had gone.
+Outside this proof lies a dead region whose viewers have all moved, but were over 1,024 at one edge, and so [not all listed](bugs/moved-spectators-are-forgotten.md). Listing all would only help if not one of them had gone.

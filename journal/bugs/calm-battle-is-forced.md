@@ -8,4 +8,5 @@
 - **Cost:** such a voter answers a Probe every 2 s for a minute, unless it sends something anyway.
 - **A second cause:** once all others had left, the last few silent voters passed for a tiny audience in an outage, since their edge heard nobody and no host was on air. Four later goodbyes now refute those signs (`VotersWhoVanishOneByOne.DoNotHoldTheCloseIfTheRestLeaveAtZero`).
 - **The wider groups** at first applied to every battle. A model-made test then forced a close with 4 of 44 voters who vanished 19 s before zero, when the rest left at zero. They now apply to at most 32 names, where that can still happen (`AnEarlyMinority.*`).
+  Narrower groups there would lose four votes in the twin history, whose packets are the same (`AnEarlyMinority.OfASmallBattleIsAwaitedIfItIsCutOff`).
 - **What stays:** [voters who vanish together](../visits.md#what-no-rule-can-tell-apart), or with no goodbyes among them.

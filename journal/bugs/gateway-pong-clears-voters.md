@@ -8,3 +8,4 @@
 - **Cost:** two new messages.
 - **Clients of 0.9.0** answer no Probe, but report segments when the terms ask. In a close the edge now asks, and takes the report of a later segment in place of the pong. So they are awaited, and their votes count (`OwnWord.OfAClientWithoutAVisitIsNotAGatewaysPong`).
   One that sends no reports stays unheard behind a proxy, even with no fault (`BehindAProxy.APongClearsNobody`).
+  It sends nothing but pongs, and so does a gateway whose client is cut off. Clearing the first would state 0 unheard voters for the second.

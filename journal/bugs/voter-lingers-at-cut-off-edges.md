@@ -9,3 +9,6 @@
 - **Tried and undone:** after a move, sending open votes on round the other edges until a segment or a verdict came. All 40 voters were then in time. But after a hiccup on links that were two thirds full,
   4 of 120 simulated fleets did not come to rest, against none. Doing it only while handshakes were quick left 2 of 120.
 - **Also tried and undone:** an edge that had heard no other machine for 0.35 s knocked at its neighbours, and held Ready back for as long. The test still failed, and we did not trace why.
+- **Traced since:** all four slow voters come from the one-way cut, in which edges still hear the others. So a rule that goes by what an edge hears cannot help.
+  Such an edge says Ready, and loses the voter only 1.6 s later, which is the time that a Join may wait for the stage. The client then takes the next edge that opens without awaiting its Ready, and bears a further 1.3 s of silence. The slowest needed 7.1 s.
+  A cure needs both an edge that proves its way out before Ready, and clients that race after a refusal too. Neither was built.

@@ -164,6 +164,14 @@ TEST(AnEarlyMinority, DoesNotHoldASmallBattlesCloseEither) {
   EXPECT_KNOWN_BUG(expect_no_wait_for_four_of(20), "Outcome::exact");
 }
 
+// Until the close is due, every node gets the same packets as in the last story.
+TEST(AnEarlyMinority, OfASmallBattleIsAwaitedIfItIsCutOff) {
+  QuietBattle battle;
+  battle.cut_off(battle.add(4, true), -10s, QuietBattle::Cut::by_reset);
+  battle.leave(battle.add(20, true, 1), 1s);
+  battle.expect_every_vote();
+}
+
 // No four of them go within 6.5 s.
 TEST(VotersWhoVanishOneByOne, DoNotHoldTheCloseIfTheRestLeaveAtZero) {
   QuietBattle battle;

@@ -435,6 +435,21 @@ TEST_P(Regions, ACloseAwaitsAnIsolatedOneThatHadNoVoterOnASocket) {
   }
 }
 
+TEST_P(Regions, ACloseAwaitsOneThatWasIsolatedOverAMinuteBeforeZero) {
+  const BattleId battle = create(kHome, 70s);
+  SimViewer& near = join(battle, edge_of(battle, kHome, 0));
+  cluster.add_viewer(kMachines, {.battle = battle, .only_watches = true}).join(battle, {});
+  cluster.run_for(2s);
+  cluster.isolate_region(kAbroad);
+  const Grant voter{.battle = battle, .token = 1};
+  Edge& edge = cluster.edge(cluster.in_region(kAbroad, Role::edge).front())->edge;
+  edge.vote(
+      battle, {{1, 1}, 1}, [](VoteAnswer) {}, &voter);
+  cluster.run_for(80s);
+  cluster.isolate_region(kAbroad, false);
+  EXPECT_EQ(final_of(battle, near)->points.at(1).total(), 1);
+}
+
 TEST_P(Regions, ACloseAwaitsAnIsolatedOneThatOnceLostAnEdge) {
   const BattleId battle = create(kHome, 30s);
   const std::vector<SimViewer*> near = audience(battle, kHome, 3);
