@@ -71,7 +71,8 @@ endif()
 # The build of libsrt that Debian's FFmpeg loads too.
 find_library(SRT_LIBRARY srt-gnutls REQUIRED)
 find_library(SECCOMP_LIBRARY seccomp REQUIRED)
-target_link_libraries(duelcast_ingest PRIVATE ${SRT_LIBRARY} ${SECCOMP_LIBRARY})
+target_link_libraries(duelcast_ingest PRIVATE ${SRT_LIBRARY})
+target_link_libraries(duelcast_common PRIVATE ${SECCOMP_LIBRARY})
 
 add_executable(duelcast $<TARGET_OBJECTS:duelcast_commands>)
 target_link_libraries(duelcast PRIVATE duelcast_commands)

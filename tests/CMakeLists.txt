@@ -84,6 +84,8 @@ set_tests_properties(a_wrong_include_is_refused PROPERTIES
 
 # A second decoder for the lean encoder.
 target_link_libraries(media_test PRIVATE openh264)
+# Stands in for a chunk that crashes FFmpeg.
+target_link_options(media_test PRIVATE -Wl,--wrap=avcodec_send_packet)
 
 # The linker keeps one copy of an inline function. If that came from this file, CPUs without AVX2 would crash.
 if(NOT DUELCAST_SANITIZE)

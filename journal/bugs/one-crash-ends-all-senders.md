@@ -15,7 +15,4 @@ These lost on paper:
 - Decoding in the child and encoding in the node would send 40 MB/s of pictures for each sender, and leave swscale in the node.
 - Checking the child's chunks as an edge does would run FFmpeg's parser in the node again.
 
-## Still open
-
-libsrt serves all of a port's senders from one socket, and stays in the node. Edges parse chunks' headers with FFmpeg, and mixers decode chunks, each in the node's own process.
-A mixer shares decoded frames among a battle's layouts and threads, so its whole mixing would have to move. That was not tried, and `tests/bugs/hosts/one-crash-ends-a-mixer.py` is expected to fail.
+[Mixers and edges](one-chunk-ends-every-mixer.md) followed later. libsrt is still in the node.

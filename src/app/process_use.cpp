@@ -12,12 +12,17 @@
 namespace duelcast {
 namespace {
 
-std::vector<pid_t> child_processes() {
+// And theirs.
+std::vector<pid_t> child_processes(const std::string& process = "self") {
   std::vector<pid_t> children;
-  std::error_code no_descriptor;
-  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task", no_descriptor)) {
-    std::ifstream list(thread.path() / "children");
-    for (pid_t child = 0; list >> child;) children.push_back(child);
+  std::error_code gone;
+  for (std::filesystem::directory_iterator thread("/proc/" + process + "/task", gone); thread != end(thread);
+       thread.increment(gone)) {
+    std::ifstream list(thread->path() / "children");
+    for (pid_t child = 0; list >> child;) {
+      children.push_back(child);
+      std::ranges::copy(child_processes(std::to_string(child)), std::back_inserter(children));
+    }
   }
   return children;
 }

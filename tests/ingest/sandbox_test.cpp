@@ -1,4 +1,4 @@
-#include "ingest/transcoder/sandbox.h"
+#include "common/media/sandbox/sandbox.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

@@ -22,6 +22,6 @@ void add_vote(CLI::App& app);
 void add_demo(CLI::App& app);
 void add_token(CLI::App& app);
 void add_load(CLI::App& app);
-void add_transcode(CLI::App& app);
+void add_children(CLI::App& app);
 
 }  // namespace duelcast

@@ -30,7 +30,7 @@ void add_commands(CLI::App& app) {
   add_demo(app);
   add_token(app);
   add_load(app);
-  add_transcode(app);
+  add_children(app);
 }
 
 // CLI11 would take 0100 for octal.

@@ -5,11 +5,11 @@
 #include <fstream>
 
 #include "common/media/feed_size.h"
+#include "common/media/sandbox/sandbox.h"
 #include "ingest/media/chunker.h"
 #include "ingest/media/playout.h"
 #include "ingest/transcoder/channel.h"
 #include "ingest/transcoder/messages.h"
-#include "ingest/transcoder/sandbox.h"
 
 namespace duelcast::ingest {
 namespace transcoding {

@@ -7,8 +7,11 @@
 namespace duelcast::h264 {
 
 Picture Picture::allocate(int width, int height) {
+  return over(std::make_shared_for_overwrite<uint8_t[]>(width * height * 3 / 2), width, height);
+}
+
+Picture Picture::over(const std::shared_ptr<uint8_t[]>& pixels, int width, int height) {
   const int luma = width * height;
-  auto pixels = std::make_shared_for_overwrite<uint8_t[]>(luma * 3 / 2);
   return {{Plane{pixels.get(), width, width, height},
            Plane{pixels.get() + luma, width / 2, width / 2, height / 2},
            Plane{pixels.get() + luma * 5 / 4, width / 2, width / 2, height / 2}},

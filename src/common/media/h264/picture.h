@@ -56,6 +56,8 @@ struct Picture {
 
   // The pixels are not set.
   static Picture allocate(int width, int height);
+  // Its planes follow each other in those pixels.
+  static Picture over(const std::shared_ptr<uint8_t[]>& pixels, int width, int height);
 
   int width() const { return planes[0].width; }
   int height() const { return planes[0].height; }

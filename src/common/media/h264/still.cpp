@@ -1,7 +1,7 @@
 #include "common/media/h264/still.h"
 
-#include "common/media/h264/chunk.h"
 #include "common/media/h264/ffmpeg.h"
+#include "common/media/sandbox/decoding.h"
 
 namespace duelcast::h264 {
 namespace {
@@ -33,7 +33,8 @@ av::Ptr<AVFrame> in_jpeg_colours(const Picture& picture) {
 
 Bytes still_of(const Media& media, std::string_view chunk) {
   av::Ptr<AVFrame> frame;
-  decode_chunk(media, chunk, 1, true, [&](const Picture& picture) { frame = in_jpeg_colours(picture); });
+  decoding::pictures_of(media, chunk, 1, true,
+                        [&](const Picture& picture) { frame = in_jpeg_colours(picture); });
   const auto encoder = av::own(avcodec_alloc_context3(avcodec_find_encoder(AV_CODEC_ID_MJPEG)));
   encoder->width = frame->width;
   encoder->height = frame->height;

@@ -1,8 +1,8 @@
 #include "common/media/h264/tile_store.h"
 
 #include "base/error.h"
-#include "common/media/h264/chunk.h"
 #include "common/media/h264/scaler.h"
+#include "common/media/sandbox/decoding.h"
 
 namespace duelcast::h264 {
 namespace {
@@ -67,8 +67,8 @@ std::vector<Clip> TileStore::decode(Seat seat) const {
   std::vector<Clip> levels(1);
   if (cut_.header.seating[seat] == kNoHost || (tile.state != TileState::live && !held)) return levels;
   try {
-    decode_chunk(cut_.media, tile.chunk.view(), cut_.media.frames_in(cut_.header.index), held,
-                 [&](const Picture& picture) { add_with_halves(levels, picture); });
+    decoding::pictures_of(cut_.media, tile.chunk.view(), cut_.media.frames_in(cut_.header.index), held,
+                          [&](const Picture& picture) { add_with_halves(levels, picture); });
   } catch (const Refusal&) {
     return std::vector<Clip>(1);
   }

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "common/media/h264/ffmpeg.h"
-#include "common/media/sound/host_track.h"
+#include "common/media/sandbox/decoding.h"
 #include "common/media/tracks.h"
 
 namespace duelcast::sound {
@@ -60,7 +60,7 @@ std::vector<int32_t> sum_of_hosts(const Cut& cut) {
     if (tile.state != TileState::live || tile.muted) continue;
     try {
       const auto track = find_track(tile.chunk.view(), TrackKind::sound);
-      if (track) std::ranges::transform(sum, decode_host_track(cut.media, *track), sum.begin(), std::plus());
+      if (track) std::ranges::transform(sum, decoding::sound_of(cut.media, *track), sum.begin(), std::plus());
     } catch (const Refusal&) {
       continue;
     }

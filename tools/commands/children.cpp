@@ -1,12 +1,15 @@
 #include "commands/commands.h"
+#include "common/media/sandbox/decoder.h"
+#include "common/media/sandbox/desk.h"
 #include "ingest/transcoder/child.h"
 #include "ingest/transcoder/messages.h"
 
 namespace duelcast {
 
-// Only ingest nodes run it, so the help leaves it out.
-void add_transcode(CLI::App& app) {
+// Only nodes run these, so the help leaves them out.
+void add_children(CLI::App& app) {
   app.add_subcommand(ingest::transcoding::kCommand)->group("")->callback(ingest::run_transcoder);
+  app.add_subcommand(decoding::kCommand)->group("")->callback(decoding::run_decoder);
 }
 
 }  // namespace duelcast

@@ -1,0 +1,104 @@
+// Hosts' chunks in decoders, which are children of this program.
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "common/media/h264/chunk.h"
+#include "common/media/h264/ffmpeg.h"
+#include "common/media/h264/golden.h"
+#include "common/media/h264/still.h"
+#include "common/media/sandbox/decoder.h"
+#include "common/media/sandbox/decoding.h"
+#include "common/media/sandbox/desk.h"
+#include "common/media/tracks.h"
+#include "support/system.h"
+#include "video.h"
+
+namespace duelcast::h264 {
+namespace {
+
+constexpr std::string_view kPoison = "a bug in FFmpeg";
+
+[[gnu::constructor]] void serve_if_a_decoder(int count, char** arguments) {
+  if (count == 2 && std::string_view(arguments[1]) == decoding::kCommand) decoding::run_decoder();
+}
+
+Bytes poisoned(const Bytes& chunk) {
+  auto frames = wire::decode<std::vector<std::string>>(video_track(chunk.view()));
+  frames.back() += kPoison;
+  return video_chunk(wire::encode(frames));
+}
+
+// Decoders have the depth 1, and their workers 2.
+void signal_descendants(int depth, int signal) {
+  std::string ids = std::to_string(getpid());
+  for (; depth > 0; --depth) ids = test::shell(fmt::format("pgrep -d, -x decode -P {}", ids)).output;
+  std::istringstream list(ids);
+  for (pid_t id = 0; list >> id; list.ignore()) ASSERT_EQ(kill(id, signal), 0);
+  ASSERT_NE(ids, "");
+}
+
+const Layout kSmallGrid{kGridFocus, 0};
+
+TEST(Sandbox, GivesTheSameBytesEvenIfDecodersDieOfSomethingElse) {
+  Cut cut = video_battle(kSlowVideo, 2);
+  cut.tiles[1].state = TileState::held;
+  const Bytes segment = mix_afresh(cut, kSmallGrid);
+  const Bytes still = still_of(cut.media, cut.tiles[0].chunk.view());
+  decoding::use_decoders(1);
+  EXPECT_EQ(find_difference(), std::nullopt);
+  EXPECT_EQ(still_of(cut.media, cut.tiles[0].chunk.view()), still);
+  for (const auto& [depth, signal] : {std::pair{2, SIGSEGV}, {2, SIGKILL}, {1, SIGKILL}}) {
+    signal_descendants(depth, signal);
+    EXPECT_EQ(mix_afresh(cut, kSmallGrid), segment) << depth << " " << signal;
+  }
+}
+
+TEST(Sandbox, AChunkThatCrashesItsDecoderCostsOnlyItsTile) {
+  decoding::use_decoders(1);
+  Cut cut = video_battle(kSlowVideo, 2);
+  const Bytes whole = mix_afresh(cut, kSmallGrid);
+  const Bytes sound = std::exchange(cut.tiles[0].chunk, video_chunk("damaged"));
+  const Bytes without_her = mix_afresh(cut, kSmallGrid);
+  ASSERT_NE(whole, without_her);
+  cut.tiles[0].chunk = poisoned(sound);
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(mix_afresh(cut, kSmallGrid), without_her);
+  EXPECT_THAT([&] { still_of(cut.media, cut.tiles[0].chunk.view()); },
+              is_refused(Code::malformed, "crashes"));
+  cut.tiles[0].chunk = sound;
+  EXPECT_EQ(mix_afresh(cut, kSmallGrid), whole);
+}
+
+// Edges read headers without FFmpeg.
+TEST(Sandbox, AChunkThatDecodesPassesAnEdgeWhicheverBitOfItsHeadersIsFlipped) {
+  const auto frames =
+      wire::decode<std::vector<std::string>>(video_track(test_chunk(kSlowVideo, 0, 40, 36).view()));
+  for (size_t bit = 0; bit < size_t{8} * 64; ++bit) {
+    auto changed = frames;
+    changed[0][bit / 8] ^= 1 << bit % 8;
+    const Bytes chunk = video_chunk(wire::encode(changed));
+    const size_t pixels = pixels_in(chunk.view());
+    try {
+      decode_chunk(kSlowVideo, chunk.view(), 1, true, [](const Picture& /*picture*/) {});
+    } catch (const Refusal&) {
+      continue;
+    }
+    EXPECT_GT(pixels, 0) << bit;
+    EXPECT_NO_THROW(find_codec(kSlowVideo)->check_chunk(kSlowVideo, 0, chunk.view())) << bit;
+  }
+}
+
+}  // namespace
+
+// The linker puts the second in place of FFmpeg's function.
+int real_send_packet(AVCodecContext* decoder, const AVPacket* packet) asm("__real_avcodec_send_packet");
+int crashing_send_packet(AVCodecContext* decoder, const AVPacket* packet) asm("__wrap_avcodec_send_packet");
+
+int crashing_send_packet(AVCodecContext* decoder, const AVPacket* packet) {
+  if (packet != nullptr &&
+      std::string_view(reinterpret_cast<const char*>(packet->data), packet->size).ends_with(kPoison))
+    std::abort();
+  return real_send_packet(decoder, packet);
+}
+
+}  // namespace duelcast::h264
