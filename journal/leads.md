@@ -39,10 +39,9 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 ## Hosts, players and clients
 
 - *Seen once:* a transcoder with one hung thread leaves its host dark until her encoder dials again.
-- *Seen once:* a `Host` without a `token` listener ends when its first token's key is removed, though it has a valid one.
 - A data track before the sound is refused. A sender with only sound keeps its place without end.
 - `StageReach` counts full nodes as ways to the stage.
-- `duelcast record` may lose the next battle's start while it copies a large file, or if that battle's clock is behind.
+- `duelcast record` may lose the next battle's start while it copies a large file, or pass over a whole battle that ended in an outage on a stage whose clock is behind.
 - The first HLS address does not wait out an outage. Behind a proxy, a stalled playlist's media sequence may fall.
 
 ## Not tried

@@ -68,6 +68,7 @@ const BROKEN_RULES = [
   ["keeps a second that does not hear", "viewer", "second.unheardSince ??= performance.now()", ""],
   ["shows an overdue first picture", "viewer", "undefined ? Infinity", "undefined ? 0"],
   ["asks for one picture for ever", "viewer", "this.#askedAt = performance.now();", ""],
+  ["hides its narrow link from the edge", "viewer", "ageMs + unseenMs", "ageMs"],
   ["repeats a tap as if it were new", "viewer", "tap.layout, ageMs", "tap.layout, 0"],
   [
     "repeats a tap under its old number",
@@ -135,4 +136,25 @@ test("a socket that says Goodbye in the same turn as it opens is left, as with t
   while (dialled.length < 2) await sleep(10);
   assert.equal(viewer.served, false);
   assert.match(dialled[1], /edge2/);
+});
+
+test("a feed whose token's key is removed tries the token that it has been given since, once", async (t) => {
+  const { Edges } = await import("../../web/client/edges.js");
+  const { Feed } = await import("../../web/client/feed.js");
+  const [edges, tokens, { WebSocket }] = [new Edges(["http://edge1"], "first"), [], globalThis];
+  t.after(() => Object.assign(globalThis, { WebSocket }));
+  globalThis.WebSocket = class {
+    constructor(url) {
+      tokens.push(new URL(url).searchParams.get("token"));
+      setImmediate(() => {
+        this.onopen();
+        edges.setToken("second");
+        this.onmessage({ data: Uint8Array.of(3, CODES.indexOf("unauthorized"), 0, 0).buffer });
+      });
+    }
+    send() {}
+    close() {}
+  };
+  const code = await new Promise((stopped) => new Feed(edges, { stopped }).start("0".repeat(32)));
+  assert.deepEqual([code, ...tokens], ["unauthorized", "first", "second"]);
 });

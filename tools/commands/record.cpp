@@ -149,12 +149,13 @@ class Recorder {
     return (newest ? newest->cut_ms : battle.closed_ms) <= last_cut_ms_;
   }
 
-  // A battle that follows is taken up at the moment when the last one ended. Its stage's clock may be ahead
-  // of that one's, so this machine's bounds the time since.
+  // A battle that follows is taken up at the moment when the last one ended. Its stage's clock may differ
+  // from that one's, so this machine's bounds the time since.
   Index first_index(const CutHeader& newest, Duration period) const {
-    if (last_cut_ms_ == 0 || newest.cut_ms <= last_cut_ms_) return newest.index;
-    const Duration since = std::min<Duration>(static_cast<int64_t>(newest.cut_ms - last_cut_ms_ - 1) * 1ms,
-                                              age_of(last_cut_ms_) - least_age_ + period);
+    if (last_cut_ms_ == 0) return newest.index;
+    const Duration here = age_of(last_cut_ms_) - least_age_;
+    const Duration since = std::clamp<Duration>(static_cast<int64_t>(newest.cut_ms - last_cut_ms_ - 1) * 1ms,
+                                                std::max(here - 2 * period, 0us), here + period);
     return newest.index - std::min<Index>(newest.index, since / period);
   }
 

@@ -49,6 +49,7 @@ export class Feed {
   #since = 0;
   /** Stands in for that until the first FeedStarted. */
   #chosenAt = clocks();
+  #triedToken = "";
   #edges;
   #connection;
   #listener;
@@ -150,13 +151,20 @@ export class Feed {
     this.#sendWaiting();
   }
 
+  /** Without a listener to ask, a token that the app has set gets one more dial. */
+  #hasAnotherToken() {
+    const untried = this.#edges.newToken !== this.#triedToken;
+    this.#triedToken = this.#edges.newToken;
+    return this.#edges.renew() || untried;
+  }
+
   /** @param {string} code */
   #stop(code) {
     this.#unconfirmed = this.#unconfirmed.filter((at) => performance.now() - at < LATEST_START_MS);
     const givenUpAt = code === "displaced" ? this.#unconfirmed.shift() : undefined;
     if (givenUpAt !== undefined && givenUpAt <= this.#unconfirmedChoice) [this.#since, this.#chosenAt] = [0, clocks()];
     // An open feed is told `unauthorized` when its token's key is removed.
-    if (givenUpAt !== undefined || (code === "unauthorized" && this.#edges.renew()))
+    if (givenUpAt !== undefined || (code === "unauthorized" && this.#hasAnotherToken()))
       return this.#connection.moveOn(code);
     this.close();
     this.#listener.stopped(code);
