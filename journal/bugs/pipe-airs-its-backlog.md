@@ -6,3 +6,4 @@
 - **Fix:** a pipe is a live sender. A FIFO takes one writer after another, and the end of any other pipe ends the command with an error, as before.
 - **Tests:** `FedStream.APipesBacklogIsNotGivenAndItsEndIsTold` and `VideoFileTest.AFifoTakesOneWriterAfterAnother`.
 - **Cost:** a writer must send in real time.
+- **Regression:** a further test found that plain MJPEG was then refused, since FFmpeg needs a size for its reads unless it has probed the tracks.

@@ -240,9 +240,10 @@ class Ingest::Parts : public Part {
            });
   }
 
-  // Otherwise the same encoder has taken over, after its connection broke or this node asked it to move.
   bool was_left(const Sender& sender) const {
-    return sender.displaced() && (!has_twin(sender) || (sender.sends() && !stopping_));
+    if (!sender.displaced()) return sender.redialled();
+    // Otherwise the same encoder has taken over, after its connection broke or this node asked it to move.
+    return !has_twin(sender) || (sender.sends() && !stopping_);
   }
 
   void on_change(Sender& sender) {

@@ -421,6 +421,34 @@ TEST_F(IngestRole, AnEncoderThatSheComesBackToDoesNotYieldToOneThatHangs) {
   until_on_air(battle);
 }
 
+TEST_F(IngestRole, ARedialThatADrainEndsIsStillOneAtTheNextNode) {
+  options.shape.ingests = 2;
+  start();
+  const std::string show = film(100);
+  const std::string ana = anas_key();
+  const auto is_a_redial_at = [&](const std::string& node) {
+    return eventually(
+        [&] { return read_whole_file(cluster->log_path(node)).find("had left") != std::string::npos; });
+  };
+  const std::string battle = create(mint());
+  auto encoder = send(show, url(kRtmp, ana));
+  until_on_air(battle);
+  auto later = send(show, url(kRtmp, token("host --host ana --battle " + battle)));
+  ASSERT_THAT(encoder->last_words(20s), HasSubstr("a newer connection"));
+  later.reset();
+  insist("POST", "/v1/battles/" + battle + "/take-down");
+  encoder = send(show, url(kRtmp, ana));
+  ASSERT_TRUE(is_a_redial_at("ingest0"));
+  // The desks have then forgotten the first dial.
+  std::this_thread::sleep_for(3500ms);
+  edit_fleet([](FleetFile& file) {
+    for (NodeEntry& node : file.nodes) node.member.draining = node.member.name == "ingest0";
+  });
+  ASSERT_THAT(encoder->last_words(10s), HasSubstr("draining"));
+  encoder = send(show, url(kRtmp, ana, "ingest1"));
+  EXPECT_TRUE(is_a_redial_at("ingest1"));
+}
+
 TEST_F(IngestRole, ADeviceThatSheTriesInALobbyLetsHerFinishTheVoting) {
   start();
   const std::string voting = create(mint(), kAna, R"(, "start": "manual")");

@@ -220,12 +220,12 @@ TEST_F(VideoFileTest, OnlyTheFirstPictureAndTheFirstSoundTrackAreTaken) {
 // Its brightness counts its tenths of a second, in steps of two.
 class Sender {
  public:
-  Sender(const std::string& url, const std::string& size) {
+  Sender(const std::string& url, const std::string& size, const std::string& format = "-f mpegts") {
     const std::string command =
         "exec ffmpeg -nostdin -y -v fatal -re -f lavfi -i \"color=d=60:r=10:s=" + size +
         ",geq=lum='16+mod(2*N,200)':cb=128:cr=128\" -f lavfi -i sine -c:v libx264 -tune zerolatency -g 5 "
-        "-c:a aac -pes_payload_size 0 -flush_packets 1 -f mpegts '" +
-        url + "'";
+        "-c:a aac -pes_payload_size 0 -flush_packets 1 " +
+        format + " '" + url + "'";
     id_ = fork();
     if (id_ == 0) _exit(execl("/bin/sh", "sh", "-c", command.c_str(), nullptr));
   }
@@ -411,6 +411,9 @@ TEST_F(VideoFileTest, AFifoTakesOneWriterAfterAnother) {
     const Sender sender(fifo, std::to_string(width) + "x32");
     ASSERT_TRUE(test::eventually([&] { return listener.width == width; }));
   }
+  // FFmpeg needs many bytes to recognize it.
+  const Sender webcam(fifo, "480x320", "-vf noise=alls=99 -q:v 2 -c:v mjpeg -pix_fmt yuvj420p -f mjpeg");
+  EXPECT_TRUE(test::eventually([&] { return listener.width == 480; }, 20s));
 }
 
 // Its camera turns from white to black at frame 36.

@@ -65,6 +65,8 @@ void Demuxer::open(const std::string& url, const AVInputFormat* container, const
                                 this};
   AVDictionary* options = nullptr;
   av_dict_set_int(&options, "rw_timeout", kLongestSilence.count(), 0);
+  // FFmpeg would ask an unprobed pipe of images, such as MJPEG, for its whole size.
+  if (pipe_) av_dict_set_int(&options, "frame_size", 4096, 0);
   const int result = avformat_open_input(&format, url.c_str(), container, &options);
   av_dict_free(&options);
   if (result < 0) check_pipe();
