@@ -24,7 +24,7 @@
 - **Kept:** an edge that is cut off or has stood still asks the stage for bans before it casts. Otherwise a banned viewer whose repeats reach no other edge could vote on through the whole cut.
 - **Tests:** these were marked as failing: `AKeptVote.FromTheFirstMomentOfACutIsNotBothRefusedAndCounted`, `AKeptVote.ThatHasCountedIsNotRefusedAfterABan`, `OwnWord.ClearsNoVoterWhoseLastVoteIsThenHandedBack` and `Door.ALobbyVoteThatWasRefusedDoesNotCountByACopyThatItsLinkHeldUp`.
   New are `AFirstVote.ForAGuestCountsThoughTheBattleChangesAgain`, `AKeptVote.ThatCameJustAfterTheStartToAPausedEdgeCountsWithoutARetry`, `LaneState.TheFirstCopy*` and `LaneState.AFloodOfRefusedVotes*`.
-- **A bug of this fix,** found by a model-made test of it: an edge took `rate_limited` from its look-up of a battle for the stage's last word, and dropped that battle's kept votes. One viewer who named unknown battles could cause that. Any transient error now keeps them (`AFirstVote.IsKeptThoughItsRoomNamesTooManyUnknownBattles`).
+- **A bug of this fix,** found by a model-made test of it: an edge took `rate_limited` from its look-up of a battle for the stage's last word, and dropped that battle's kept votes. One viewer who named unknown battles could cause that. No transient error drops them now (`AFirstVote.IsKeptThoughItsRoomNamesTooManyUnknownBattles`), and [each token has its own limit](room-shares-its-guesses.md).
 - **Cost:** format 10, in batches, lanes' logs and snapshots. A battle that was created before `finalize` refuses as 0.9.0 did. A refusal needs the tally, so in its outage the answer is `retry`.
   A lobby's vote needs a new ID after the start. A vote from a guest's room takes 17 bytes more. Once a battle has a refusal in a lane, each of its votes there costs a further look-up.
   Whoever can guess another viewer's vote ID can have it refused, even if banned. Any viewer could already spend such an ID on another host.

@@ -120,6 +120,19 @@ TEST_F(Door, AGiftThatCountedOnceItsHostWasCorrectedIsNotRefusedAfterTheClose) {
   }
 }
 
+TEST_F(Door, AFreeVoteThatCountedOnceItsHostWasCorrectedIsNotRefusedAfterTheClose) {
+  const std::string battle = create();
+  const std::string viewer = token({id_of(battle)});
+  const auto vote = [](uint64_t id, const char* host) {
+    return fmt::format(R"({{"id": "{}", "host": "{}"}})", to_string(VoteId{id, 0}), host);
+  };
+  ok("POST", battle + "/votes", viewer, vote(1, "ana"));
+  ok("POST", battle + "/end");
+  EXPECT_EQ(ok("POST", battle + "/votes", viewer, vote(1, "anna")).at("verdict"), "already_counted");
+  EXPECT_THAT(refusal("POST", battle + "/votes", viewer, vote(2, "anna")),
+              testing::StartsWith("404 unknown_host"));
+}
+
 TEST_F(Door, AGiftThatOvertookItsBattlesCreationCountsWhenItIsSentAgain) {
   const std::string battle = "/v1/battles/" + std::string(ok("POST", "/v1/battle-ids").at("id").as_string());
   EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift_for("bo")),
