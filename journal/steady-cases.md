@@ -28,3 +28,16 @@ Its posts were in step with its stops, so it noticed none. An edge that has miss
 ## What failed
 
 About 18 runs of the lag's case at once, beside a build, overloaded the 5 cores for ten minutes. 21 runs failed, most with no verdict, and one lacked two finals when it ended. They are not in the table.
+
+## Again for 0.10.0
+
+CI failed in `clients/lossy-machine-keeps-its-work.mjs`, by [a new bug](bugs/lossy-links-pass-for-a-lag.md) that showed in nearly half of all runs. So one green run says little of a case with unseeded losses.
+
+The cases outside `timing/` were then played over twice each, 11 at once on 7 cores that lost about 30% of their time to the hypervisor. The tests in JavaScript were played twice, two at once on 4 cores, and all that could run there passed. Two cases failed once each:
+
+| Case | What it saw |
+|---|---|
+| `record/renewed-behind-a-dark-door.mjs` | All votes counted, but the closes came 24 s late. Six at once on three busy cores gave no verdict |
+| `record/large-audience-hides-a-lost-edge.mjs` | The close came 23 s after zero, without the twelve votes |
+
+In both, one process plays hundreds of viewers. In the first it needs 80% of a core while they all dial. That process was probably starved, but neither run was traced.
