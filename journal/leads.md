@@ -4,10 +4,10 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 
 ## Votes
 
-- A viewer who keeps naming unknown battles may get its room's first votes answered `rate_limited` at an edge that lacks the battle.
-- A lobby's free vote that got `retry` may be `forbidden` for good after the start, since the edge still holds its first copy.
-- `LaneState::revise` may turn a stored `forbidden` into `closed` or `full`. A kept copy under a foreign room's token may shadow the same ID under the viewer's own.
-- One sender's refusals in many battles may use up a lane's room for them.
+- *Seen once:* a vote beyond `free_votes_per_viewer` is `forbidden`, and `closed` if it is sent again after the close. It never counts.
+- A counted ID that is sent again for a host that nobody can be, such as an empty ID, should get `unknown_host`.
+- `VoteRouter::dropped_` lasts until the close, so one viewer's vote that a full edge has shed may force it, although its resend has counted.
+- In a stage's outage, the stray votes of dozens of tokens may fill an edge's room for kept votes, or for requests that wait for a stage.
 - A lane's lease across a VM's suspension, in which the monotonic clock stops, is untried.
 
 ## The close
@@ -50,6 +50,7 @@ Rotating platform keys under load, `--accept-loss` under load, the systemd unit,
 
 ## Tried and held
 
+- One sender's refusals used up a lane's room for them only after 260,000 votes in 830 battles that were all open. A token's allowance needs over two hours for those, and a valid vote still counted.
 - Edges that die 50 to 650 ms after their relay wakes cost no vote in 48 simulated closes. By reading, `BattleState::finalize` clears `signed_off` after a `step::RecallTime`.
 - A viewer who leaves in a tally's outage is unheard by [the roster's rule](../docs/close.md#the-roster), since its vote stood refused when it left.
 - In one reshuffle of an earlier tree, 2% lost their picture again after the blackout of `Recovery.*/For3sBehindAQueue`. 330 reshuffles of b60e3672 passed, 80 of them at 250 ms. The cause is unknown.

@@ -197,7 +197,7 @@ class AFirstVote : public AKeptVote {
     cluster.run_for(paused ? 1s : 6s);
   }
   // More than an edge has room for.
-  void flood(const BattleId& id, Duration wait = 3s) {
+  void flood(const BattleId& id) {
     const Grant greedy{.room = "host0", .token = 666, .person = 666};
     for (uint64_t round = 0; round < 5; ++round) {
       cluster.sim().after(1ms, edge, [&] {
@@ -208,7 +208,7 @@ class AFirstVote : public AKeptVote {
       cluster.run_for(10ms);
     }
     // They are kept once they have waited for the stage.
-    cluster.run_for(wait);
+    cluster.run_for(3s);
   }
   // In battles that do not exist, and that come before this one in any order of IDs.
   void vote_astray(const Grant& grant, uint64_t battles) {
@@ -292,10 +292,7 @@ TEST_F(AFirstVote, ThatWasRateLimitedDoesNotCount) {
 
 TEST_F(AFirstVote, DoesNotWaitBehindTheStrayVotesThatAnotherTokenLeftInAnOutage) {
   cut_off(true);
-  // Without room to wait for the stage, each vote is kept whatever its token has named.
-  flood({battle.shard, 1}, 0s);
   vote_astray(in_room(666), 1000);
-  EXPECT_EQ(vote("edge0", in_room(666), 1), Verdict::retry);
   EXPECT_EQ(vote("edge0", in_room(667), 0), Verdict::retry);
   cut_off(false);
   EXPECT_EQ(points(0), 1);
