@@ -32,7 +32,6 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - A draining cell passes for idle if all its mounts have failed.
 - The last write-ahead file must be writable by the node, which one from a restore may not be.
 - A cell of one always shows `UNSAFE`, which the backup's steps forbid. With two dead machines, `status` never exits 0 between the two replacements.
-- `--carry-folders` takes a member that does not answer in time for stopped, and leaves the machine's other members running.
 - With scrapes a minute apart, the alert `FinalLost` should miss a loss just after a restore on a new machine.
 - Behind a CDN, a page's files can still come from two releases, since the recipes go by the client's address.
 

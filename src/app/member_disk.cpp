@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include "fleet/carry.h"
 #include "runtime/log/replica.h"
 
 namespace duelcast {
@@ -20,7 +19,8 @@ std::filesystem::path generation_file_for(const FleetFile& file) {
 }  // namespace
 
 MemberDisk::MemberDisk(Node& node, const FleetFile& file, const std::filesystem::path& folder)
-    : FolderDisk(folder), Part(node), folder_path_(folder), carrying_(check_places_left(folder, file)) {
+    : FolderDisk(folder), Part(node), notes_(folder), machine_(file.node(node.self().name).machine) {
+  notes_.check(node.fleet());
   configure(file);
   timer_.set_in(kLookAtFolderEvery);
 }
@@ -31,27 +31,41 @@ void MemberDisk::configure(const FleetFile& file) {
   generation_file_ = wanted;
 }
 
-std::string MemberDisk::waiting_for() const {
-  return trouble_.empty() && carrying_ ? "most members to start on their carried folders" : trouble_;
+void MemberDisk::release(std::string_view places) {
+  const std::scoped_lock lock(settling_);
+  may_settle_ = false;
+  notes_.release(places);
+}
+
+void MemberDisk::settle() {
+  const std::scoped_lock lock(settling_);
+  try {
+    if (may_settle_) notes_.settle(machine_);
+    may_settle_ = false;
+  } catch (const std::system_error&) {
+    // The next look tries again. A member that can still write its logs stays ready meanwhile.
+  }
 }
 
 void MemberDisk::look() {
-  const Replica* replica = node_.part<Replica>();
-  const bool arrived = carrying_ && std::ranges::all_of(replica->status(), &LogStatus::voter);
+  const bool serves = std::ranges::all_of(node_.part<Replica>()->status(), [](const LogStatus& log) {
+    return log.voter && log.leader != NodeId::none;
+  });
   auto trouble = std::make_shared<std::string>();
   node_.world().work(
       Workers::bulk,
-      [this, trouble, arrived] {
+      [this, trouble, serves] {
         try {
           check_in_place();
-          if (arrived) forget_places_left(folder_path_);
+          if (serves) settle();
+ if (serves && others_are_lost_) notes_.forget_the_loss();
+ others_are_lost_ = notes_.others_are_lost();
         } catch (const std::system_error& error) {
           *trouble = std::string("its own folder: ") + error.what();
         }
       },
-      [this, trouble, arrived] {
+      [this, trouble] {
         trouble_ = *trouble;
-        if (arrived && trouble_.empty()) carrying_ = false;
         timer_.set_in(kLookAtFolderEvery);
       });
 }

@@ -1,6 +1,9 @@
 #pragma once
 
-#include "fleet/fleet_file.h"
+#include <atomic>
+#include <mutex>
+
+#include "fleet/carry_notes.h"
 #include "runtime/log/folder_disk.h"
 #include "runtime/node/node.h"
 
@@ -8,21 +11,28 @@ namespace duelcast {
 
 // The data folder of a cell's member. It is looked at now and then, so that even a member with nothing to
 // write is not ready once the folder has been replaced or emptied.
-class MemberDisk : public FolderDisk, Part {
+class MemberDisk : public FolderDisk, public Part {
  public:
   MemberDisk(Node& node, const FleetFile& file, const std::filesystem::path& folder);
 
   // Throws, with nothing changed, if the file names a generation that cannot be read.
   void configure(const FleetFile& file);
+  // See CarryNotes.
+  void release(std::string_view places);
 
  private:
-  std::string waiting_for() const override;
-  bool awaits_carried_folders() const override { return carrying_; }
+  std::string waiting_for() const override { return trouble_; }
+  bool awaits_carried_folders() const override { return !others_are_lost_; }
+  bool may_have_a_twin() const override { return !notes_.is_released() && !notes_.is_original(machine_); }
   void look();
+  void settle();
 
-  std::filesystem::path folder_path_;
-  // See fleet/carry.h.
-  bool carrying_;
+  CarryNotes notes_;
+  std::string machine_;
+  std::atomic<bool> others_are_lost_ = false;
+  // A worker must not take away a note that this run has written.
+  std::mutex settling_;
+  bool may_settle_ = true;
   std::filesystem::path generation_file_;
   std::string trouble_;
   Timer timer_{node_, [this] { look(); }};

@@ -1,21 +1,53 @@
 #include "fleet/carry.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include "base/files.h"
+#include <thread>
+
 #include "fleet/admin_client.h"
+#include "fleet/carry_notes.h"
 #include "fleet/fleet_edits.h"
 
 namespace duelcast {
 namespace {
 
-constexpr const char* kPlacesLeftName = "places-left";
 // Well above the time for which a node may drain.
-constexpr Duration kStoppingLimit = 30s;
+constexpr Duration kStoppingLimit = 15s;
 
-std::string place_of(const NodeEntry& node) {
-  return fmt::format("{} on {}={}", node.member.name, node.machine, node.address);
+// By the name of each member that is to note them.
+std::map<std::string, std::string> places_left(const FleetFile& before, const FleetFile& after) {
+  const std::vector<CellNumber> carried = cells_moved_away(before, after);
+  if (carried.empty()) return {};
+  const FleetPtr fleet = before.fleet();
+  std::map<std::string, std::string> notes;
+  for (const auto& [cell, movers] : moved_members(before, after)) {
+    std::string places;
+    for (const std::string& name : movers) places += place_of(*fleet->find(node_id(name)));
+    for (const NodeId id : fleet->find_cell(cell)->members) {
+      const std::string& name = fleet->find(id)->name;
+      if (movers.contains(name) || std::ranges::count(carried, cell) > 0) notes[name] = places;
+    }
+  }
+  return notes;
+}
+
+// A node that is slow, paused or cut off gives no answer either.
+bool is_closed(const Result<HttpAnswer>& answer) {
+  return !answer && answer.error().message.ends_with(std::generic_category().message(ECONNREFUSED));
+}
+
+// Gives those whose ports have not closed in time.
+std::vector<std::string> await_stops(const FleetFile& file, std::vector<std::string> names) {
+  const auto deadline = std::chrono::steady_clock::now() + kStoppingLimit;
+  while (!names.empty() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(50ms);
+    const std::vector<std::string> asked = std::exchange(names, {});
+    const std::vector<Result<HttpAnswer>> answers = ask_nodes(file, asked, "/healthz");
+    for (size_t i = 0; i < asked.size(); ++i) {
+      if (!is_closed(answers[i])) names.push_back(asked[i]);
+    }
+  }
+  return names;
 }
 
 }  // namespace
@@ -24,59 +56,34 @@ std::string carrying_proof(std::string_view secret, std::string_view challenge, 
   return proof_of(secret, fmt::format("carry {} {}", challenge, places));
 }
 
-void stop_for_carrying(const FleetFile& before, const FleetFile& after) {
-  std::map<CellNumber, std::string> places;
-  const auto movers = moved_members(before, after);
-  for (const CellNumber cell : cells_moved_away(before, after)) {
-    for (const std::string& name : movers.at(cell)) places[cell] += place_of(before.node(name)) + "\n";
-  }
-  if (places.empty()) return;
+std::vector<std::string> stop_for_carrying(const FleetFile& before, const FleetFile& after) {
+  const auto notes = places_left(before, after);
+  if (notes.empty()) return {};
 
   const boost::json::array reports = ask_statuses(before);
-  std::vector<size_t> members;
+  std::vector<std::string> names;
   std::vector<HttpCall> calls;
   for (size_t i = 0; i < reports.size(); ++i) {
-    const auto left = places.find(before.nodes[i].member.cell);
-    if (left == places.end()) continue;
-    const std::string proof = carrying_proof(before.secrets.node, challenge_in(reports[i]), left->second);
-    calls.push_back({before.nodes[i].admin_url() + "/carry", left->second, {{"Authorization", proof}}, 10s});
-    members.push_back(i);
+    const auto note = notes.find(before.nodes[i].member.name);
+    if (note == notes.end()) continue;
+    const std::string proof = carrying_proof(before.secrets.node, challenge_in(reports[i]), note->second);
+    calls.push_back({before.nodes[i].admin_url() + "/carry", note->second, {{"Authorization", proof}}, 10s});
+    names.push_back(note->first);
   }
   const std::vector<Result<HttpAnswer>> answers = call_http(calls);
+  std::vector<std::string> stopping;
+  std::vector<std::string> failures;
   for (size_t i = 0; i < answers.size(); ++i) {
-    if (answers[i] && answers[i]->status == 200) continue;
-    throw std::runtime_error(fmt::format("{} has not noted the move: {}",
-                                         before.nodes[members[i]].member.name,
-                                         answers[i] ? answers[i]->body : answers[i].error().message));
-  }
-  repeat_until_done(kStoppingLimit, [&]() -> std::string {
-    const boost::json::array now = ask_statuses(before);
-    for (const size_t i : members) {
-      if (challenge_in(now[i]) == challenge_in(reports[i]))
-        return before.nodes[i].member.name + " still runs";
+    if (answers[i] && answers[i]->status == 200) {
+      stopping.push_back(names[i]);
+    } else {
+      failures.push_back(fmt::format("{} has not noted the move: {}", names[i],
+                                     answers[i] ? answers[i]->body : answers[i].error().message));
     }
-    return "";
-  });
-}
-
-void note_places_left(const std::filesystem::path& folder, std::string_view places) {
-  replace_file(folder / kPlacesLeftName, places);
-}
-
-bool check_places_left(const std::filesystem::path& folder, const FleetFile& file) {
-  const std::filesystem::path note = folder / kPlacesLeftName;
-  if (!exists(note)) return false;
-  const std::set<std::string> left = absl::StrSplit(read_whole_file(note), '\n');
-  for (const NodeEntry& node : file.nodes) {
-    if (!left.contains(place_of(node))) continue;
-    throw Refusal(Code::malformed,
-                  fmt::format("this fleet file still has {}, from where --carry-folders has moved it: run on "
-                              "the new file. If that has never been in force, you may delete {} instead",
-                              place_of(node), note.string()));
   }
-  return true;
+  for (const std::string& name : await_stops(before, stopping))
+    failures.push_back(name + " was not seen to stop");
+  return failures;
 }
-
-void forget_places_left(const std::filesystem::path& folder) { remove(folder / kPlacesLeftName); }
 
 }  // namespace duelcast

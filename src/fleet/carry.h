@@ -1,20 +1,14 @@
-// A copy of most of a cell's folders is a second cell. So before folders are carried to other machines, each
-// member notes in its own which places the cell has left, and runs on no fleet file that has one of them.
+// The operator's side of moving most of a cell. See carry_notes.h.
 #pragma once
 
 #include "fleet/fleet_file.h"
 
 namespace duelcast {
 
-// Has all members of the cells whose majority moves take that note, and returns once they have stopped.
-// Throws if one has not.
-void stop_for_carrying(const FleetFile& before, const FleetFile& after);
-// The Authorization header of POST /carry, whose body is the places, one a line.
+// If most of a cell moves, this has all its members note that and stop, and so do other cells' members on the
+// machines that move. It gives a line for each that was not seen to do so.
+std::vector<std::string> stop_for_carrying(const FleetFile& before, const FleetFile& after);
+// The Authorization header of POST /carry, whose body is the places that are left.
 std::string carrying_proof(std::string_view secret, std::string_view challenge, std::string_view places);
-
-void note_places_left(const std::filesystem::path& folder, std::string_view places);
-// Whether the folder has that note. Throws Refusal if the file has one of its places.
-bool check_places_left(const std::filesystem::path& folder, const FleetFile& file);
-void forget_places_left(const std::filesystem::path& folder);
 
 }  // namespace duelcast

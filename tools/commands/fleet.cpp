@@ -23,9 +23,6 @@ namespace {
 
 // A mixer's threads share the decoding of a battle, so a few large mixers do better than many small ones.
 constexpr double kMostMixerThreads = 8;
-constexpr const char* kStoppingByHand =
-    "Stop the members that move. Rename the old machines' fleet files. Rename the old folders too, or those "
-    "members could post other results if they ever started again.";
 
 struct FleetOptions {
   std::filesystem::path path;
@@ -224,22 +221,21 @@ std::string replace_machines(FleetFile& file, const FleetOptions& options) {
             fmt::join(cells, " and of cell ")));
   }
   return notes + fmt::format(
-                     "{} Before you copy the file, carry their folders to the new machines. "
-                     "Without the folders, the data of cell {} is LOST.\n",
-                     options.unchecked
-                         ? kStoppingByHand
-                         : "The members of those cells have stopped, and start only on this file.",
-                     fmt::join(cells, " and of cell "));
+                     "Before you copy the file, carry their folders to the new machines for the members that "
+                     "move. Cell {} waits for them, and starts only on this file.\n",
+                     fmt::join(cells, " and cell "));
 }
 
-void stop_carried_cells(const FleetFile& before, const FleetFile& after) {
-  try {
-    stop_for_carrying(before, after);
-  } catch (const std::runtime_error& error) {
-    throw std::runtime_error(
-        fmt::format("the file is written, but {}. {} Then carry their folders to the new machines.",
-                    error.what(), kStoppingByHand));
-  }
+// Gives what is left for the operator to do.
+std::string stop_carried_cells(const FleetFile& before, const FleetFile& after, bool unchecked) {
+  const std::vector<std::string> failures = stop_for_carrying(before, after);
+  if (failures.empty()) return "";
+  const std::string steps = fmt::format(
+      "{}\nStop the service on each old machine that has one of these, and run `duelcast inspect --release "
+      "FOLDER` on their folders there, before you copy them.",
+      fmt::join(failures, "\n"));
+  if (!unchecked) throw std::runtime_error("the file is written, but " + steps);
+  return steps + "\n";
 }
 
 std::string notes_on_removals(const FleetFile& before, const FleetFile& after) {
@@ -362,7 +358,7 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
   check_links(before, file);
   if (!options.unchecked) check_with_nodes(before, file);
   save_if_readable(file, options.path);
-  if (!options.unchecked) stop_carried_cells(before, file);
+  const std::string stops = stop_carried_cells(before, file, options.unchecked);
 
   print_summary(file, options.path);
   print_needs(file, load_on(file, options), options.region);
@@ -380,7 +376,7 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
     if (std::ranges::count(file.nodes, machine.address, &NodeEntry::address) > 0) continue;
     fmt::print("No node is needed on {}\n", machine.name);
   }
-  fmt::print("{}{}{}Copy it to every machine{}.\n", tls_note, notes, notes_on_removals(before, file),
+  fmt::print("{}{}{}Copy it to every machine{}.\n", tls_note, stops + notes, notes_on_removals(before, file),
              new_cells.empty() ? "" : ", start the nodes, then run `duelcast found" + new_cells + "`");
 }
 
@@ -447,7 +443,7 @@ void add_fleet(CLI::App& app) {
       ->group("Changes");
   command
       .add_flag("--unchecked", options->unchecked,
-                "Asks no node whether --remove or --replace would lose data, as for a cell that is dead")
+                "Makes a --remove or --replace even if it could lose data, as for a cell that is dead")
       ->group("Changes");
   command.callback([&command, options] {
     if (options->codec.empty() ? command.count("--mix-cpu-ms") > 0 : options->codec == "synthetic")

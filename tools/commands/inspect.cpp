@@ -14,6 +14,7 @@
 #include "common/media/synthetic/frames.h"
 #include "contracts/model/segment.h"
 #include "contracts/protocol/battle_json.h"
+#include "fleet/carry_notes.h"
 #include "runtime/log/folder_disk.h"
 #include "runtime/log/recovery.h"
 
@@ -25,6 +26,7 @@ struct InspectOptions {
   bool all = false;
   bool replay = false;
   bool accept_loss = false;
+  bool release = false;
 };
 
 void print_header(const Segment& segment) {
@@ -139,6 +141,10 @@ void inspect(const InspectOptions& options) {
       FolderDisk disk(options.path, FolderDisk::Access::repair);
       fmt::print("gave up the lost entries of {} logs\n", raft::accept_loss(disk));
     }
+    if (options.release) {
+      CarryNotes(options.path).release();
+      return fmt::print("released {}: it may be carried, and no longer runs where it has\n", options.path.string());
+    }
     OpenedFolder folder(options.path);
     fmt::print("{}", describe_logs(folder, options.all));
     if (options.replay)
@@ -165,6 +171,8 @@ void add_inspect(CLI::App& app) {
                    "Apply a folder's logs in memory, and give a digest of each state");
   command.add_flag("--accept-loss", options->accept_loss,
                    "Let a stopped node go on without the entries that its damaged disk has lost");
+  command.add_flag("--release", options->release,
+                   "Let a stopped node's folder be carried, after --carry-folders could not tell that node");
   command.callback([options] { inspect(*options); });
 }
 

@@ -4,6 +4,7 @@
 // admission only once it is committed. So an admission takes the seat from its former holder at once, and
 // gives it to the next only when no majority can overlook that.
 #include "runtime/log/log.h"
+#include "runtime/log/moves.h"
 
 namespace duelcast::raft {
 
@@ -112,11 +113,14 @@ bool Log::of_another_history() const {
   return !voter() && strangers >= context_.majority();
 }
 
+bool Log::awaits_folders() const {
+  return context_.disk.awaits_carried_folders() && most_have_moved(entries_.roll(), node_.fleet());
+}
+
 bool Log::too_damaged(std::span<const Standing> all) const {
   const auto lost_more = [this](const Standing& member) { return member.reached > entries_.last(); };
   const auto unsound = [&](const Standing& member) { return lost_more(member) || member.tenure == 0; };
-  const bool awaits_folders = ballot_.tenure != 0 && context_.disk.awaits_carried_folders();
-  return (awaits_folders || std::ranges::any_of(all, lost_more)) &&
+  return (awaits_folders() || std::ranges::any_of(all, lost_more)) &&
          static_cast<size_t>(std::ranges::count_if(all, unsound)) >= context_.majority();
 }
 

@@ -40,8 +40,10 @@ class Disk {
 
   // It changes when the machine goes back to a snapshot, if its hypervisor tells of that. It does not block.
   virtual uint64_t generation() { return 0; }
-  // Most of the cell's folders are on their way to other machines, so empty members do not stand in for them.
+  // Once most of the cell has moved, empty members do not stand in for its folders,
   virtual bool awaits_carried_folders() const { return false; }
+  // and no folder is used whose original could run too.
+  virtual bool may_have_a_twin() const { return false; }
 };
 
 }  // namespace duelcast

@@ -13,8 +13,7 @@ def case(fleet):
     battle = fleet.battle()
     fleet.gift(battle, 10, "a")
     news = [Machine(fleet, 7), Machine(fleet, 8)]
-    moves = (word for old, new in zip(olds, news) for word in ("--replace", old.name, new.spec))
-    fleet.edit("--carry-folders", *moves)
+    fleet.carry(olds, news)
     fleet.stop(olds)
     fleet.machines = [*news, stays]
     fleet.tell()

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A fleet is moved with --replace --carry-folders, as that command says. The old machines later boot again.
 
-SIZE=3: three machines and cells of three, not one. CONTROL=1: they stay off. UNCHECKED=1: no member is told.
+SIZE=3: three machines and cells of three, not one. CONTROL=1: they stay off. UNCHECKED=1: with --unchecked.
 """
 import os, shutil
 from rig import CONTROL, Machine, MachineFleet, Receiver, main, need, points, say, wait
@@ -16,8 +16,7 @@ def case(fleet):
     battle = fleet.battle(voting_s=8)
     fleet.gift(battle, 10, "a")
     news = [Machine(fleet, 7 + n) for n in range(size)]
-    moves = (word for old, new in zip(olds, news) for word in ("--replace", old.name, new.spec))
-    fleet.edit("--carry-folders", *moves, *(["--unchecked"] if os.environ.get("UNCHECKED") else []))
+    fleet.carry(olds, news, *(["--unchecked"] if os.environ.get("UNCHECKED") else []))
     fleet.stop()
     fleet.machines = news
     fleet.tell()

@@ -15,8 +15,7 @@ def case(fleet):
     battle = fleet.battle(voting_s=20)
     fleet.gift(battle, 10, "a")
     news = [Machine(fleet, 7), Machine(fleet, 8)]
-    moves = (word for old, new in zip(olds, news) for word in ("--replace", old.name, new.spec))
-    fleet.edit("--carry-folders", *moves)
+    fleet.carry(olds, news)
     fleet.stop(olds)
     for old, new in zip(olds, news):
         shutil.copytree(old.data, new.data, dirs_exist_ok=True)

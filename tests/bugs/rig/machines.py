@@ -30,6 +30,9 @@ class Machine:
     def stop(self, number=signal.SIGTERM):
         self.fleet.stop([self], number)
 
+    def said(self):
+        return open(self.log, errors="replace").read()
+
     def children(self):
         return [int(pid) for pid in open(f"/proc/{self.process.pid}/task/{self.process.pid}/children").read().split()]
 
@@ -56,6 +59,10 @@ class MachineFleet(Fleet):
         if newer != {node.entry["cell"] for node in self.tallies}:
             raise CannotRun("a tally cell has no member apart from the stage's machines")
         return [machine for machine in self.machines if machine not in others] + others
+
+    def carry(self, olds, news, *options):
+        moves = (word for old, new in zip(olds, news) for word in ("--replace", old.name, new.spec))
+        self.edit("--carry-folders", *moves, *options)
 
     def tell(self):
         for machine in self.machines:
