@@ -18,7 +18,10 @@ groups:
         for: 30s
         annotations: {summary: "A stage hears nothing from a tally lane. Run `duelcast status`."}
       - alert: FinalLost
-        expr: increase(duelcast_stage_finals_lost_total[1h]) > 0
+        # A new machine's series may begin above 0.
+        expr: >
+          increase(duelcast_stage_finals_lost_total[1h]) > 0
+          or (duelcast_stage_finals_lost_total > 0 unless duelcast_stage_finals_lost_total offset 1h)
         labels: {severity: page}
         annotations: {summary: "A tally cell lost counted votes, so a battle has no result."}
       - alert: DiskFailing

@@ -136,6 +136,7 @@ CellView::Names CellView::keepers() const {
 std::string CellView::why_needed() const {
   if (!holdings_.empty()) return fmt::format("it has {}", fmt::join(holdings_, ", and "));
   if (!missing_.empty()) return fmt::format("it is without {}", fmt::join(missing_, ", "));
+  if (is_unfounded()) return "its folders are empty: check the mounts, unless it has never been founded";
   return waits() ? "it has no leader to tell what it holds" : "";
 }
 

@@ -106,11 +106,18 @@ std::vector<std::string> idle_roles(const FleetFile& file, const std::optional<s
 
 void set_draining(FleetFile& file, const std::string& name, bool draining) {
   const std::vector<std::string> parts = parts_of_region(file, name);
-  for (const std::string& part : parts) set_draining(file, part, draining);
-  if (!parts.empty()) return;
+  if (!parts.empty()) {
+    const std::set<CellNumber> retiring = file.retiring;
+    for (const std::string& part : parts) set_draining(file, part, draining);
+    file.retiring = retiring;
+    for (Cell& cell : file.cells) cell.draining |= retiring.contains(cell.number);
+    return;
+  }
   const Target target(file, name);
   if (target.cell != nullptr) {
     target.cell->draining = draining;
+    file.retiring.erase(target.cell->number);
+    if (draining && !file.regions().contains("")) file.retiring.insert(target.cell->number);
     return;
   }
   for (NodeEntry& node : file.nodes) {

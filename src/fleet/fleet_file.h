@@ -79,6 +79,8 @@ void check_change(const Fleet& before, const Fleet& after);
 
 struct FleetFile {
   static constexpr int kVersion = 1;
+  // The line that keeps a cell in `retiring`. It is a comment, since 0.9.0 would refuse a new key.
+  static constexpr std::string_view kRetiring = "# Cell {} drains on if its region is undrained.\n";
 
   std::vector<NodeEntry> nodes;
   std::vector<Cell> cells;
@@ -92,6 +94,8 @@ struct FleetFile {
   // cell's member can be reverted. See journal/bugs/reverted-vm.md.
   std::filesystem::path vm_generation_file;
   RemovedCells removed;
+  // The cells that were drained by their own number. Only edits go by this.
+  std::set<CellNumber> retiring;
   // How the file that was loaded wrote each path.
   std::map<std::filesystem::path, std::string> spellings;
 

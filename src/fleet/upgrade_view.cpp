@@ -41,6 +41,8 @@ UpgradeView::UpgradeView(const FleetFile& file, const boost::json::array& report
 
 // Once one member has the format, there is no way back, and the others learn it as they return.
 std::string UpgradeView::obstacle() const {
+  if (!newest_version_.empty() && newest_format_ < kFormat)
+    return fmt::format("no node runs this release yet: the newest has {}", newest_version_);
   if (format_ != 0 && format_ == newest_format_) return "";
   if (std::string why = objection(); !why.empty()) return why;
   if (!silent_.empty()) return fmt::format("not all nodes answer on {}", fmt::join(silent_, ", "));

@@ -110,8 +110,8 @@ void Lane::take(NodeId from, const tally::Orders& orders) {
     if (own ? state_.obeys(bar) : leads_) node_.send(from, tally::Barred{orders.lane, bar});
   }
   for (const Standing& seal : orders.orders.seal) {
-    if (seal.winners && (own ? state_.obeys(seal) : leads_))
-      node_.send(from, tally::Sealed{orders.lane, seal.poll});
+    if ((seal.winners || seal.ending.taken_down) && (own ? state_.obeys(seal) : leads_))
+      node_.send(from, tally::Sealed{orders.lane, seal.poll, {}, seal.ending.taken_down});
   }
   if (!own) return;
   if (!leads_) return pass_on(from, node_.pack(orders));

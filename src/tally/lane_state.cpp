@@ -377,7 +377,9 @@ bool LaneState::obeys(const Bar& bar) const {
 
 bool LaneState::obeys(const Standing& seal) const {
   const Status status = status_of(seal.poll);
-  return status == Status::sealed ? !seal.winners || find(seal.poll)->winners : status != Status::open;
+  const Box* box = find(seal.poll);
+  if (box != nullptr && seal.ending.taken_down && !box->ending.taken_down) return false;
+  return status == Status::sealed ? !seal.winners || box->winners : status != Status::open;
 }
 
 void LaneState::bar(std::span<const Bar> bars) {
@@ -408,9 +410,10 @@ void LaneState::obey(const LaneOrders& orders) {
   for (const Standing& order : orders.seal) {
     Box* box = box_for(order.poll);
     if (box != nullptr && box->status == Status::open) seal(*box, order);
+    if (box != nullptr) box->ending.taken_down |= order.ending.taken_down;
     if (box == nullptr || box->status != Status::sealed || box->winners) continue;
     box->winners = order.winners;
-    box->ending = order.ending;
+    box->ending.forfeit = order.ending.forfeit;
   }
   for (const Poll& poll : orders.expire) {
     if (Box* box = box_for(poll)) drop_ids(*box);
@@ -508,7 +511,7 @@ tally::Obeyed LaneState::obeyed(const LogId& shard) const {
   for (auto at = boxes_.lower_bound({shard, 0}); at != boxes_.end() && at->first.shard == shard; ++at) {
     const auto& [poll, box] = *at;
     const bool expired = box.status == Status::expired;
-    if (expired || box.barred != 0 || box.shut || box.winners || box.added_ms != 0)
+    if (expired || box.barred != 0 || box.shut || box.winners || box.ending.taken_down || box.added_ms != 0)
       obeyed.items.push_back(
           {poll.serial, expired, box.barred, round_of(poll), box.winners, {}, box.ending, box.added_ms});
   }

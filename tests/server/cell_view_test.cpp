@@ -71,6 +71,12 @@ TEST(CellView, ADrainingTallyCellIsNotIdleWhileAStageMayGiveItBattles) {
   EXPECT_THAT(why_not(DUELCAST_VERSION), HasSubstr("until another tally cell serves"));
 }
 
+TEST(CellView, ACellWhoseMountsHaveAllFailedIsNotIdle) {
+  const json::object empty{
+      {"epoch", 0}, {"holds", json::array()}, {"logs", json::array()}, {"unreachable", json::array()}};
+  EXPECT_THAT(CellView({1, Role::stage, 1}, {{"a", empty}}).why_needed(), HasSubstr("check the mounts"));
+}
+
 TEST(CellView, MembersOfOneMachineStopTogether) {
   EXPECT_THAT(text_with({}, {{"a", "m1"}, {"b", "m2"}, {"c", "m3"}}), Not(HasSubstr("UNSAFE")));
   EXPECT_THAT(text_with({}, {{"a", "m1"}, {"b", "m2"}, {"c", "m2"}}),

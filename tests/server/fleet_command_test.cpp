@@ -230,6 +230,16 @@ TEST_F(FleetCommand, MostMembersOfACellMoveOnlyWithTheirFolders) {
   write("--replace m1 m8=127.9.9.8");
 }
 
+TEST_F(FleetCommand, UndrainingARegionLeavesACellThatIsBeingRetired) {
+  write(machines(1, 3) + "--region eu --cell-size 3 --tally-cells 2");
+  const std::string retiring = write("--drain 3").digest();
+  write("--drain region:eu");
+  EXPECT_EQ(write("--undrain region:eu").digest(), retiring);
+  const std::string serving = write("--undrain 3").digest();
+  write("--drain region:eu");
+  EXPECT_EQ(write("--undrain region:eu").digest(), serving);
+}
+
 TEST_F(FleetCommand, AnEditThatCanLoseDataIsRefusedIfNoNodeAnswers) {
   asking = "";
   write(machines(1, 3) + "--cell-size 3 --tally-cells 2");

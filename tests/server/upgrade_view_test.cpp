@@ -45,6 +45,7 @@ TEST_F(UpgradeStatus, AReleaseWithTheSameFormatNeedsNoFinalizing) {
 
 TEST_F(UpgradeStatus, FinalizingBeginsOnlyWithAllNodesAndGoesOnWithoutSome) {
   EXPECT_EQ(view({next, old, next}).obstacle(), "an earlier release still runs on m2");
+  EXPECT_THAT(view({old, old, old}).obstacle(), HasSubstr("no node runs this release"));
   EXPECT_EQ(view({next, next, down}).obstacle(), "not all nodes answer on m3");
   EXPECT_EQ(view({next, next, next}).obstacle(), "");
   EXPECT_EQ(view({raised, next, down}).obstacle(), "");

@@ -295,6 +295,33 @@ TEST_F(Restored, ATakeDownIsLearntFromTheLanes) {
   expect_exact(final, 80);
 }
 
+// With whether the backup has the close already, and for how many seconds the result was shown.
+class LateTakeDown : public Restored, public testing::WithParamInterface<std::tuple<bool, int>> {};
+
+TEST_P(LateTakeDown, IsLearntFromLanesThatWereAwayWhenItCame) {
+  const auto [has_close, shown_s] = GetParam();
+  BattleSpec spec = small_spec();
+  spec.result_ms = 600'000;
+  const BattleId id = mint();
+  must(id, command::Create{spec});
+  vote(id, 0, 30);
+  old_ = disks;
+  final_of(id);
+  if (has_close) old_ = disks;
+  sim.run_for(1s * shown_s);
+  for (const NodeId member : tallies_) sim.crash(member);
+  must(id, command::TakeDown{});
+  sim.run_for(1s);
+  boot_cell<Tally>(sim, kTallyCell, disks);
+  sim.run_for(1s);
+  restore();
+  sim.run_for(1s);
+  EXPECT_TRUE(must(id, command::Read{}).taken_down);
+}
+
+// After 25 s, the lanes have dropped the battle's vote IDs.
+INSTANTIATE_TEST_SUITE_P(Restored, LateTakeDown, testing::Combine(testing::Bool(), testing::Values(1, 25)));
+
 // With whether the platform repeats it.
 class RestoredExtension : public Restored, public testing::WithParamInterface<bool> {};
 

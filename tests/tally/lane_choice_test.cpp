@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/log/messages.h"
 #include "support/cells.h"
 #include "support/fleet_draft.h"
 #include "tally/tally.h"
@@ -89,6 +90,23 @@ TEST(LaneChoice, AvoidsSickCellsAndUsesADrainingOneOnlyIfAllAre) {
   EXPECT_THAT(rig.cells_in_use(), ElementsAre(102, 103));
   rig.edit([](Cell& cell) { cell.draining = cell.role == Role::tally; });
   EXPECT_THAT(rig.cells_in_use(), ElementsAre(101));
+}
+
+// Its members say so if most of their disks have lost that lane's entries.
+TEST(LaneChoice, AvoidsACellOfWhichOneLaneHasNoLeader) {
+  ChoiceRig rig(1, 2);
+  const auto stop_a_lane = [&](CellNumber cell) {
+    const raft::CellNews news{rig.choosers[0]->leaders.epoch(cell), {0, 1, 1}, {0, 1, 1}};
+    for (const NodeId member : rig.sim.fleet().find_cell(cell)->members)
+      rig.sim.node(member).send(node_id("stage0"), news);
+    rig.sim.run_for(10ms);
+  };
+  stop_a_lane(101);
+  EXPECT_THAT(rig.cells_in_use(), ElementsAre(102));
+  EXPECT_TRUE(rig.choosers[0]->choice.any_has_room());
+  stop_a_lane(102);
+  EXPECT_THAT(rig.cells_in_use(), ElementsAre(101, 102));
+  EXPECT_FALSE(rig.choosers[0]->choice.any_has_room());
 }
 
 TEST(LaneChoice, PicksOnlyLanesThatExistWhateverItsFileSays) {

@@ -87,7 +87,7 @@ struct Standing {
   // Of a seal, once no lane is unheard. A stage whose log has gone back takes them over.
   std::optional<HostSet> winners{};
   wire::Since<10> since10{};
-  // It goes with the winners.
+  // Its forfeit goes with the winners. A take-down may come in any later seal.
   Ending ending{};
 
   // Whether a lane that has come this far did so with other votes.

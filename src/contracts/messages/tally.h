@@ -185,11 +185,13 @@ struct Barred {
   LogId lane;
   Bar bar;
 };
-// The answer to a seal with winners that was not needed.
+// The answer to a seal with winners or a take-down that was not needed.
 struct Sealed {
   static constexpr uint16_t kType = 339;
   LogId lane;
   Poll poll;
+  wire::Since<10> since10{};
+  bool taken_down = false;
 };
 // Any member in which a lane works answers this.
 struct Probe {

@@ -23,9 +23,11 @@ void Finals::on_change(const Staged& staged, HostSet barred) {
   const uint64_t serial = staged.serial();
   if (battle.outcome != Outcome::pending) {
     sealing_.erase(serial);
-    if (proposed_.erase(serial) == 0) return;
-    seal(staged);
-    if (battle.outcome != Outcome::lost) return;
+    const bool is_new = proposed_.erase(serial) > 0;
+    const bool takes_down = battle.taken_down && term_.node.format() >= 10 && taking_down_.insert(serial).second;
+    if (is_new || takes_down) seal(staged);
+    if (takes_down) timer_.set_by(term_.node.now() + kSealAgainAfter);
+    if (!is_new || battle.outcome != Outcome::lost) return;
     ++lost_;
     spdlog::error("battle {} has no final, because a tally cell lost counted votes", to_string(battle.id));
   } else if (battle.phase != Phase::voting && staged.unheard.empty() && !proposed_.contains(serial)) {
@@ -39,9 +41,10 @@ void Finals::on_change(const Staged& staged, HostSet barred) {
 // A backup may not know the lanes that a spill has added.
 void Finals::on_sealed(const tally::Sealed& sealed) {
   const uint64_t serial = sealed.poll.serial;
-  if (sealing_.contains(serial) &&
-      std::ranges::count(term_.state.find(serial)->battle.ballot.first_lanes(), sealed.lane) > 0)
-    propose(serial);
+  const Staged* staged = term_.state.find(serial);
+  if (staged == nullptr || std::ranges::count(staged->battle.ballot.first_lanes(), sealed.lane) == 0) return;
+  if (sealed.taken_down) taking_down_.erase(serial);
+  if (sealing_.contains(serial)) propose(serial);
 }
 
 void Finals::propose(uint64_t serial) {
@@ -61,7 +64,8 @@ void Finals::seal_again() {
     const Staged& staged = *term_.state.find(serial);
     uses_.means.removed(staged.battle.ballot.lanes.front().cell) ? propose(serial) : seal(staged);
   }
-  if (!sealing_.empty()) timer_.set_in(kSealAgainAfter);
+  for (const uint64_t serial : taking_down_) seal(*term_.state.find(serial));
+  if (!sealing_.empty() || !taking_down_.empty()) timer_.set_in(kSealAgainAfter);
 }
 
 }  // namespace duelcast::stage

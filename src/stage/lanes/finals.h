@@ -8,6 +8,7 @@ namespace duelcast::stage {
 //
 // A stage that is restored from a backup can learn the winners only from the lanes. So winners that do not
 // follow from what those hold already go into a seal first, and the final waits until one lane has logged it.
+// A take-down waits for nothing, but is sent until one has.
 class Finals {
  public:
   struct Uses {
@@ -20,6 +21,7 @@ class Finals {
   // Every lane is known to refuse the `barred` hosts.
   void on_change(const Staged& staged, HostSet barred);
   void on_sealed(const tally::Sealed& sealed);
+  void on_retire(const Staged& staged) { taking_down_.erase(staged.serial()); }
 
  private:
   void propose(uint64_t serial);
@@ -31,6 +33,8 @@ class Finals {
   // Serials of the battles that wait for a lane, and of those whose final is proposed and not yet applied.
   std::set<uint64_t> sealing_;
   std::set<uint64_t> proposed_;
+  // Those with a final and a take-down that no lane has confirmed.
+  std::set<uint64_t> taking_down_;
   uint64_t& lost_;
   Timer timer_{term_.node, [this] { seal_again(); }};
 };

@@ -18,7 +18,8 @@ LaneChoice::LaneChoice(Node& node, Leaders& leaders) : Part(node), leaders_(lead
 std::vector<LogId> LaneChoice::pick(LogNumber shard, uint64_t turn) {
   std::vector<const Cell*> cells = cells_for(shard, turn);
   std::ranges::stable_partition(cells, [this](const Cell* cell) { return own_.contains(cell->number); });
-  auto found = std::ranges::find_if(cells, [this](const Cell* cell) { return works(*cell); });
+  auto found = std::ranges::find_if(cells, [this](const Cell* cell) { return own_.contains(cell->number) && is_whole(*cell) && works(*cell); });
+  if (found == cells.end()) found = std::ranges::find_if(cells, [this](const Cell* cell) { return works(*cell); });
   if (found == cells.end())
     found = std::ranges::find_if(cells, [this](const Cell* cell) {
       return leaders_.epoch(cell->number) != 0 && !leaders_.doubts_epoch(cell->number);
@@ -85,10 +86,18 @@ bool LaneChoice::is_led(const Cell& cell) {
   });
 }
 
+// A follower's word will do, since votes go round a cut link.
+bool LaneChoice::is_whole(const Cell& cell) {
+  for (LogNumber log = 0; log < leaders_.logs(cell.number); ++log) {
+    if (leaders_.reader({0, cell.number, log}) == NodeId::none) return false;
+  }
+  return true;
+}
+
 bool LaneChoice::any_has_room() {
   for (const CellNumber number : own_) {
     const Cell* cell = node_.fleet().find_cell(number);
-    if (cell == nullptr || cell->draining) continue;
+    if (cell == nullptr || cell->draining || !is_whole(*cell)) continue;
     for (LogNumber log = 0; log < cell->logs; ++log) {
       if (leaders_.room({0, number, log}) == LogRoom::plenty) return true;
     }

@@ -25,7 +25,7 @@ class LaneChoice : public Part {
   bool works(const Cell& cell);
   // The same, though this node may hear only that leader's followers. Votes count then too.
   bool is_led(const Cell& cell);
-  // Whether one of its own cells works, is not draining and has room for a new battle's votes.
+  // Whether one of its own cells has a leader in every lane, is not draining and has room for a new battle's votes.
   bool any_has_room();
   // Calls back, perhaps at once, when what `works` says of these cells is fresh.
   void confirm(std::vector<CellNumber> cells, std::function<void()> then) {
@@ -53,6 +53,7 @@ class LaneChoice : public Part {
   };
 
   Stretch stretch_of(LogNumber shard) const;
+  bool is_whole(const Cell& cell);
   void await(Waiting waiting);
   // In the order of preference for that battle. Draining cells are left out, unless all are draining.
   std::vector<const Cell*> cells_for(LogNumber shard, uint64_t turn) const;

@@ -81,6 +81,7 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
     term_.propose_later(step::HearLane{lane});
   }
   if (group.reach.after == 0) close_sealed(group.reports);
+  if (group.obeyed) recall_take_downs(group);
 }
 
 std::optional<std::vector<uint64_t>> Scorer::unspilled(const tally::Counts::Group& whole) const {
@@ -131,10 +132,20 @@ void Scorer::recall_closes(const tally::Counts::Group& whole) {
     if (staged == nullptr || staged->battle.outcome != Outcome::pending) return;
     const tally::Obeyed::Item obeyed = whole.obeyed->of(report.serial);
     if (report.state >= LaneReport::State::exact || obeyed.winners)
-      term_.propose_later(step::RecallClose{report.serial, obeyed.barred, obeyed.winners, {}, obeyed.ending});
+      term_.propose_later(step::RecallClose{report.serial, obeyed.barred, obeyed.winners, {}, obeyed.ending.forfeit});
     else if (obeyed.added_ms > staged->battle.added_ms())
       term_.propose_later(step::RecallTime{report.serial, obeyed.added_ms});
   });
+}
+
+// A backup may have the battle's final, and still lack its take-down.
+void Scorer::recall_take_downs(const tally::Counts::Group& whole) {
+  for (const tally::Obeyed::Item& obeyed : whole.obeyed->items) {
+    const Staged* staged = obeyed.ending.taken_down ? term_.state.find(obeyed.serial) : nullptr;
+    if (staged != nullptr && !staged->battle.taken_down &&
+        std::ranges::count(staged->battle.ballot.first_lanes(), whole.reach.pair.lane) > 0)
+      term_.propose_later(step::RunCommand{.battle = staged->battle.id, .command = command::TakeDown{}});
+  }
 }
 
 // Such a battle is voting only because the shard's log went back. Its lanes answer `closed` already.
@@ -244,6 +255,7 @@ void Scorer::on_change(const Staged& staged) {
 
 void Scorer::on_retire(const Staged& staged) {
   battles_.erase(staged.serial());
+  finals_.on_retire(staged);
   uses_.lanes.remove(staged.battle.ballot);
 }
 

@@ -56,6 +56,7 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   void give_up_removed_lanes();
   std::string unsaid_reports(const tally::Counts::Group& whole) const;
   void recall_closes(const tally::Counts::Group& whole);
+  void recall_take_downs(const tally::Counts::Group& whole);
   void close_sealed(const Bytes& reports);
   void skip_serials(const tally::Holdings& holdings, uint64_t unused);
   LaneOrders abandon(const tally::Holdings& holdings) const;

@@ -186,13 +186,12 @@ class ShardState::Applier {
     (*this)(step::CloseVoting{.serial = step.serial, .recalled = format_ >= 10});
     if (format_ >= 10) staged->give_up_own_close();
     staged->recall(step);
-    const auto& [forfeit, taken_down] = step.ending;
+    const std::optional<HostNumber>& forfeit = step.forfeit;
     if (forfeit && !staged->battle.forfeit && *forfeit < staged->battle.hosts.size()) {
       staged->battle.forfeit = forfeit;
       ++staged->battle.version;
       changed(*staged);
     }
-    if (taken_down && run(*staged, command::TakeDown{})) note(*staged, History::Kind::taken_down);
   }
 
   void operator()(const step::RecallTime& step) {

@@ -222,7 +222,7 @@ struct RecallClose {
   // See Standing.
   std::optional<HostSet> winners{};
   wire::Since<10> since10{};
-  Ending ending{};
+  std::optional<HostNumber> forfeit{};
 };
 // Only in format 9. It has the sum of the reports since the leader's last.
 struct NoteUsage {

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """A stage is restored from before a battle's close, and before the take-down that followed. CONTROL=1 only restarts it."""
-# KNOWN BUG: it is not taken down
 import shutil
 from rig import CONTROL, main, sh
 
