@@ -58,8 +58,8 @@ void MemberDisk::look() {
         try {
           check_in_place();
           if (serves) settle();
- if (serves && others_are_lost_) notes_.forget_the_loss();
- others_are_lost_ = notes_.others_are_lost();
+          if (serves && others_are_lost_) notes_.forget_the_loss();
+          others_are_lost_ = notes_.others_are_lost();
         } catch (const std::system_error& error) {
           *trouble = std::string("its own folder: ") + error.what();
         }

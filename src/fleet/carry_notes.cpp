@@ -46,10 +46,11 @@ void CarryNotes::check(const Fleet& fleet) const {
   const std::string left = read_whole_file(folder_ / kPlacesLeft);
   for (const auto& [id, member] : fleet.members()) {
     if (left.find(place_of(member)) == std::string::npos) continue;
-    throw Refusal(Code::malformed,
-                  fmt::format("this fleet file still has {} on {}, from where --carry-folders has moved it: run "
-                              "on the new file. If that has never been in force, you may delete {} instead",
-                              member.name, member.machine, (folder_ / kPlacesLeft).string()));
+    throw Refusal(
+        Code::malformed,
+        fmt::format("this fleet file still has {} on {}, from where --carry-folders has moved it: run "
+                    "on the new file. If that has never been in force, you may delete {} instead",
+                    member.name, member.machine, (folder_ / kPlacesLeft).string()));
   }
 }
 
@@ -75,7 +76,8 @@ std::string CarryNotes::identity(const std::string& machine) const {
   struct statx state {};
   if (statx(AT_FDCWD, folder_.c_str(), 0, STATX_INO | STATX_BTIME, &state) != 0)
     throw std::system_error(errno, std::generic_category(), "cannot inspect " + folder_.string());
-  return fmt::format("{} {} {}.{}\n", machine, state.stx_ino, state.stx_btime.tv_sec, state.stx_btime.tv_nsec);
+  return fmt::format("{} {} {}.{}\n", machine, state.stx_ino, state.stx_btime.tv_sec,
+                     state.stx_btime.tv_nsec);
 }
 
 }  // namespace duelcast

@@ -1,6 +1,6 @@
-// A copy of most of a cell's folders is a second cell. So each folder is released before it is carried: it gets
-// a note of the places that are left, and runs on no fleet file that has one of them. A copy without that note
-// does not run in the new place.
+// A copy of most of a cell's folders is a second cell. So each folder is released before it is carried: it
+// gets a note of the places that are left, and runs on no fleet file that has one of them. A copy without
+// that note does not run in the new place.
 #pragma once
 
 #include "fleet/fleet_file.h"

@@ -52,6 +52,9 @@ std::string why_not_remove(const FleetFile& file, const boost::json::array& repo
       return fmt::format("{} runs another release, so its fleet file cannot be compared", member.name);
     if (has_another_file(reports[i], digest))
       return fmt::format("{} runs on another fleet file", member.name);
+    const boost::json::value* owes = reports[i].as_object().if_contains("unreserved_nexts");
+    if (cell.cell().role == Role::stage && owes != nullptr && *owes == true)
+      return fmt::format("{} has yet to tell a cell of a `next` that was named", member.name);
   }
   for (const CellView& other : view_cells(file, reports)) {
     if (cell.cell().role == Role::tally && other.cell().role == Role::stage && other.waits())

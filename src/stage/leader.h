@@ -2,6 +2,7 @@
 
 #include "stage/commands/announcer.h"
 #include "stage/commands/feed_announcer.h"
+#include "stage/commands/reserver.h"
 #include "stage/commands/usage_meter.h"
 #include "stage/commands/watchers.h"
 #include "stage/cuts/cutter.h"
@@ -77,6 +78,7 @@ class Leader {
   FeedAnnouncer feed_announcer_{term_, {services_.notifier, services_.announces_feeds}};
   SeatAnnouncer seat_announcer_{term_.node};
   UsageMeter usage_{term_, services_.usage};
+  Reserver reserver_{term_, services_.other_shards};
   Desk desk_{term_,
              {services_.replica, services_.settings, services_.archive, services_.chunks, services_.choice,
               services_.serials, services_.clients, services_.feeds},
@@ -91,8 +93,8 @@ class Leader {
       scorer_,
       watchers_,
       cuts_};
-  std::array<Observer*, 9> observers_{&scorer_, &cutter_,   &janitor_,        &announcer_, &feed_announcer_,
-                                      &desk_,   &watchers_, &seat_announcer_, &usage_};
+  std::array<Observer*, 10> observers_{&scorer_, &cutter_,   &janitor_,        &announcer_, &feed_announcer_,
+                                       &desk_,   &watchers_, &seat_announcer_, &usage_,     &reserver_};
   // By node and kind of client, until its session ends.
   std::map<std::pair<NodeId, uint16_t>, std::function<void()>> callers_;
 };

@@ -15,6 +15,8 @@ using testing::StartsWith;
 
 class Bans : public Door {
  protected:
+  explicit Bans(Format format = kFormat) : Door({}, format) {}
+
   // The signer writes `host` as the `sub`.
   std::string token_of(const std::string& sub, Grant grant = {.room = "ana"}) const {
     grant.host = sub;
@@ -221,7 +223,7 @@ TEST_F(Bans, ANamingThatIsRefusedKeepsNoDrainingCellBusy) {
   EXPECT_EQ(sim.node(node_id("stage0")).metrics().value("stage_battles"), 1);
 }
 
-// An edge names it like this if the ID's cell is down, or before the upgrade is finalized.
+// An edge names it like this if the ID's cell is down.
 TEST_F(Bans, ADrainingCellCreatesANextThatWasNamedBeforeItCouldReserveIt) {
   const std::string first = mint();
   const std::string named = mint();
@@ -229,6 +231,18 @@ TEST_F(Bans, ADrainingCellCreatesANextThatWasNamedBeforeItCouldReserveIt) {
   edges_stage->run(parse_battle_id(first), command::End{parse_battle_id(named)},
                    [](const Result<BattlePtr>& ran) { EXPECT_TRUE(ran); });
   sim.run_for(2s);
+  drain_stage();
+  EXPECT_NO_THROW(create_at(named));
+}
+
+class BansInAnUpgrade : public Bans {
+ protected:
+  BansInAnUpgrade() : Bans(kOldestFormat) {}
+};
+
+TEST_F(BansInAnUpgrade, ADrainingCellCreatesANextThatWasNamedBefore) {
+  const std::string named = mint();
+  create_at(mint(), named);
   drain_stage();
   EXPECT_KNOWN_BUG(EXPECT_NO_THROW(create_at(named)), "draining");
 }

@@ -8,7 +8,8 @@
 
 namespace duelcast::test {
 
-Door::Door(const HttpOptions& http) {
+Door::Door(const HttpOptions& http, Format format) {
+  sim.format = format;
   boot_cell<Stage>(sim, 1, disks, results);
   boot_cell<Tally>(sim, 101, disks);
   for (const NodeId id : sim.fleet().with_role(Role::mixer)) sim.start<Mixer>(id);

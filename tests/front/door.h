@@ -28,7 +28,7 @@ class Door : public testing::Test {
   static constexpr const char* kKey = "the-platform-key";
   static inline const TokenKey kTokenKey{"one", "the token secret"};
 
-  explicit Door(const HttpOptions& http = {});
+  explicit Door(const HttpOptions& http = {}, Format format = kFormat);
 
   // Like a back end, it sends the ETag of the last answer about the battle.
   Response call(std::string_view method, const std::string& target, std::string_view bearer = kKey,

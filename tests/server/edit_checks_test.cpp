@@ -29,6 +29,11 @@ TEST(EditChecks, NoTallyCellIsIdleWhileAStageHasNoLeader) {
   };
   EXPECT_EQ(verdict_with("stage0"), "");
   EXPECT_THAT(verdict_with(""), testing::HasSubstr("stage cell 1 has no leader"));
+
+  file.cells[0].draining = true;
+  boost::json::array reports{led_by("stage0"), led_by("tally0"), led_by("tally1")};
+  reports[0].as_object()["unreserved_nexts"] = true;
+  EXPECT_THAT(why_not_remove(file, reports, view_cells(file, reports).at(0)), testing::HasSubstr("`next`"));
 }
 
 }  // namespace

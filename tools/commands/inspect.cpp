@@ -143,7 +143,8 @@ void inspect(const InspectOptions& options) {
     }
     if (options.release) {
       CarryNotes(options.path).release();
-      return fmt::print("released {}: it may be carried, and no longer runs where it has\n", options.path.string());
+      return fmt::print("released {}: it may be carried, and no longer runs where it has\n",
+                        options.path.string());
     }
     OpenedFolder folder(options.path);
     fmt::print("{}", describe_logs(folder, options.all));

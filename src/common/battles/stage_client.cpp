@@ -379,8 +379,8 @@ void StageClient::mint(uint64_t nonce, Reply<BattleId> reply, size_t region, Log
 
 void StageClient::run(const BattleId& battle, command::Command command,
                       const std::optional<command::Tag>& seen, std::function<void(const Ruling&)> reply,
-                      std::optional<command::Legacy> passed) {
-  calls_->run({battle, 0, std::move(command), seen, std::move(passed)}, std::move(reply));
+                      std::optional<command::Legacy> passed, bool reserved) {
+  calls_->run({battle, 0, std::move(command), seen, std::move(passed), {}, reserved}, std::move(reply));
 }
 
 void StageClient::run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply) {
@@ -388,10 +388,13 @@ void StageClient::run(const BattleId& battle, command::Command command, Reply<Ba
       [reply = std::move(reply)](const Ruling& ruling) { reply(ruling.result()); });
 }
 
-void StageClient::reserve(const BattleId& battle, std::function<void(bool draining)> reply) {
+void StageClient::reserve(const BattleId& battle, Reply<bool> reply) {
   if (calls_->node().format() < command::Reserve::kSince) return calls_->later([reply] { reply(false); });
-  run(battle, command::Reserve{}, {},
-      [reply = std::move(reply)](const Ruling& ruling) { reply(ruling.error.code == Code::conflict); });
+  run(battle, command::Reserve{}, {}, [reply = std::move(reply)](const Ruling& ruling) {
+    const Code code = ruling.error.code;
+    if (code == Code::conflict) return reply(ruling.error);
+    reply(code == Code::ok || code == Code::unknown_battle);
+  });
 }
 
 void StageClient::list(const std::string& cursor, size_t limit, Reply<Page> reply,

@@ -46,13 +46,14 @@ class StageClient {
   // The ID with that nonce, on a shard near its home that works and has room. Nothing is stored. A shard
   // is a last resort while none of its tally cells can take a new battle's votes.
   void mint(uint64_t nonce, Reply<BattleId> reply, size_t region = 0, LogRoom least = LogRoom::last_resort);
-  // Replies with `unavailable` after a few seconds at most. See stage::Ask for `seen` and `passed`.
+  // Replies with `unavailable` after a few seconds at most. See stage::Ask for the other arguments.
   void run(const BattleId& battle, command::Command command, const std::optional<command::Tag>& seen,
-           std::function<void(const Ruling&)> reply, std::optional<command::Legacy> passed = {});
+           std::function<void(const Ruling&)> reply, std::optional<command::Legacy> passed = {},
+           bool reserved = false);
   // For a caller who needs no tag.
   void run(const BattleId& battle, command::Command command, Reply<BattlePtr> reply);
-  // See command::Reserve. If the shard is out of reach, the ID is neither reserved nor called draining.
-  void reserve(const BattleId& battle, std::function<void(bool draining)> reply);
+  // See command::Reserve. It replies whether the shard was reached, or with its `conflict`.
+  void reserve(const BattleId& battle, Reply<bool> reply);
   // The battles that have not ended, in one region or in all. A page of large ones has fewer than `limit`.
   void list(const std::string& cursor, size_t limit, Reply<Page> reply, std::optional<size_t> region = {});
   // The error is `conflict` while the battle is voting, and `out_of_window` if it has no ledger.

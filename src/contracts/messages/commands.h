@@ -109,6 +109,8 @@ struct ShowBanner {
 // is refused as a `conflict` if the cell is draining already, and else as `unknown_battle` until it exists.
 struct Reserve {
   static constexpr Format kSince = 10;
+  // It has been named already, so not even a draining cell refuses.
+  bool named = false;
 };
 
 using Command = std::variant<Create, Read, SeatHost, UnseatHost, BlankHost, Close, End, TakeDown, NameNext,

@@ -18,6 +18,7 @@ struct Errand {
   std::optional<command::Tag> seen;
   Path path;
   std::function<void(const Ruling&)> reply;
+  bool reserved = false;
 };
 
 void pass_on(StageClient& stage, const command::Legacy& legacy, Path path, Reply<bool> reply);
@@ -43,7 +44,7 @@ void run(const Errand& errand, std::optional<command::Legacy> passed = {}) {
   };
   command::Command command = errand.command;
   if (auto* ban = std::get_if<command::Ban>(&command)) ban->passed_on = passed.has_value();
-  errand.stage.run(errand.battle, std::move(command), errand.seen, ruled, std::move(passed));
+  errand.stage.run(errand.battle, std::move(command), errand.seen, ruled, std::move(passed), errand.reserved);
 }
 
 void pass_on(StageClient& stage, const command::Legacy& legacy, Path path, Reply<bool> reply) {
@@ -82,8 +83,10 @@ void reserve_and_run(const Errand& errand, const BattleId& next) {
     if (is_transient(read.error.code)) return errand.reply(read);
     if (!would_name(read, errand.command)) return run(errand);
     const bool repeats = read.battle && read.battle->next == next;
-    errand.stage.reserve(next, [errand, repeats](bool draining) {
-      if (!draining || repeats) return run(errand);
+    errand.stage.reserve(next, [errand, repeats](const Result<bool>& reserved) {
+      Errand naming = errand;
+      naming.reserved = reserved && *reserved;
+      if (reserved || repeats) return run(naming);
       errand.reply({Error{Code::conflict, "the cell of the ID in `next` is draining: name a new ID"}});
     });
   });

@@ -14,6 +14,8 @@ constexpr size_t kMaxWaiting = 16'384;
 constexpr Duration kTellEvery = 200ms;
 // An election or a hiccup must send no battle abroad.
 constexpr Duration kTallyPatience = 2s;
+// In this time, other shards reserve what they named while this one had no leader. See Reserver.
+constexpr Duration kNamersPatience = 2s;
 // By then the leases of the shard's earlier leaders are over, even by a lane's clock that runs 5% slow.
 constexpr Duration kLeasesOver = tally::AskLease::kLength + 50ms;
 
@@ -66,7 +68,8 @@ void Desk::ask(Ask request, std::function<void(Answer)> send) {
       return send({number, result.error()});
     send({number, result.error(), staged->battle, 0, tag});
   };
-  run(request.battle, std::move(request.command), answer, request.seen, std::move(request.passed));
+  run(request.battle, std::move(request.command), answer, request.seen, std::move(request.passed),
+      request.reserved);
 }
 
 void Desk::add_extras(const Staged& staged, const command::Read& read, Answer& answer) const {
@@ -82,7 +85,8 @@ void Desk::add_extras(const Staged& staged, const command::Read& read, Answer& a
 }
 
 void Desk::run(const BattleId& id, command::Command command, Answered answered,
-               const std::optional<command::Tag>& seen, std::optional<command::Legacy> passed) {
+               const std::optional<command::Tag>& seen, std::optional<command::Legacy> passed,
+               bool reserved) {
   try {
     check_command(command);
   } catch (const Refusal& refusal) {
@@ -117,7 +121,8 @@ void Desk::run(const BattleId& id, command::Command command, Answered answered,
                         .command = std::move(command),
                         .seen = seen,
                         .leader = term_.caller,
-                        .passed = std::move(passed)};
+                        .passed = std::move(passed),
+                        .reserved = reserved};
   if (term_.state.find(id) == nullptr) return search(std::move(step), std::move(answered));
   // If the battle is retired before this step applies, the step is refused and so starts nothing.
   step.searched = term_.state.books().retired;
@@ -221,14 +226,18 @@ void Desk::search(step::RunCommand step, Answered answered) {
 
 // An ended battle's audience and bans can follow only the ID that it has named.
 bool Desk::drain_forbids(const step::RunCommand& step) const {
-  const bool adds = std::holds_alternative<command::Create>(step.command) ||
-                    std::holds_alternative<command::Reserve>(step.command);
+  const auto* reserve = std::get_if<command::Reserve>(&step.command);
+  const bool adds =
+      std::holds_alternative<command::Create>(step.command) || (reserve != nullptr && !reserve->named);
   return adds && draining() &&
          !term_.state.books().reservations.holds(step.battle, term_.node.world().wall_ms());
 }
 
 // The refusal lasts, so the log must confirm that no other leader has created the battle.
 void Desk::turn_away(step::RunCommand create, Answered answered) {
+  if (std::holds_alternative<command::Create>(create.command) &&
+      term_.node.now() < term_.began + kNamersPatience)
+    return answered(Error{Code::unavailable, "the draining cell has yet to hear who has named this ID"}, 0);
   create.command = command::Read{};
   propose(std::move(create), [answered = std::move(answered)](const Result<const Battle*>& found,
                                                               uint64_t /*ticket*/) {

@@ -31,7 +31,8 @@ class Desk : public Observer {
 
   void ask(Ask request, std::function<void(Answer)> send);
   void run(const BattleId& id, command::Command command, Answered answered,
-           const std::optional<command::Tag>& seen = {}, std::optional<command::Legacy> passed = {});
+           const std::optional<command::Tag>& seen = {}, std::optional<command::Legacy> passed = {},
+           bool reserved = false);
   void list(NodeId from, const List& list);
   void read_gifts(NodeId from, ReadGifts request);
   void add_chunk(const step::AddChunk& chunk);

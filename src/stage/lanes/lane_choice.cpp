@@ -18,8 +18,11 @@ LaneChoice::LaneChoice(Node& node, Leaders& leaders) : Part(node), leaders_(lead
 std::vector<LogId> LaneChoice::pick(LogNumber shard, uint64_t turn) {
   std::vector<const Cell*> cells = cells_for(shard, turn);
   std::ranges::stable_partition(cells, [this](const Cell* cell) { return own_.contains(cell->number); });
-  auto found = std::ranges::find_if(cells, [this](const Cell* cell) { return own_.contains(cell->number) && is_whole(*cell) && works(*cell); });
-  if (found == cells.end()) found = std::ranges::find_if(cells, [this](const Cell* cell) { return works(*cell); });
+  auto found = std::ranges::find_if(cells, [this](const Cell* cell) {
+    return own_.contains(cell->number) && is_whole(*cell) && works(*cell);
+  });
+  if (found == cells.end())
+    found = std::ranges::find_if(cells, [this](const Cell* cell) { return works(*cell); });
   if (found == cells.end())
     found = std::ranges::find_if(cells, [this](const Cell* cell) {
       return leaders_.epoch(cell->number) != 0 && !leaders_.doubts_epoch(cell->number);

@@ -25,7 +25,8 @@ class LaneChoice : public Part {
   bool works(const Cell& cell);
   // The same, though this node may hear only that leader's followers. Votes count then too.
   bool is_led(const Cell& cell);
-  // Whether one of its own cells has a leader in every lane, is not draining and has room for a new battle's votes.
+  // Whether one of its own cells has a leader in every lane, is not draining and has room for a new battle's
+  // votes.
   bool any_has_room();
   // Calls back, perhaps at once, when what `works` says of these cells is fresh.
   void confirm(std::vector<CellNumber> cells, std::function<void()> then) {

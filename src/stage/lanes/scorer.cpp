@@ -132,7 +132,8 @@ void Scorer::recall_closes(const tally::Counts::Group& whole) {
     if (staged == nullptr || staged->battle.outcome != Outcome::pending) return;
     const tally::Obeyed::Item obeyed = whole.obeyed->of(report.serial);
     if (report.state >= LaneReport::State::exact || obeyed.winners)
-      term_.propose_later(step::RecallClose{report.serial, obeyed.barred, obeyed.winners, {}, obeyed.ending.forfeit});
+      term_.propose_later(
+          step::RecallClose{report.serial, obeyed.barred, obeyed.winners, {}, obeyed.ending.forfeit});
     else if (obeyed.added_ms > staged->battle.added_ms())
       term_.propose_later(step::RecallTime{report.serial, obeyed.added_ms});
   });

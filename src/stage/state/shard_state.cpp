@@ -64,12 +64,16 @@ class ShardState::Applier {
         run_in_order(*staged, step);
       }
       result = staged != nullptr ? &staged->battle : &create(step).battle;
+      const std::optional<BattleId> next = next_named_by(step.command);
+      if (format_ >= 10 && next && !step.reserved) books_.unreserved.add(*next, wall_ms_);
     } catch (const Refusal& refusal) {
       result = refusal.error();
     }
     if (std::holds_alternative<command::TakeDown>(step.command)) tell(&Observer::on_take_down, step.battle);
     tell(&Observer::on_answer, step.request, result, next_number(books_.last_ticket));
   }
+
+  void operator()(const step::Reserved& step) { books_.unreserved.ends_ms.erase(step.next); }
 
   void operator()(const step::OpenFeed& step) {
     if (open(step)) tell(&Observer::on_feed, step.feed, 0, Code::ok);
@@ -562,6 +566,8 @@ class ShardState::Applier {
       staged.timeline.vacate(seat);
       staged.newest_chunks[seat].reset();
     }
+    // It may have been named before the upgrade was finalized.
+    if (format_ >= 10 && battle.created_in < 10 && battle.next) books_.unreserved.add(*battle.next, wall_ms_);
     if (battle.taken_down) staged.timeline = {};
     if (battle.phase != Phase::voting) staged.roster = {};
     tell(&Observer::on_change, staged);

@@ -84,6 +84,8 @@ struct ShardBooks {
   EarlyBans early_bans{};
   wire::Since<10> since10{};
   Reservations reservations{};
+  // The nexts that its battles have named, and that their own shards may not have reserved.
+  Reservations unreserved{};
 
   // Whether that result is kept, even if its sequence is dropped.
   bool spares(const FinalName& name) const;

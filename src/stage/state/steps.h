@@ -61,6 +61,8 @@ struct RunCommand {
   // For Create, if the log may ever have gone back: the tally cells that have told of their serials. In any
   // other, the new battle's may be that of a battle which the log has lost.
   std::optional<std::vector<CellNumber>> told{};
+  // See Ask.
+  bool reserved = false;
 };
 // A majority of the members has the chunk in memory.
 struct TakeChunk {
@@ -245,15 +247,21 @@ struct RecallTime {
   uint64_t serial = 0;
   uint32_t added_ms = 0;
 };
+// That next needs no reserving any more. See Reserver.
+struct Reserved {
+  static constexpr Format kSince = 10;
+  BattleId next;
+};
 
 }  // namespace step
 
-using Step = std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
-                          step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
-                          step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes,
-                          step::SkipResults, step::BeginEra, step::SkipSerials, step::DoubtCounts,
-                          step::HearLane, step::PostAgain, step::NoteVoters, step::MakeDatedCut,
-                          step::NoteSocketVoters, step::DropThrough, step::NoteRoster, step::RecallClose,
-                          step::NoteUsage, step::SetEfforts, step::TakeUsage, step::RecallTime>;
+using Step =
+    std::variant<step::RunCommand, step::OpenFeed, step::TakeChunk, step::MakeCut, step::Count,
+                 step::CloseVoting, step::Finalize, step::Notified, step::Settle, step::Retire,
+                 step::LoseChunk, step::DecideLedger, step::DropResults, step::SpillLanes, step::SkipResults,
+                 step::BeginEra, step::SkipSerials, step::DoubtCounts, step::HearLane, step::PostAgain,
+                 step::NoteVoters, step::MakeDatedCut, step::NoteSocketVoters, step::DropThrough,
+                 step::NoteRoster, step::RecallClose, step::NoteUsage, step::SetEfforts, step::TakeUsage,
+                 step::RecallTime, step::Reserved>;
 
 }  // namespace duelcast::stage
