@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "app/certificates.h"
 #include "runtime/http/http_server.h"
 #include "runtime/node/node.h"
@@ -13,6 +15,8 @@ class AdminPort : public Part {
 
   // Gets the places that the node's cell leaves. See fleet/carry.h.
   std::function<void(std::string_view)> on_carry;
+  // The cells that must not be removed for this node's sake.
+  std::function<std::set<CellNumber>()> needed_cells;
 
   // Guards /found, /finalize and /carry.
   void set_secret(std::string secret) { secret_ = std::move(secret); }

@@ -40,10 +40,10 @@ void MemberDisk::release(std::string_view places) {
 void MemberDisk::settle() {
   const std::scoped_lock lock(settling_);
   try {
-    if (may_settle_) notes_.settle(machine_);
-    may_settle_ = false;
+    if (std::exchange(may_settle_, false)) notes_.settle(machine_);
   } catch (const std::system_error&) {
     // The next look tries again. A member that can still write its logs stays ready meanwhile.
+    may_settle_ = true;
   }
 }
 

@@ -13,6 +13,8 @@ class RunningRole {
   virtual void configure(const FleetFile& /*file*/) {}
   // The part of its work that it cannot do, or empty.
   virtual std::string fault() const { return ""; }
+  // See Stage.
+  virtual std::set<CellNumber> needed_cells() const { return {}; }
 };
 
 // `folder` is the node's own data folder, which only stage and tally nodes create.

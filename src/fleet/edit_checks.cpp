@@ -12,7 +12,7 @@ namespace {
 std::string why_not_move(const CellView& cell, const std::set<std::string>& movers) {
   CellView::Names staying = cell.keepers();
   for (const std::string& name : movers) staying.erase(name);
-  if (cell.is_unfounded() || 2 * staying.size() > cell.cell().members.size()) return "";
+  if (2 * staying.size() > cell.cell().members.size()) return "";
   return fmt::format("only {} of its {} members would stay that run and have caught up", staying.size(),
                      cell.cell().members.size());
 }
@@ -20,7 +20,7 @@ std::string why_not_move(const CellView& cell, const std::set<std::string>& move
 // Each member must note the move, and any folder that arrives must have all the data.
 std::string why_not_carry(const CellView& cell) {
   const size_t ready = cell.keepers().size();
-  if (cell.is_unfounded() || ready == cell.cell().members.size()) return "";
+  if (ready == cell.cell().members.size()) return "";
   return fmt::format("only {} of its {} members run and have caught up", ready, cell.cell().members.size());
 }
 
@@ -52,13 +52,14 @@ std::string why_not_remove(const FleetFile& file, const boost::json::array& repo
       return fmt::format("{} runs another release, so its fleet file cannot be compared", member.name);
     if (has_another_file(reports[i], digest))
       return fmt::format("{} runs on another fleet file", member.name);
-    const boost::json::value* owes = reports[i].as_object().if_contains("unreserved_nexts");
-    if (cell.cell().role == Role::stage && owes != nullptr && *owes == true)
-      return fmt::format("{} has yet to tell a cell of a `next` that was named", member.name);
+    const boost::json::value* needs = reports[i].as_object().if_contains("needs_cells");
+    if (needs != nullptr && std::ranges::count(needs->as_array(), boost::json::value(cell.cell().number)) > 0)
+      return fmt::format("{} has battles that count there, or whose `next` is there", member.name);
   }
   for (const CellView& other : view_cells(file, reports)) {
-    if (cell.cell().role == Role::tally && other.cell().role == Role::stage && other.waits())
-      return fmt::format("stage cell {} has no leader to tell where its battles count", other.cell().number);
+    if (other.cell().role == Role::stage && other.cell().number != cell.cell().number &&
+        (other.waits() || other.is_unfounded()))
+      return fmt::format("stage cell {} has no leader to tell what its battles need", other.cell().number);
   }
   return cell.why_needed();
 }
@@ -99,6 +100,7 @@ void check_with_nodes(const FleetFile& before, const FleetFile& after) {
     if (std::ranges::count(carried, number) > 0) why = why_not_carry(view);
     if (is_removed(view.cell())) why = why_not_remove(before, reports, view);
     if (why.empty()) continue;
+    if (view.is_unfounded()) why = view.why_needed();
     throw Refusal(
         Code::malformed,
         fmt::format("that could LOSE data of cell {}: {}. See `duelcast status`, and try again later. "

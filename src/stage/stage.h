@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "runtime/log/replica.h"
 #include "stage/results/results.h"
 
@@ -17,6 +19,8 @@ class Stage {
   ~Stage();
 
   Replica& replica();
+  // Those in which its battles count, and those that have yet to hear of a next that was named here.
+  std::set<CellNumber> needed_cells() const;
   // Whether the notifier has an address for finals, as is assumed at first, and one for battles that are
   // still voting, which it gets when the hosts who are feeding change.
   void announce(bool finals, bool feeds);

@@ -7,7 +7,7 @@
 namespace duelcast::test {
 namespace {
 
-TEST(EditChecks, NoTallyCellIsIdleWhileAStageHasNoLeader) {
+TEST(EditChecks, NoTallyCellIsIdleUnlessEveryStageSaysSo) {
   FleetFile file{.cells = {{1, Role::stage, 1}, {2, Role::tally, 1}, {3, Role::tally, 1}}};
   file.cells[1].draining = true;
   file.nodes = {{.member = {.name = "stage0", .role = Role::stage, .cell = 1}},
@@ -30,10 +30,11 @@ TEST(EditChecks, NoTallyCellIsIdleWhileAStageHasNoLeader) {
   EXPECT_EQ(verdict_with("stage0"), "");
   EXPECT_THAT(verdict_with(""), testing::HasSubstr("stage cell 1 has no leader"));
 
-  file.cells[0].draining = true;
+  // The tally cell holds nothing, and may be cut off from the stage.
   boost::json::array reports{led_by("stage0"), led_by("tally0"), led_by("tally1")};
-  reports[0].as_object()["unreserved_nexts"] = true;
-  EXPECT_THAT(why_not_remove(file, reports, view_cells(file, reports).at(0)), testing::HasSubstr("`next`"));
+  reports[0].as_object()["needs_cells"] = boost::json::array(1, 2);
+  EXPECT_THAT(why_not_remove(file, reports, view_cells(file, reports).at(1)),
+              testing::HasSubstr("count there"));
 }
 
 }  // namespace
