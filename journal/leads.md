@@ -25,14 +25,10 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 
 ## The stage and the operator's tools
 
-- *Seen:* the new `finalize` exits 0 with format 9 if every node still runs the old release.
-- *Seen once:* `GET battles` is 503 between adding a stage cell and founding it.
-- `LaneChoice::any_has_room` takes one lane with a leader for a working cell. `Edge::mint` can wait twice for a silent region.
-- A `next` that is replaced stays reserved for 48 hours. `--undrain region:X` also undrains a cell that was being retired.
-- A draining cell passes for idle if all its mounts have failed.
+- *Seen once:* `GET battles` is 503 between adding a stage cell and founding it. That cell looks like an old one whose mounts have failed, so leaving it out could give a wrong list.
+- `Edge::mint` can wait twice for a silent region. By a second reading, it waits only once for each cell's first news.
+- A `next` that is replaced stays reserved for 48 hours.
 - The last write-ahead file must be writable by the node, which one from a restore may not be.
-- A cell of one always shows `UNSAFE`, which the backup's steps forbid. With two dead machines, `status` never exits 0 between the two replacements.
-- With scrapes a minute apart, the alert `FinalLost` should miss a loss just after a restore on a new machine.
 - Behind a CDN, a page's files can still come from two releases, since the recipes go by the client's address.
 
 ## Hosts, players and clients

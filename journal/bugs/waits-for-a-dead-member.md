@@ -41,7 +41,7 @@ A later model-made review checked them by reasoning, and built nothing.
 
 B and C could each note on its disk that they stopped together and left no seat with A, and go on if the notes match. At most one of the two disks is old, and the current one shows that neither has voted since.
 But a replaced machine may return at any time. Let a successor replace B, commit entries with A and C, and fall silent with A. If C is now restored from that stop and the old B returns, their notes match with one old disk, and they would lose those entries.
-So that wait stays too.
+So that wait stays too. That history has a restored disk and a returning machine at once, so the proof holds only if a replaced machine does not count as an old disk.
 
 ## A seat that changes hands
 
