@@ -8,3 +8,4 @@
 - **Tests,** in `tests/bugs/operator`: `unchecked-carry-is-not-renamed.py`, `dead-machines-folder-is-carried.py` and `untold-member-awaits-the-folders.py`, which all failed before, and `address-changes-in-place.py`.
 - **Cost:** one more step to restore most of a cell on other machines, or to rename them. The same goes for a change of address before 0.10.0 has once run on the folder. Giving up the folders takes a file `others-are-lost`.
 - **Out of reach:** a copy that the operator releases while its original can run, and old machines that are emptied and started on the old file beside a member that nobody told. None of those nodes holds anything that it would not hold without the move.
+- **Still open,** as a model-made test of this fix found: 0.9.0 ignores a release, a release does not know a place in which the folder has never served, and a block copy under the same machine name passes for the original. So the runbook still has the old fleet file renamed. `folder-is-carried-on.py` is expected to fail. A note that names the one place in which the folder may run should end the second, and is untried.

@@ -53,7 +53,8 @@ std::string why_not_remove(const FleetFile& file, const boost::json::array& repo
     if (has_another_file(reports[i], digest))
       return fmt::format("{} runs on another fleet file", member.name);
     const boost::json::value* needs = reports[i].as_object().if_contains("needs_cells");
-    if (needs != nullptr && std::ranges::count(needs->as_array(), boost::json::value(cell.cell().number)) > 0)
+    if (needs != nullptr && cell.why_needed().empty() &&
+        std::ranges::count(needs->as_array(), boost::json::value(cell.cell().number)) > 0)
       return fmt::format("{} has battles that count there, or whose `next` is there", member.name);
   }
   for (const CellView& other : view_cells(file, reports)) {

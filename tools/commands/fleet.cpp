@@ -232,7 +232,7 @@ std::string stop_carried_cells(const FleetFile& before, const FleetFile& after, 
   if (failures.empty()) return "";
   const std::string steps = fmt::format(
       "{}\nStop the service on each old machine that has one of these, and run `duelcast inspect --release "
-      "FOLDER` on their folders there, before you copy them.",
+      "FOLDER` on their folders there, before you copy them. Rename its fleet file too.",
       fmt::join(failures, "\n"));
   if (!unchecked) throw std::runtime_error("the file is written, but " + steps);
   return steps + "\n";
