@@ -661,6 +661,24 @@ TEST(Reports, ASlowReadersQueueDoesNotPassForALongerPath) {
   }
 }
 
+// So many are in flight that the picture is counted into the last bridge.
+TEST(Transit, AStepDownDoesNotMakeEarlierBridgesCostMore) {
+  const Media media = thin({.segment_ms = 1000});
+  const Time now{1h};
+  Pacer pacer(now - 1min, 30);
+  Transit transit;
+  pacer.set_rendition(media, 3);
+  transit.look(now, {}, {}, pacer);
+  for (int i = 0; i < 7; ++i) {
+    const bool picture = i == 5;
+    const size_t bytes = picture ? media.segment_budget(3) : 150;
+    transit.sent_segment(now, bytes, picture, 0us, 0, {.bytes = bytes, .period = media.segment()});
+  }
+  pacer.set_rendition(media, 0);
+  transit.look(now + 1s, {}, {}, pacer);
+  EXPECT_LE((transit.allowed_at(media.segment_budget(0), pacer) - now) / 1ms, 1000);
+}
+
 TEST(Reports, OneThatNeverComesIsAskedForAgain) {
   Path path(80ms, Kind::behind_a_proxy);
   path.omits_rare_reports = true;

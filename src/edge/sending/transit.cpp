@@ -30,7 +30,7 @@ void Transit::sent_segment(Time now, size_t bytes, bool picture, Duration paced,
   Sent sent{now,
             written_ += bytes,
             static_cast<uint32_t>(bytes),
-            static_cast<uint32_t>(shape.plain_bytes),
+            picture ? static_cast<uint32_t>(shape.plain_bytes) : plain_bytes_,
             paced,
             {},
             {},
@@ -123,10 +123,7 @@ Time Transit::allowed_at(size_t bytes, const Pacer& pacer) const {
 }
 
 Time Transit::drained(Time before, const Sent& sent) const {
-  const auto drain = [&](size_t bytes) {
-    return Pacer::at_the_cap(bytes, sent.picture ? sent.plain_bytes : plain_bytes_,
-                             sent.picture ? sent.period : period_);
-  };
+  const auto drain = [&](size_t bytes) { return Pacer::at_the_cap(bytes, sent.plain_bytes, sent.period); };
   const uint32_t end = &sent == &sent_.back() ? written_ : (&sent + 1)->end - (&sent + 1)->bytes;
   // More small messages pile up behind it only in an interruption of seconds, which the cap leaves out.
   const Duration messages = std::min(drain(end - sent.end), kPlayerBuffer);
