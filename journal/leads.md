@@ -12,7 +12,7 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 
 ## The close
 
-- *Seen twice:* a close came 1.6 and 2.9 s late with no fault near it, in the checker's `spill` with `MATCHES=1` (seeds 25386 and 1).
+- *Seen twice:* a close came 1.6 and 2.9 s late with no fault near it, in the checker's `spill` with `MATCHES=1` (seeds 25386 and 1). One rerun of each held.
 - *Seen once:* two timely votes were `closed` in a calm battle whose `token` listener failed one time in five.
 - A voter who signs out and in again on a dead link may not be counted.
 - `Summary::behind` can delay a close by 2.4 s with no spell.
