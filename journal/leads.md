@@ -35,6 +35,8 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 
 - *Seen once:* a transcoder with one hung thread leaves its host dark until her encoder dials again.
 - A data track before the sound is refused. A sender with only sound keeps its place without end.
+- A left encoder's redial can still displace a device that has opened a feed and has yet to send its first chunk. Once on air, it may give the seat back to the later device when that returns.
+- *Seen:* a pipe of MJPEG with very few bytes a second gave no picture in 20 s, probably because FFmpeg needs many to recognize it.
 - `StageReach` counts full nodes as ways to the stage.
 - `duelcast record` may lose the next battle's start while it copies a large file, or pass over a whole battle that ended in an outage on a stage whose clock is behind.
 - The first HLS address does not wait out an outage. Behind a proxy, a stalled playlist's media sequence may fall.
