@@ -33,4 +33,9 @@ But three voters were still unheard there, so neither had fired. Probably the lo
 - **Where they do fire, they lose a timely vote.** A back end's gift, or an HLS viewer's vote, can be the first that any node hears of its sender. If it goes to an edge that has just been lost, no node can tell that history from one without the vote.
   The promise gives such a sender 4 s of a late screen and 3.5 s to move, so a close that is under 2.5 s late breaks it. With 1.3 s for the final's way, the limit of 3 s cannot be met.
 
-`LateLoss.*` keeps that vote. Left untried: counting the 4.5 s from the edge's last answer, and not from when it was missed, would save about 0.8 s. A battle that [awaits its platform's sign-off](../docs/integration.md#signing-off) and takes no votes over HTTP could use rule 2.
+`LateLoss.*` keeps that vote.
+
+A fourth throwaway rule counted the 4.5 s from the first call that the edge left unanswered, and called the witnesses before any loss. In `Witnesses.LetTheFinalCome*` the close was then 3.75 s late in place of 4.50 s, which is still over 3 s.
+45 tests of lost edges and HTTP voters passed with it. It was dropped, since it takes 0.8 s from senders who must move and still misses the limit.
+
+Left untried: a battle that [awaits its platform's sign-off](../docs/integration.md#signing-off) and takes no votes over HTTP could use rule 2.

@@ -10,7 +10,9 @@
 ## Still open at a lag of 220 ms
 
 With 4,000 viewers and a lag of 220 ms that began just after one battle's zero, that battle closed 1.3 to 4 s late in five runs of five. In a traced run no cut was missed and no vote held the close. An edge reported a loss, dated 0.4 s into the lag and told 1.4 s later, and then a full door.
-That fits a jam whose resends were not proved needless within the second, which was not confirmed.
+That suggested a jam whose resends were not proved needless in time. Two traced runs of the test below, on busy cores, showed none: the resends proved needless, and no close awaited a jam.
+The stage's log named two other causes of closes up to 7 s late. The clock lost 1.2 to 4 s, and after a stop the close also awaited quiet, because an edge turned clients away.
 
 - **Test:** `tests/bugs/record/long-lag-delays-close.py`, which is expected to fail. Its latest close was 1.6, 5.0 and 5.1 s late in three runs, and 0.04 s without the lag.
+- **Tried:** [making missed cuts at once](late-closes-on-fresh-seeds.md). All four clocks then lost 4 s, and the latest close was 8.3 s late, in one run.
 - **Not tried:** waiting longer for the proof on a slow link. A full link is slow too, and its jam would then be told too late for the votes that it holds up.

@@ -17,6 +17,10 @@
 | 22004772, at the same | The stage could not hear the tally's leader when the battle was created, and so began with a stopped clock. The followers spoke for it, and votes counted | Fixed (`SeedFinds.ABattleWhoseStage*`): a follower's word will do, as it does later in a battle |
 | 22002066, at the same | Four viewers of five stopped reading for 23 to 34 s, so the close waited by its rule | Open. It is [a majority that falls silent](../visits.md#what-no-rule-can-tell-apart) |
 
-The countdown may not fall faster than the indexes rise, so it cannot make up for a missed cut. Cutting faster afterwards would, but that changes the pace of delivery, and was not tried.
+The countdown may not fall faster than the indexes rise, so it cannot make up for a missed cut. Two attempts failed:
+
+- **Making a missed cut at once,** while the leader is under a second behind. `MissedCuts.BeforeZero*` then closed 2 ms late in place of 1.6 s, and seeds 1 to 60 passed. But `VmPause.InALagLetsNoOldPicturePassAsYoung` failed, with a picture 2.78 s old where 2.7 s is allowed.
+  It does not help in [a longer lag](lag-delays-close.md) either, since one cut is committed at a time. Proposing a cut before the last is committed was not tried.
+- **Calling every 10 ms after the deadline,** for the slow votes. The latest close of `SlowVotes.*` went from 1.46 to 1.21 s, and 11 of its 12 closes were still over a second late.
 
 Seed 9604604 closed minutes early, which was [another bug](most-clocks-step-and-close-early.md).

@@ -18,6 +18,9 @@
 A proxy that is too small for its crowd still loses votes or stays full (`proxy-restart-under-a-large-crowd.mjs`, expected to fail). Voters cannot back off, since the close counts on their pace.
 Once most are back, the close does not wait for the rest.
 
+The case that found the bug plays all viewers in one process. On three cores it now held once with nginx, and in one run of two with HAProxy, where the other had 1,498 of 1,500 votes.
+With 4,000 viewers, 1 came back behind HAProxy and 159 behind nginx. That process's timers were then over 15 s late, so those runs say little of the proxies.
+
 ## Failed attempts
 
 **TLS 1.2 to the edges was first recorded here as the fix, after one or two runs. That was wrong:** on an idle machine, 0 to 400 of the 1,500 came back. Its test counted key exchanges, and played no viewer.
