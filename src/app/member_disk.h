@@ -23,7 +23,7 @@ class MemberDisk : public FolderDisk, public Part {
  private:
   std::string waiting_for() const override { return trouble_; }
   bool awaits_carried_folders() const override { return !others_are_lost_; }
-  bool may_have_a_twin() const override { return !notes_.is_released() && !notes_.is_original(machine_); }
+  bool may_have_a_twin() const override { return !notes_.is_released() && notes_.is_copy(machine_); }
   void look();
   void settle();
 

@@ -67,6 +67,10 @@ bool CarryNotes::is_original(const std::string& machine) const {
   }
 }
 
+bool CarryNotes::is_copy(const std::string& machine) const {
+  return exists(folder_ / kOriginal) && !is_original(machine);
+}
+
 bool CarryNotes::others_are_lost() const { return exists(folder_ / kOthersAreLost); }
 
 void CarryNotes::forget_the_loss() const { remove(folder_ / kOthersAreLost); }

@@ -23,13 +23,15 @@ class CarryNotes {
 
   // The member has a vote in this folder, on the machine of that name. So any move is over.
   void settle(const std::string& machine) const;
-  // It has settled in this very folder and machine, whose address may have changed since.
-  bool is_original(const std::string& machine) const;
+  // It has settled in another folder or machine. The folders of 0.9.0 and earlier do not say where.
+  bool is_copy(const std::string& machine) const;
   // By the operator's word, the other members' folders will never arrive.
   bool others_are_lost() const;
   void forget_the_loss() const;
 
  private:
+  // It has settled in this very folder and machine, whose address may have changed since.
+  bool is_original(const std::string& machine) const;
   std::string identity(const std::string& machine) const;
 
   std::filesystem::path folder_;

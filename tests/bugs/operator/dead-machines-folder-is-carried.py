@@ -3,7 +3,7 @@
 
 The copies must not run while the originals can. CONTROL=1: he releases them first.
 """
-import shutil
+import glob, shutil
 from rig import CONTROL, Machine, MachineFleet, main, need, points
 
 
@@ -12,6 +12,7 @@ def case(fleet):
     fleet.up()
     battle = fleet.battle()
     fleet.gift(battle, 10, "a")
+    need(lambda: len(glob.glob(f"{old.data}/*/original")) == 2, "the folders note where they are")
     fleet.stop()
     (new,) = fleet.machines = [Machine(fleet, 7)]
     fleet.edit("--replace", old.name, new.spec, "--carry-folders", "--unchecked")
