@@ -296,15 +296,21 @@ void EdgeLoads::blame(Duration another_way) {
   }
 }
 
+bool EdgeLoads::shares_the_link(NodeId peer) const {
+  const Homes& homes = node_.fleet().homes();
+  return node_.fleet().find(peer) != nullptr && homes.machine_of(peer) == homes.machine_of(node_.id());
+}
+
 // When all links are full, as after an outage, moves would only add to that. So it takes the word of another
-// machine, given after the trouble here began.
+// machine, given after the trouble here began. An edge that has that proof passes it on within its machine.
 void EdgeLoads::judge_link(NodeId poster, bool blamed) {
   const Time now = node_.now();
   const size_t slow = slow_machines().size();
   slow_since_ = slow > 1 && 3 * slow >= 2 * neighbours_ ? std::min(slow_since_, now) : kNever;
   const Duration way = node_.hearing().slowness_of(now, poster);
-  const bool proven = blamed && way > kBarelySlow && slow_since_ <= now - way / 2 - deadline::kLateUpstream &&
-                      node_.hearing().footing(now) == Hearing::Footing::firm;
+  const bool alone_slow = way > kBarelySlow && slow_since_ <= now - way / 2 - deadline::kLateUpstream &&
+                          node_.hearing().footing(now) == Hearing::Footing::firm;
+  const bool proven = blamed && (shares_the_link(poster) ? slow_since_ != kNever : alone_slow);
   if (choked_ ? slow_since_ != kNever : !proven) return;
   choked_ = !choked_;
   if (choked_) post();
@@ -336,6 +342,7 @@ void EdgeLoads::post() {
     if (post.missed && !look_.pending()) look_.set(look_due_ = node_.now() + kLookEvery);
     if (!node_.healthy(peer)) continue;
     node_.send(peer, post);
+    if (choked_ && shares_the_link(peer)) node_.send(peer, Blame{});
     tell_synchronized_time(node_, peer);
   }
   time_another_way();

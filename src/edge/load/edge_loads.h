@@ -63,6 +63,7 @@ class EdgeLoads : public Part {
   std::set<MachineNumber> slow_machines() const;
   void time_another_way();
   void blame(Duration another_way);
+  bool shares_the_link(NodeId peer) const;
   void judge_link(NodeId poster, bool blamed);
   void take_clock(NodeId from, WallMs wall_ms);
   void ask_clocks();
