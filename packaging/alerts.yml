@@ -41,7 +41,7 @@ groups:
       - alert: MixerDeclinesH264
         expr: duelcast_mixer_declines_h264 == 1
         labels: {severity: page}
-        annotations: {summary: "A mixer's libraries give other bytes. Stop any upgrade, and read its log."}
+        annotations: {summary: "A mixer's libraries give other bytes, or its decoders do not run. Stop any upgrade, and read its log."}
       - alert: RunsBroken
         expr: sum(rate(duelcast_runs_broken_total[5m])) * 60 > 0.001 * sum(duelcast_viewers)
       - alert: SegmentsLate

@@ -3,6 +3,8 @@
 
 #include "common/media/h264/chunk.h"
 #include "common/media/h264/geometry.h"
+#include "common/media/h264/still.h"
+#include "common/media/sandbox/decoding.h"
 #include "common/media/tracks.h"
 #include "video.h"
 
@@ -39,6 +41,13 @@ int error_of(const Picture& picture, Colour colour) {
   int most = 0;
   for (size_t i = 0; i < 3; ++i) most = std::max(most, std::abs(picture.planes[i].row(8)[8] - colour[i]));
   return most;
+}
+
+TEST(ChunkForms, AGreyPictureOfOddSizeIsTheSameInTheSandbox) {
+  const Bytes chunk = video_chunk(wire::encode(encoded("testsrc=s=65x49", "-pix_fmt gray -color_range tv")));
+  const Bytes still = still_of(kVideo, chunk.view());
+  decoding::use_decoders(1);
+  EXPECT_EQ(still_of(kVideo, chunk.view()), still);
 }
 
 TEST(ChunkForms, ReorderedFramesNeedNoBitstreamRestriction) {

@@ -81,8 +81,8 @@ std::optional<std::string> find_difference() {
     }
     if (overflow_hash() != kOverflowHash)
       return "the decoder does not treat a damaged chunk as x86-64 mixers do";
-  } catch (const Refusal& refusal) {
-    return refusal.what();
+  } catch (const std::exception& failure) {
+    return failure.what();
   }
   return std::nullopt;
 }

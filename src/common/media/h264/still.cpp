@@ -12,8 +12,9 @@ constexpr int kQuantizer = 4;
 av::Ptr<AVFrame> in_jpeg_colours(const Picture& picture) {
   auto frame = av::own(av_frame_alloc());
   frame->format = AV_PIX_FMT_YUVJ420P;
-  frame->width = picture.width();
-  frame->height = picture.height();
+  // The colour planes of a picture with an odd side leave its last line out.
+  frame->width = picture.width() / 2 * 2;
+  frame->height = picture.height() / 2 * 2;
   av::check(av_frame_get_buffer(frame.get(), 0), "make a frame");
   const auto scaler =
       av::own(sws_getContext(frame->width, frame->height, AV_PIX_FMT_YUV420P, frame->width, frame->height,

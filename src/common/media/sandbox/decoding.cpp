@@ -96,7 +96,8 @@ class Lease {
     Word word = attempt(message);
     if (word != Word::done) word = attempt(message);
     if (word == Word::crashed) throw Refusal(Code::malformed, "it crashes the decoder");
-    if (word != Word::done) throw std::runtime_error("the decoder's process has hung or was killed");
+    if (word != Word::done)
+      throw std::runtime_error("the decoder's process has hung, was killed, or cannot use seccomp");
     const std::string answer = desk().message();
     auto outcome = wire::decode<Outcome>(std::string_view(answer));
     if (!outcome.damage.empty()) throw Refusal(Code::malformed, made_plain(outcome.damage));

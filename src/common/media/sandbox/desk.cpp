@@ -67,8 +67,8 @@ std::string Desk::message() const {
 h264::Picture Desk::picture_at(size_t& offset, int width, int height) const {
   const size_t begin = offset;
   offset += size_t{3} * width * height / 2;
-  check_fit(std::min(width, height) >= 16 && std::max(width, height) <= 2048 && width % 2 == 0 &&
-            height % 2 == 0 && offset <= memory_->pixels.size());
+  check_fit(std::min(width, height) >= 16 && std::max(width, height) <= 2048 &&
+            offset <= memory_->pixels.size());
   return h264::Picture::over({memory_, &memory_->pixels[begin]}, width, height);
 }
 
