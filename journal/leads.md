@@ -15,6 +15,7 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - *Seen twice:* a close came 1.6 and 2.9 s late with no fault near it, in the checker's `spill` with `MATCHES=1` (seeds 25386 and 1). One rerun of each held.
 - *Seen once:* two timely votes were `closed` in a calm battle whose `token` listener failed one time in five.
 - A voter who signs out and in again on a dead link may not be counted.
+- *Seen:* simulator seed 23002586 closes 114 ms too late. Seed 22002066 closes 26 s late, as four of its five viewers stall.
 - `Summary::behind` can delay a close by 2.4 s with no spell.
 
 ## Load
@@ -27,6 +28,10 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 
 - *Seen once:* `GET battles` is 503 between adding a stage cell and founding it. That cell looks like an old one whose mounts have failed, so leaving it out could give a wrong list.
 - `Edge::mint` can wait twice for a silent region. By a second reading, it waits only once for each cell's first news.
+- *Seen once:* a stage that was restored after a taken-down battle had retired gave it no final in 30 s.
+- *Seen once:* a webhook's post lacked a guest without points whom the ended battle lists.
+- `--replace` does not compare fleet files. Two cells that are founded by separate calls may leave a new fleet at format 9.
+- A carry back to a machine that still has its old folder mixes two folders' files.
 - A `next` that is replaced stays reserved for 48 hours.
 - The last write-ahead file must be writable by the node, which one from a restore may not be.
 - Behind a CDN, a page's files can still come from two releases, since the recipes go by the client's address.
@@ -38,13 +43,15 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - A data track before the sound is refused. A sender with only sound keeps its place without end.
 - A left encoder's redial can still displace a device that has opened a feed and has yet to send its first chunk. Once on air, it may give the seat back to the later device when that returns.
 - *Seen:* a pipe of MJPEG with very few bytes a second gave no picture in 20 s, probably because FFmpeg needs many to recognize it.
+- An ingest node with a fast clock loses its correction after 5 s without edges. A drain in a break may make a left encoder's next dial pass for her choice.
+- A pipe whose writer pauses for long may end `duelcast host`.
 - `StageReach` counts full nodes as ways to the stage.
 - `duelcast record` may lose the next battle's start while it copies a large file, or pass over a whole battle that ended in an outage on a stage whose clock is behind.
 - The first HLS address does not wait out an outage. Behind a proxy, a stalled playlist's media sequence may fall.
 
 ## Not tried
 
-Rotating platform keys under load, `--accept-loss` under load, the systemd unit, disks that hang during a runbook, restores in a mixed fleet, and rosters of over 65,536 names.
+A full rotation of token keys, `--accept-loss` on a stage cell, the systemd unit, disks that hang during a runbook, going back after `finalize`, and rosters of over 65,536 names.
 
 ## Tried and held
 

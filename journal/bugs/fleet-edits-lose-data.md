@@ -7,5 +7,5 @@
 - **Test:** server: `Operator.ACellMayBeRemovedOnlyOnceItHoldsNoBattle`, `Operator.ASecondMachineIsNotReplacedBeforeTheFirstHasCaughtUp`.
 - **Cost:** those edits dial the admin ports, which takes 2 s beside a dead machine. If no node answers, the edit is made with a note, since fleets are also planned before they run.
 
-A model-made test of this fix found two gaps, both mended. A tally cell with a lobby passed for idle while the stage had no leader to watch it (`EditChecks.NoTallyCellIsIdleWhileAStageHasNoLeader`).
+A model-made test of this fix found two gaps, both mended. A tally cell with a lobby passed for idle while the stage had no leader to watch it (`EditChecks.NoTallyCellIsIdleUnlessEveryStageSaysSo`).
 And a replaced machine answered for its successor at the same address, so members now report their machine.

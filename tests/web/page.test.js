@@ -742,8 +742,10 @@ test("a viewer whose token has expired is told the winner", async (t) => {
   await page.route(/\/v1\/battles\//, (route) => route.fulfill({ status: 401, json: { error: "unauthorized" } }));
   await gift(id, "host0", 5);
   await finish(id);
-  const words = page.getByText(/Voting has closed|Ana wins/).first();
-  if (/wins/.test(await words.textContent())) t.skip("KNOWN BUG DID NOT SHOW");
+  const notice = page.getByText(/Voting has closed|wins/).first();
+  const words = await notice.textContent();
+  if (/Ana wins/.test(words)) return t.skip("KNOWN BUG DID NOT SHOW");
+  assert.match(words, /Voting has closed/);
 });
 
 test("a link that does not leave the page costs no vote", async () => {
