@@ -8,3 +8,8 @@
 - **Tests:** `tests/bugs/hosts/redial-in-the-break-takes-the-seat.py`, `twin-encoder-takes-the-seat-back.py` and `IngestRole.AnEncoderThatSheComesBackToDoesNotYieldToOneThatHangs`.
 - **Cost:** an encoder that she comes back to within 30 s is on air about 4 s later.
 - **Failed:** judging 2.5 s after the dial. The tile still held the last picture of an encoder that had hung just before it. A further test found that a node which stopped during the wait forgot the redial (`IngestRole.ARedialThatADrainEndsIsStillOneAtTheNextNode`).
+
+## A race in the fix
+
+CI failed once in `IngestRole.AnEncoderThatSheComesBackToDoesNotYieldToOneThatHangs`, and so did one of twelve runs beside each other. The redial stayed off the air for good.
+By reading, the stage still showed the hung encoder as feeding when the redial's 4 s were over. A redial now counts as her choice once a rival that is on air at its node has fallen silent. The test then passed 24 of 24. A hung rival at another node still meets that race.

@@ -224,6 +224,8 @@ class Ingest::Parts : public Part {
   void keep_highest_rank(Sender& newcomer) {
     for (const auto& other : senders_) {
       if (!are_rivals(newcomer, *other) || !other->has_picture() || has_yielded(*other)) continue;
+      // Its last picture can outlast any wait, and the stage would take that for a device that sends.
+      if (other->on_air() && !other->sends() && !newcomer.too_new_to_yield()) newcomer.take_as_chosen();
       if (other->rank() <= newcomer.rank()) {
         other->displace();
       } else if (other->claim() > newcomer.rank() && !newcomer.too_new_to_yield()) {

@@ -113,8 +113,7 @@ class Sender::Airing final : stage::FeedLine::Listener {
 
   void on_chunk_answered(uint32_t number, const Error& /*answer*/,
                          const stage::FeedLine::Advice& advice) override {
-    // No other device was sending, so this one is hers again.
-    if (!sender_.displaced_) sender_.redialled_ = false;
+    sender_.take_as_chosen();
     Maker::Wishes& wishes = maker_->lines.at(&line);
     wishes.spare = advice.spare;
     if (advice.index) wishes.offset = *advice.index - number;

@@ -51,6 +51,8 @@ class Sender : public std::enable_shared_from_this<Sender> {
   Time claim() const { return sends() ? rank() : connected_ - std::chrono::years(2); }
   bool sends() const;
   bool redialled() const { return redialled_; }
+  // No other device is sending, so this one is hers again.
+  void take_as_chosen() { redialled_ &= displaced(); }
   // It is so new a redial that a connection which broke before it may still seem to send.
   bool too_new_to_yield() const;
   // It is the same for all dials with one token, protocol and IP address.
