@@ -8,12 +8,14 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - A counted ID that is sent again for a host that nobody can be, such as an empty ID, should get `unknown_host`.
 - `VoteRouter::dropped_` lasts until the close, so one viewer's vote that a full edge has shed may force it, although its resend has counted.
 - In a stage's outage, the stray votes of dozens of tokens may fill an edge's room for kept votes, or for requests that wait for a stage.
+- At a full edge, 32 bulk sockets or one token's superseded sockets may take all the places of viewers who vote. A drain that is undone within 1.5 s lets such a viewer stay.
 - A lane's lease across a VM's suspension, in which the monotonic clock stops, is untried.
 
 ## The close
 
 - *Seen twice:* a close came 1.6 and 2.9 s late with no fault near it, in the checker's `spill` with `MATCHES=1` (seeds 25386 and 1). One rerun of each held.
 - *Seen once:* two timely votes were `closed` in a calm battle whose `token` listener failed one time in five.
+- `end_visit` overwrites `may_lack_votes`, and `note_left` may clear a voter before a later `retry`.
 - A voter who signs out and in again on a dead link may not be counted.
 - *Seen:* simulator seed 23002586 closes 114 ms too late. Seed 22002066 closes 26 s late, as four of its five viewers stall.
 - `Summary::behind` can delay a close by 2.4 s with no spell.
@@ -45,6 +47,7 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - *Seen:* a pipe of MJPEG with very few bytes a second gave no picture in 20 s, probably because FFmpeg needs many to recognize it.
 - An ingest node with a fast clock loses its correction after 5 s without edges. A drain in a break may make a left encoder's next dial pass for her choice.
 - A pipe whose writer pauses for long may end `duelcast host`.
+- A redial within a moment of her other encoder's hang may yield to it for good, if that is at another node.
 - `StageReach` counts full nodes as ways to the stage.
 - `duelcast record` may lose the next battle's start while it copies a large file, or pass over a whole battle that ended in an outage on a stage whose clock is behind.
 - The first HLS address does not wait out an outage. Behind a proxy, a stalled playlist's media sequence may fall.

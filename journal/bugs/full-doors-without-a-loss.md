@@ -7,10 +7,17 @@
 - **Cause:** past its limit, a door refused every request, and full doors hold a close only within a minute of a loss.
 - **Tried and undone:** once any door was full in the grace, the close waited until one edge near the battle's home had turned nobody away for 4.5 s. That saved the gift.
   A model-made test then made a calm battle a minute late and `forced`, with two spectators of another battle who kept dialling full edges. It also still lost a first vote at another region's full edges.
-- **Fix:** the door reads first, and [refuses only the watching](../../docs/protocol.md#a-full-edge). It uses the 64 places in which it used to say 503. The close is unchanged, so nobody can hold it this way, and regions make no difference.
+- **Fix:** the door reads first, and [refuses only the watching](../../docs/protocol.md#a-full-edge). It uses the 64 places in which it used to say 503. The close is unchanged.
   Connections that send nothing, or stay after their answer, give way to newer ones.
 - **Tests:** `AFullEdge.*`. On real processes, 360 spectators dialled another region's three edges, which had room for 300. A first vote and a gift were sent there 1 s before zero. Before the fix both were `closed`, and the other host won. Now both counted, and the close came 5.3 s after zero.
 - **Cost:** a racing viewer spends a turn at such an edge, as at one that has its most viewers, where it was refused at once. A browser now learns `overloaded` there, so without open votes it rests up to 8 s and not 1 s.
+
+## What a model-made test of the fix found
+
+We had reasoned that nobody could hold a close this way, and that regions made no difference. Both were wrong.
+
+- **Five such voters forced a calm close** behind a proxy. Their clients drop the socket without Leave, which passed for a broken one. It now counts as closed, so they are unheard and not awaited (`record/full-edge-voters-force-the-close.mjs`).
+- **Viewers stayed dark for minutes in a full region** after their edge died. A client goes abroad once four sockets have not opened, and these opened. The refusal now names an edge with room, or one abroad (`regions/full-region-keeps-its-viewers-dark.mjs`).
 
 ## What is left
 

@@ -40,6 +40,9 @@ class Directions {
   std::vector<std::string> away_from_here(const BattleId& battle, Viewers viewers) const;
   // The edges nearby that have room for this one's viewers, in an order that is drawn by their room.
   std::vector<std::string> with_room(const BattleId& battle, Viewers viewers) const;
+  std::vector<std::string> abroad(const BattleId& battle, Viewers viewers) const {
+    return urls_of(edges_abroad(battle, viewers));
+  }
   // For a new battle: the home of the nonce before it, or its first fallback that has room.
   MachineNumber home_after(uint64_t nonce, RegionNumber region) const;
 

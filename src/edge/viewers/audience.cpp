@@ -133,9 +133,13 @@ std::vector<std::string> Audience::other_edges(const BattleId& battle) const {
   return urls;
 }
 
-std::string Audience::edge_with_room(const BattleId& battle) const {
-  const auto urls = directions_.with_room(battle, Directions::viewers_of(battles, battle));
-  return urls.empty() ? "" : urls.front();
+std::string Audience::edge_with_room(const BattleId& battle, bool or_abroad) const {
+  // A refusal has to fit the small messages' burst at the lowest bitrate.
+  constexpr size_t kLongestNamedUrl = 80;
+  const Directions::Viewers viewers = Directions::viewers_of(battles, battle);
+  auto urls = directions_.with_room(battle, viewers);
+  if (urls.empty() && or_abroad) urls = directions_.abroad(battle, viewers);
+  return urls.empty() || urls.front().size() > kLongestNamedUrl ? "" : urls.front();
 }
 
 bool Audience::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {

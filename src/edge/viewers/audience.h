@@ -55,8 +55,8 @@ class Audience : public Part {
   Pressure& pressure() { return pressure_; }
   // Where a viewer of this battle can go on, without this edge.
   std::vector<std::string> other_edges(const BattleId& battle) const;
-  // Or empty, if none nearby has any.
-  std::string edge_with_room(const BattleId& battle) const;
+  // For a Join's refusal. If none nearby has any, it is empty, `or_abroad` one of another region.
+  std::string edge_with_room(const BattleId& battle, bool or_abroad = false) const;
 
   // Callbacks name a viewer by a number, as it may be gone when they run.
   uint32_t add(Viewer& viewer);

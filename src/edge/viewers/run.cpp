@@ -22,8 +22,6 @@ constexpr int kLooksInPeriod = 8;
 constexpr Duration kGoneAfter = 3s;
 // Renewed slots lie within this time after the cut.
 constexpr Duration kSlotSpread = 200ms;
-// A refusal has to fit the small messages' burst at the lowest bitrate.
-constexpr size_t kLongestNamedUrl = 80;
 
 // While a battle's region is out of reach, its viewers are kept for so long, since no edge nearby could do
 // better. Those who can reach another region then still have the time to bring their votes there.
@@ -778,7 +776,7 @@ void Run::end(Code code, bool by_viewer) {
   if (!started_) {
     audience_.counters.refused_joins += by_viewer ? 0 : 1;
     const std::string edge = code == Code::overloaded ? audience_.edge_with_room(join_.battle) : "";
-    outlet_.queue(protocol::JoinRefused{join_.request, code, edge.size() <= kLongestNamedUrl ? edge : ""});
+    outlet_.queue(protocol::JoinRefused{join_.request, code, edge});
   } else if (!by_viewer) {
     const bool meant = code == Code::ended || code == Code::taken_down || code == Code::forbidden;
     audience_.counters.broken_runs += meant ? 0 : 1;

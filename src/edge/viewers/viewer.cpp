@@ -58,8 +58,8 @@ Viewer::~Viewer() {
   const Socket::Ending ending = outlet_.socket().ending();
   auto parting = Crowd::Parting::closed;
   // A proxy that fails or stops ends its streams in good order, with any code. A client with a visit would
-  // have said Leave.
-  if (audience_.node().self().proxied) {
+  // have said Leave, unless it was only let in to vote.
+  if (audience_.node().self().proxied && stay_ == Edge::Stay::to_watch) {
     if (ending != close_frame || (visit_ != 0 && !closed_)) parting = Crowd::Parting::dropped;
     if (ending == going_away && visit_ == 0) parting = Crowd::Parting::went_away;
   }
@@ -162,7 +162,9 @@ void Viewer::join(const protocol::Join& request) {
   }
   if (stay_ == Edge::Stay::to_vote) {
     ++audience_.counters.refused_joins;
-    return outlet_.queue(protocol::JoinRefused{request.request, Code::overloaded});
+    // A client whose sockets open is slow to leave its region by itself.
+    const std::string edge = audience_.edge_with_room(request.battle, /*or_abroad=*/true);
+    return outlet_.queue(protocol::JoinRefused{request.request, Code::overloaded, edge});
   }
   ++runs_;
   reconnect_to_renew_from_ = request.reports ? kNever : Time();

@@ -15,7 +15,7 @@ export class Nodes {
   settings = {};
   /** Each has a number, a role and its logs. */
   cells = [];
-  /** Each has a name, a role and an address, and may have a machine, a cell and a url. */
+  /** Each has a name, a role and an address, and may have a machine, a cell, a url and a program. */
   nodes = [];
   /** Of the nodes that have exited though nobody stopped them. */
   crashes = [];
@@ -51,7 +51,8 @@ export class Nodes {
     for (const node of [nodes].flat()) {
       const log = fs.openSync(`${this.folder}/${node.name}.log`, "a");
       const words = ["node", node.name, "--fleet", this.fleet, "--data", `${this.folder}/data`];
-      Object.assign(node, { child: start(program, words, { stdio: ["ignore", log, log] }), stopping: false });
+      const child = start(node.program ?? program, words, { stdio: ["ignore", log, log] });
+      Object.assign(node, { child, stopping: false });
       fs.closeSync(log);
       node.child.on("exit", (code, signal) => {
         if (node.stopping && signal !== "SIGABRT" && signal !== "SIGSEGV") return;
