@@ -24,7 +24,7 @@ GROWN = {
     "SavedLane": "src/tally/lane_formats.h",
 }
 # The others are not worth compiling twice.
-COMMANDS = ["finalize", "inspect", "machine", "node", "status", "up"]
+COMMANDS = ["children", "finalize", "inspect", "machine", "node", "status", "up"]
 
 
 def edit(name: str, pattern: str, replacement: str):
