@@ -41,3 +41,6 @@ The cases outside `timing/` were then played over twice each, 11 at once on 7 co
 | `record/large-audience-hides-a-lost-edge.mjs` | The close came 23 s after zero, without the twelve votes |
 
 In both, one process plays hundreds of viewers. In the first it needs 80% of a core while they all dial. That process was probably starved, but neither run was traced.
+
+`LoadRun.RealVideoKeepsThePromises` failed once under the sanitizers, with its processes short of CPU. It had booked 2.1 cores and needed 4.7. Most such tests needed about twice their booking, probably since mixers start decoders.
+The bookings now follow those measurements, which makes CI longer. On five or six cores of its own, that test passed 12 of 12.
