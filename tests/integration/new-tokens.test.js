@@ -4,6 +4,7 @@ import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import WebSocket from "ws";
 import { personOf } from "../../web/client/claims.js";
 import { GRID, Viewer } from "../../web/client/index.js";
@@ -12,7 +13,7 @@ import { binary, Cluster, until } from "../support/cluster.js";
 
 globalThis.WebSocket = WebSocket;
 const LAYOUT = { focus: GRID, size: 0 };
-const [VOTE, LEAVE] = [18, 19];
+const [VOTE, LEAVE, ECHO] = [18, 19, 27];
 const LIMIT = { timeout: 30_000 };
 
 const cluster = new Cluster();
@@ -74,6 +75,20 @@ test("a new token that the edge puts off is shown again", LIMIT, async (t) => {
   for (let count = 0; count < 100; count++) viewer.switchTo(LAYOUT);
   viewer.setToken(tokenFor());
   assert.equal((await viewer.vote(battle, 0)).verdict, "counted");
+});
+
+test("a voter who signs out and in again on a dead link is not enrolled", LIMIT, async (t) => {
+  const viewer = await watching(t, tokenFor());
+  const heard = t.mock.method(WebSocket.prototype, "send");
+  viewer.setToken(tokenFor({ role: "spectator" }));
+  await until("its Echo", () => heard.mock.calls.some((call) => call.arguments[0][0] === ECHO));
+  heard.mock.mockImplementation(() => {});
+  viewer.setToken(tokenFor());
+  await sleep(500);
+  assert.equal(viewer.enrolled, false);
+  heard.mock.restore();
+  viewer.setToken(tokenFor({ jti: "again" }));
+  await until("its enrolment", () => viewer.enrolled, 10_000);
 });
 
 test("a voter that ignores TokenAnswer is made to reconnect, and today's client is not", LIMIT, async (t) => {

@@ -38,6 +38,12 @@ class OwnWord : public testing::Test {
     spec.overtime_ms = 5000;
     battle = cluster.create(spec);
   }
+  static NodeId edge_node(client::EdgeNumber edge) { return node_id("edge" + std::to_string(edge)); }
+  client::EdgeNumber edge_without_battle() {
+    client::EdgeNumber edge = 0;
+    while (cluster.edge(edge_node(edge))->edge.copy_of(battle) != nullptr) ++edge;
+    return edge;
+  }
   BattlePtr final() {
     for (int second = 0; second < 120; ++second, cluster.run_for(1s)) {
       BattlePtr read = *cluster.command(battle, command::Read{});
@@ -199,13 +205,36 @@ TEST_F(OwnWord, ClearsNoVoterWhoseLastVoteIsThenHandedBack) {
 }
 
 TEST_F(OwnWord, ComesWithFirstVotesAtAnEdgeThatLacksTheBattle) {
-  client::EdgeNumber edge = 0;
-  while (cluster.edge(node_id("edge" + std::to_string(edge)))->edge.copy_of(battle) != nullptr) ++edge;
+  const client::EdgeNumber edge = edge_without_battle();
   SimViewer& viewer = cluster.join(cluster.create(), {}, edge);
   for (uint64_t id = 1; id <= 2; ++id) viewer.resend({.battle = battle, .vote = {{id, 1}, 0}});
   viewer.close();
   EXPECT_EQ(final()->voter_count, (VoterCount{1, 0, 0}));
   EXPECT_EQ(final()->points.at(0).total(), 2);
+}
+
+// The edge's first copy of the battle lacks the guest, so each second vote sets out later than the first.
+TEST_F(OwnWord, ThatCameWithFirstVotesAwaitsTheLastOfThem) {
+  const client::EdgeNumber edge = edge_without_battle();
+  const BattleId other = cluster.create();
+  uint64_t id = 0;
+  for (SimViewer* viewer : {&cluster.join(other, {}, edge), &cluster.join(other, {}, edge)}) {
+    for (const HostNumber host : {0, 2}) viewer->resend({.battle = battle, .vote = {{++id, 1}, host}});
+    viewer->close();
+  }
+  cluster.run_for(50ms);
+  for (const NodeId id : cluster.with_role(Role::tally)) cluster.crash(id);
+  ASSERT_TRUE(cluster.command(battle, command::SeatHost{{"guest", "Guest", "guest"}}));
+  cluster.run_for(900ms);
+  for (const Role role : {Role::edge, Role::relay, Role::stage}) {
+    for (const NodeId id : cluster.with_role(role)) cluster.crash(id);
+  }
+  for (const Role role : {Role::edge, Role::relay, Role::stage, Role::tally}) {
+    for (const NodeId id : cluster.with_role(role)) cluster.restart(id);
+  }
+  const BattlePtr result = final();
+  EXPECT_EQ(result->points.at(0).total(), 2);
+  EXPECT_GE(result->points.at(2).total() + result->voter_count.value().unheard, 2);
 }
 
 TEST_F(OwnWord, IsNotNeededFromABannedViewer) {

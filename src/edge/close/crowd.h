@@ -187,8 +187,8 @@ class Crowd {
   Index zero_ = 0;
   std::deque<Clearing> clearings_;
   Unanswered unanswered_ = std::make_shared<char>();
-  // By socket, for as long as clearings wait.
-  absl::flat_hash_map<uint64_t, Time> handed_back_;
+  // By socket, for as long as clearings wait: those up to that time are void.
+  absl::flat_hash_map<uint64_t, Time> void_until_;
   Timer settle_{node_, [this] { settle(); }};
   Timer round_{node_, [this] {
                  Hearing hearing;
