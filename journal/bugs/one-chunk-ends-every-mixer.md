@@ -15,7 +15,21 @@ These lost on paper:
 - A process for each chunk would keep senders apart, but pay a fork and fresh pages each time.
 - Moving all mixing into a child would cost every battle's chains at each crash.
 
+## The tests' proof
+
+They were written after the fix, so each was later run against a build with one part undone.
+
+| Undone | Failed |
+|---|---|
+| The second try, in a fresh process | `Sandbox.GivesTheSameBytes*`, with other bytes |
+| The decoders, so that the node decodes | The same, which finds no child. `Sandbox.AChunkThatCrashes*` aborts |
+| A fresh process's crash counts as damage | `Sandbox.AChunkThatCrashes*`, with no segment |
+| The reader of headers takes as many reference frames as FFmpeg. This fault was planted, as the test guards new code | `Sandbox.AChunkThatDecodes*`, at bit 73 |
+| The seccomp filter | `SandboxDeathTest.*`, with all six ways out open |
+
+`scripts/test-threads` has no report with the decoders, in a battle of 617 segments and ingest's 71 tests.
+
 ## Still open
 
-A decoder serves all of a mixer's battles. Code that a chunk ran there could see and deface their tiles, and a chunk that hangs FFmpeg holds a mixing thread for 20 s.
+A decoder serves all of a mixer's battles. Code that a chunk ran there could see and deface their tiles. [A hang](hung-decoder-stops-other-battles.md) still costs a whole battle.
 libsrt serves all of a port's senders from one socket, and stays in the ingest node.

@@ -74,9 +74,9 @@ class SimProcess : public World, public std::enable_shared_from_this<SimProcess>
   Node node_;
   SimLinks links_;
   std::shared_ptr<void> logic_;
-  std::array<Time, 3> workers_free_at_{};
+  std::array<Time, 4> workers_free_at_{};
   // A slow disk can hold a job up beyond that.
-  std::array<Time, 3> workers_done_at_{};
+  std::array<Time, 4> workers_done_at_{};
   std::deque<std::function<void()>> deferred_;
 };
 

@@ -14,7 +14,7 @@ namespace {
 
 // Under a flood of input, timers and writes get their turn after this long.
 constexpr Duration kBatchLimit = 2ms;
-constexpr std::array kPoolNames = {"log", "bulk", "mixing"};
+constexpr std::array kPoolNames = {"log", "bulk", "mixing", "spare"};
 
 }  // namespace
 
@@ -58,8 +58,11 @@ uint64_t RealWorld::random() {
 
 void RealWorld::work(Workers workers, std::function<void()> job, std::function<void()> done) {
   Pool& pool = pool_of(workers);
-  if (const size_t size = workers == Workers::mixing ? node_.settings().mixer_threads : 1;
-      pool.size != size) {
+  const size_t mixing = node_.settings().mixer_threads;
+  const size_t size = workers == Workers::mixing  ? mixing
+                      : workers == Workers::spare ? kSparesPerMixingThread * mixing
+                                                  : 1;
+  if (pool.size != size) {
     if (pool.threads) pool.threads->join();
     pool.threads.emplace(pool.size = size);
   }
@@ -112,7 +115,9 @@ void RealWorld::turn() {
 
 // It is deaf to sockets and workers, so it is skipped while answers wait for a sync or a mix.
 void RealWorld::nap() {
-  if (pool_of(Workers::log).open_jobs > 0 || pool_of(Workers::mixing).open_jobs > 0) return;
+  for (const Workers awaited : {Workers::log, Workers::mixing, Workers::spare}) {
+    if (pool_of(awaited).open_jobs > 0) return;
+  }
   const Time from = now();
   const Duration to_timer = std::min(node_.next_timer(), from + 1h) - from;
   if (to_timer <= 0us) return;

@@ -54,7 +54,7 @@ class RealWorld : public World {
   boost::asio::io_context io_{1};
   Node node_;
   net::Links links_;
-  std::array<Pool, 3> pools_;
+  std::array<Pool, 4> pools_;
   std::string random_;
   Duration longest_turn_{};
   net::Naps naps_;

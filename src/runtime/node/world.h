@@ -11,8 +11,10 @@
 
 namespace duelcast {
 
-// `log` and `bulk` are one thread each, so their jobs run in order. `mixing` is a pool.
-enum class Workers : uint8_t { log, bulk, mixing };
+// `log` and `bulk` are one thread each, so their jobs run in order. `mixing` is a pool, and `spare`
+// is a larger one for the times when a job hangs there.
+enum class Workers : uint8_t { log, bulk, mixing, spare };
+inline constexpr size_t kSparesPerMixingThread = 4;
 
 // A link is a run of sessions. Within a session, messages arrive whole, once and in order. A message is lost
 // only if its session ends, and then both sides hear of a reset before any message of the next session.

@@ -4,6 +4,7 @@ import subprocess
 import tempfile
 import threading
 import time
+from pathlib import Path
 
 HOSTS = [{"id": "ana", "room": "room-1"}, {"id": "bo", "room": "room-2"}]
 X264 = "-c:v libx264 -preset ultrafast -tune zerolatency -g 30 -pix_fmt yuv420p"
@@ -56,6 +57,14 @@ def redialling(nodes, key, source=PLAIN):
 
 def children(node):
     return subprocess.run(["pgrep", "-P", str(node.process.pid)], stdout=subprocess.PIPE, text=True).stdout.split()
+
+
+def sandboxed_below(process):
+    lists = Path(f"/proc/{process}/task").glob("*/children")
+    for child in (int(word) for each in lists for word in each.read_text().split()):
+        yield from list(sandboxed_below(child)) or [child] * (
+            "Seccomp:\t2" in Path(f"/proc/{child}/status").read_text()
+        )
 
 
 def threads(node):

@@ -3,17 +3,8 @@
 The node, which has the fleet's secrets, must not be among them, and must decode again. CONTROL=1 has no fault."""
 import os
 import signal
-from pathlib import Path
 import air
 from rig import CONTROL, main, need, wait
-
-
-def sandboxed_below(process):
-    lists = Path(f"/proc/{process}/task").glob("*/children")
-    for child in (int(word) for each in lists for word in each.read_text().split()):
-        yield from list(sandboxed_below(child)) or [child] * (
-            "Seccomp:\t2" in Path(f"/proc/{child}/status").read_text()
-        )
 
 
 def case(fleet):
@@ -25,7 +16,7 @@ def case(fleet):
         return lambda: fleet.send("HEAD", f"battles/{battle}/hosts/ana/still.jpg")[0] == 200
 
     need(has_still(air.battle(fleet)), "a still is made")
-    for process in [] if CONTROL else list(sandboxed_below(mixer.process.pid)) or [mixer.process.pid]:
+    for process in [] if CONTROL else list(air.sandboxed_below(mixer.process.pid)) or [mixer.process.pid]:
         os.kill(process, signal.SIGSEGV)
     decodes = wait(has_still(air.battle(fleet)), 10)
     if mixer.process.poll() is not None:

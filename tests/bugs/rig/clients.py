@@ -162,7 +162,9 @@ class Viewer(threading.Thread):
                     index, at = read_varint(data, 3)
                     phase, flags = data[at : at + 2]
                     countdown = read_varint(data, read_varint(data, at + 2)[1])[0]
-                    self.segments.append({"index": index, "phase": phase, "flags": flags, "countdown": countdown})
+                    self.segments.append(
+                        {"focus": data[1], "index": index, "phase": phase, "flags": flags, "countdown": countdown}
+                    )
                     self.zero = time.monotonic() + countdown / 2
                 elif data[0] == 23:
                     count, at = read_varint(data, 1)
