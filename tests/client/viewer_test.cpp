@@ -205,6 +205,17 @@ TEST_F(Backlog, ThatIsReadAtOnceOrBridgedOrFollowedByANewRunCostsNoDial) {
   EXPECT_EQ(indexes_.size(), index - 10);
 }
 
+// The stall fell in an outage, so it left no segments to read.
+TEST_F(Backlog, ThatHasRunDryCostsNoDial) {
+  watch();
+  stall();
+  wait_with_holds(3s);
+  for (Index index = 11; index < 14; ++index, wait(500ms))
+    edge_says(Segment{kGrid, {.index = index, .cut_ms = 7000 + 500 * (index - 11)}});
+  EXPECT_THAT(attempts, ElementsAre(7));
+  EXPECT_THAT(indexes_, ElementsAre(10, 11, 12, 13));
+}
+
 TEST_F(ViewerTest, LeavesAnEdgeThatCannotKnowItsNarrowLinkTheTimeForAPicture) {
   watch();
   const auto age_of_tap = [&](Duration way) {
