@@ -31,3 +31,6 @@
 
 From 0.4 s on, a picture is 2 s old on arrival, which leaves no room for a wait. A viewer that moves in a lag also finds an edge whose links take four round trips to open, and that edge refuses the join after 1.6 s.
 `HardPaths.ALagOfHalfASecond*` is expected to fail. Not tried: a longer wait for such a join.
+
+The first fix eased a promise of 0.9.0, that no picture starts over 1.5 s after its cut. `HardPaths.ALagOfAThirdOfASecondBringsNoPicture*` demands it again, and is expected to fail, with 1.67 s.
+In that lag no picture reaches an edge younger, so the old promise can be kept only by showing nothing.

@@ -7,4 +7,5 @@
 - **The old check is back beside it,** since [a review](../fault-checks.md#a-review-of-the-tests-that-changed-after-050) found that the new one sees no links that stay up while a battle runs. So such seeds still fail.
 - **Tests:** `Seeds.KeepEveryPromiseAndRecover`, and `SeedFinds.AFaultThatScattersViewers*`, which is expected to fail. There a paused edge's eight viewers scatter, which left 1.17 to 1.65 times as many links open on 12 seeds.
   Against a run without the fault, whose viewers join at the edges where those ended up, it was 1.00 to 1.09 times. So the links follow the viewers, and the fault leaves nothing behind.
+- **Seed 24004456** has 1.31 times the packets, and most of the rise is pings. Its faults leave the long battle's three viewers on two edges, where the run without faults has them on one. No link fails after the faults. `Seeds.OneThatScattersViewers*` is expected to fail by it.
 - **Cost:** a seed plays about 45 s more of an idle fleet.

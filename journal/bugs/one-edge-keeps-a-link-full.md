@@ -6,4 +6,11 @@
 - **Fix:** an edge that has the proof passes it on to the others of its machine.
 - **Test:** that one, which failed before.
 - **Cost:** a message a second within a machine whose link is full.
-- **Left:** the story still loses pictures after 4 s in 6 of 20 reshuffles, untraced. That is the known issue of a link that suddenly carries too little.
+
+## What is left
+
+Of 21 shuffles at both segment lengths, 8 plays in 7 shuffles lose pictures after 4 s. `StolenCores.MakeIdleEdgesHandOnThoseViewersInEveryPlay` is expected to fail by them.
+
+- In two plays nobody was moved, and 301 and 1,096 pictures were lost. The queue came so fast that both edges heard nothing for over 0.2 s. Neither then had firm footing, so neither had a proof to pass on.
+- In five plays viewers were moved, and 1 to 4 pictures were lost. In one that was traced, the proof came about 2 s after the link had narrowed, with half a second of queue to drain. The eighth play lost 45, and was not traced.
+- **Tried:** an edge believes the blame whatever its footing. All plays then moved viewers, but 5 still failed, in 4 shuffles. It was left out, since footing is what tells a full link from a machine that has only stalled.

@@ -10,3 +10,4 @@
 - **Weighed, not run:** refusing all rungs below 27 kbit/s at 1 s. The load runs' thin profile could then not be played with such segments.
 
 By computation, 10 kbit/s still carries under 20 answers a second, where `viewer_votes_per_s` lets a viewer send 30.
+At 25 votes a second for half a minute, the last answer takes 6 s. `HardPaths.TwentyFiveVotesASecond*` is expected to fail by that.

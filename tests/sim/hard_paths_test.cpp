@@ -120,6 +120,26 @@ TEST_F(HardPaths, RunsThatBridgeInALagOfAThirdOfASecondGetPicturesAgain) {
   expect_every_promise();
 }
 
+// Release 0.9.0 promised this in any lag, and kept it by showing nothing.
+TEST_F(HardPaths, ALagOfAThirdOfASecondBringsNoPictureOverOneAndAHalfSecondsOld) {
+  const BattleId battle = cluster.create();
+  std::vector<SimViewer*> viewers(3);
+  for (size_t i = 0; i < viewers.size(); ++i) viewers[i] = &cluster.join(battle, {}, i);
+  int64_t oldest_ms = 0;
+  for (SimViewer* viewer : viewers) {
+    viewer->after_segment = [&, viewer] {
+      const Segment& segment = viewer->segments.back();
+      const auto age_ms = static_cast<int64_t>(cluster.sim().wall_ms() - segment.header.cut_ms);
+      if (!segment.layout.is_bridge()) oldest_ms = std::max(oldest_ms, age_ms - viewer->line().latency / 1ms);
+    };
+  }
+  cluster.lag(333ms);
+  cluster.run_for(10s);
+  for (SimViewer* viewer : viewers) viewer->after_segment = {};
+  EXPECT_LE(oldest_ms, 2100);
+  EXPECT_KNOWN_BUG(EXPECT_LE(oldest_ms, 1500), "oldest_ms");
+}
+
 TEST_F(HardPaths, ASteadyLagMakesNoLinkSeemToKeepFailing) {
   cluster.join(cluster.create());
   cluster.lag(250ms);
@@ -201,6 +221,11 @@ TEST_F(HardPaths, AJoinIsAnsweredInTimeByAnEdgeThatWasDeafAsItsMixerFailed) {
 TEST_F(HardPaths, TenVotesASecondAreAnsweredInTimeOnAThinRungWithLongSegments) {
   const Duration longest_wait = vote_on_long_segments(thin_battle(), 100ms);
   EXPECT_LE(longest_wait, 1500ms);
+}
+
+TEST_F(HardPaths, TwentyFiveVotesASecondAreAnsweredInTimeOnTheThinnestRung) {
+  const int64_t longest_wait_ms = vote_on_long_segments(thin_battle(), 40ms) / 1ms;
+  EXPECT_KNOWN_BUG(EXPECT_LE(longest_wait_ms, 1500), "longest_wait_ms");
 }
 
 // The path of rough-phones.toml. After a long burst of losses, TCP resends only at its timeout.

@@ -15,6 +15,7 @@
 
 #include "sim/level.h"
 #include "sim/mischief.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -248,6 +249,12 @@ TEST_F(Seeds, KeepEveryPromiseAndRecover) {
       EXPECT_GT(total[promise].checked, 0) << name_of(promise);
     }
   }
+}
+
+// Its faults send two of the long battle's viewers to an edge that had none.
+TEST_F(Seeds, OneThatScattersViewersLeavesNoMorePackets) {
+  const std::string problems = play(24'004'456).problems;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(problems, ""), "stay up");
 }
 
 TEST_F(Seeds, ReplayExactly) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/cluster.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -125,6 +126,21 @@ TEST_P(SharingTwoMixers, SmallAudiencesShrinkFirstAndGrowAgainAndNobodyIsRefused
   EXPECT_EQ(sizes.back().short_side, 720);
   EXPECT_EQ(total(Role::mixer, "mixer_limited_battles"), 0);
   EXPECT_EQ(total(Role::edge, "segments_late_total"), 0);
+}
+
+TEST_F(Sharing, ALargeAudienceGetsTheTopRungThoughItsRenditionsEachTakeASixthOfAMixer) {
+  size_t lowest_rung = 3;
+  for (uint64_t seed = 1; seed <= plays_to_show(6, 1) && lowest_rung == 3; ++seed) {
+    start(2, 1, seed);
+    People few;
+    for (int i = 0; i < 20; ++i, cluster->run_for(500ms))
+      std::ranges::copy(crowd(create(), 2, 2, kAutomatic), std::back_inserter(few));
+    const People many = crowd(create(), 100, 2, kAutomatic);
+    for (size_t tap = 0; tap < 80; ++tap, cluster->run_for(500ms))
+      few[tap % few.size()]->switch_to({static_cast<Focus>(2 + tap % 35), kAutomatic});
+    lowest_rung = std::ranges::min(rungs(many));
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(lowest_rung, 3), "lowest_rung");
 }
 
 TEST_F(Sharing, AnAutomaticSizeMovesOntoOneThatIsMixedAnyway) {

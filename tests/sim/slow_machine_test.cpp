@@ -109,6 +109,19 @@ class StolenCores : public testing::TestWithParam<uint16_t> {
     EXPECT_EQ(cluster->finish().scores.examples(), "");
   }
 
+  // Those after the first 4 s.
+  double late_bridges_on_a_narrowed_link() {
+    start(4, 200);
+    const Theft theft{.share = 0.02, .longest = 10ms, .link = 0.7};
+    steal(theft, 4s);
+    EXPECT_GT(cluster->total(Role::edge, "viewers_shed_total"), 30);
+    const double early = bridges();
+    steal(theft, 6s);
+    return bridges() - early;
+  }
+
+  void skip_plays(uint64_t count) { plays_ += count; }
+
   std::optional<Cluster> cluster;
   std::vector<NodeId> victims;
   std::vector<SimViewer*> viewers;
@@ -150,13 +163,20 @@ TEST_P(StolenCores, CostNoPictureThoughTheLinkIsLeftTooNarrow) {
 }
 
 TEST_P(StolenCores, MakeIdleEdgesHandOnTheViewersThatTheLinkCannotCarry) {
-  start(4, 200);
-  const Theft theft{.share = 0.02, .longest = 10ms, .link = 0.7};
-  steal(theft, 4s);
-  EXPECT_GT(cluster->total(Role::edge, "viewers_shed_total"), 30);
-  const double early = bridges();
-  steal(theft, 6s);
-  EXPECT_EQ(bridges(), early);
+  EXPECT_EQ(late_bridges_on_a_narrowed_link(), 0);
+}
+
+// The queue can make both of the machine's edges deaf, and for 10 s neither then believes that its link is
+// full.
+TEST_P(StolenCores, MakeIdleEdgesHandOnThoseViewersInEveryPlay) {
+  const auto play = [this] {
+    double late_bridges = 0;
+    skip_plays(6);
+    for (uint64_t i = 0; i < plays_to_show(12, 1) && late_bridges == 0; ++i)
+      late_bridges = late_bridges_on_a_narrowed_link();
+    EXPECT_EQ(late_bridges, 0);
+  };
+  EXPECT_KNOWN_BUG(play(), "late_bridges");
 }
 
 TEST_P(StolenCores, CostNoPictureThoughTheLinkSuddenlyCarriesAThirdOfItsTraffic) {

@@ -1,0 +1,5 @@
+# A viewer whose link is narrow and stalls gets no timely answer to a switch (open)
+
+- **Found by** [a load run](../closing-check.md) with 1 s segments, links of half the bitrate and stalls of 9 s.
+- **Showed:** 4 breaks of `switch` in 2,372 taps. They were not traced.
+- **Tried:** a simulator story with those figures, eight viewers and 400 turns to tap. It kept every promise in 13 plays, so it was not kept as a test. Its links are narrow, where the load run's viewers read slowly from a full buffer.
