@@ -30,12 +30,7 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 
 - *Seen once:* `GET battles` is 503 between adding a stage cell and founding it. That cell looks like an old one whose mounts have failed, so leaving it out could give a wrong list.
 - `Edge::mint` can wait twice for a silent region. By a second reading, it waits only once for each cell's first news.
-- *Seen once:* a stage that was restored after a taken-down battle had retired gave it no final in 30 s.
-- *Seen once:* a webhook's post lacked a guest without points whom the ended battle lists.
-- `--replace` does not compare fleet files. Two cells that are founded by separate calls may leave a new fleet at format 9.
-- A carry back to a machine that still has its old folder mixes two folders' files.
 - A `next` that is replaced stays reserved for 48 hours.
-- The last write-ahead file must be writable by the node, which one from a restore may not be.
 - Behind a CDN, a page's files can still come from two releases, since the recipes go by the client's address.
 
 ## Hosts, players and clients
@@ -58,6 +53,10 @@ A full rotation of token keys, `--accept-loss` on a stage cell, the systemd unit
 
 ## Tried and held
 
+- A stage that is restored after a taken-down battle has retired shows it as voting, without the take-down. It ends `lost` at its close, which was an hour away in the run that saw no final. `docs/storage.md` now says so.
+- A guest who is seated after the final is missing from a post that came before. She has no points, and the winners stay. `docs/integration.md` now says so.
+- A last write-ahead file that the node cannot write is named by `status`. After a `chmod` the node went on without a restart, and the final was whole.
+- Cells that are founded by separate calls do leave a new fleet at format 9, and `status` then asks for `finalize`.
 - One sender's refusals used up a lane's room for them only after 260,000 votes in 830 battles that were all open. A token's allowance needs over two hours for those, and a valid vote still counted.
 - Edges that die 50 to 650 ms after their relay wakes cost no vote in 48 simulated closes. By reading, `BattleState::finalize` clears `signed_off` after a `step::RecallTime`.
 - A viewer who leaves in a tally's outage is unheard by [the roster's rule](../docs/close.md#the-roster), since its vote stood refused when it left.

@@ -9,4 +9,21 @@
 - **Tests,** in `tests/bugs/operator`: `unchecked-carry-is-not-renamed.py`, `dead-machines-folder-is-carried.py` and `untold-member-awaits-the-folders.py`, which all failed before, and `address-changes-in-place.py`.
 - **Cost:** one more step to restore most of a cell on other machines, or to rename them. Giving up the folders takes a file `others-are-lost`.
 - **Out of reach:** a copy that the operator releases while its original can run, and old machines that are emptied and started on the old file beside a member that nobody told. None of those nodes holds anything that it would not hold without the move.
-- **Still open,** as a model-made test of this fix found: 0.9.0 ignores a release, a release does not know a place in which the folder has never served, and a block copy under the same machine name passes for the original. So the runbook still has the old fleet file renamed. `folder-is-carried-on.py` is expected to fail. A note that names the one place in which the folder may run should end the second, and is untried.
+
+## What a model-made test of the fix found
+
+An old machine whose fleet file was not renamed still gave a second result in these ways. Each test is in `tests/bugs/operator`.
+
+| Way | Fix | Test |
+|---|---|---|
+| 0.9.0 ignores a release | A released folder has a file that 0.9.0 takes for a snapshot of a later version. Raising a real file's version would have finalized the upgrade | `released-folder-meets-0.9.py` applies 0.9.0's rule to the files. The real 0.9.0 was run by hand, and refused |
+| A release did not know a place in which the folder had never served | The note names the one place in which it may run, so `--release` takes `--to` | `folder-is-carried-on.py` |
+| A block copy under the same name, or a copy of 0.9.0's folder, cannot tell that it is one | The command marks each carried member in the fleet file, and such a member needs a release. The mark is a comment, which 0.9.0 accepts. It has a hash of the place, so that a later change of address voids it | `block-copy-is-not-released.py` and `earlier-copy-is-not-released.py` |
+
+**Cost:** after `--carry-folders`, 0.9.0's folders need a release too, and a released folder needs 0.10.0 until it has served.
+
+## The proof
+
+One way stays open: nobody releases the folder or renames the old file, and the new machine does not see the mark, as it runs 0.9.0 or the comment was dropped.
+The old machine then has the same file and folder as without a move, so it must run. The new one has the same as a machine whose address has changed, which must run too.
+Only a key that 0.9.0 refuses would stop the new one, and with it every other machine that has yet to be upgraded. `unreleased-copy-misses-the-comment.py` is expected to fail.

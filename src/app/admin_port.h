@@ -13,7 +13,7 @@ class AdminPort : public Part {
  public:
   AdminPort(boost::asio::io_context& io, Node& node, const boost::asio::ip::tcp::endpoint& endpoint);
 
-  // Gets the places that the node's cell leaves. See fleet/carry.h.
+  // Gets the note that releases the node's folder. See fleet/carry.h.
   std::function<void(std::string_view)> on_carry;
   // The cells that must not be removed for this node's sake.
   std::function<std::set<CellNumber>()> needed_cells;

@@ -19,8 +19,8 @@ std::filesystem::path generation_file_for(const FleetFile& file) {
 }  // namespace
 
 MemberDisk::MemberDisk(Node& node, const FleetFile& file, const std::filesystem::path& folder)
-    : FolderDisk(folder), Part(node), notes_(folder), machine_(file.node(node.self().name).machine) {
-  notes_.check(node.fleet());
+    : FolderDisk(folder), Part(node), notes_(folder), entry_(file.node(node.self().name)) {
+  notes_.check(*this, node.fleet(), entry_);
   configure(file);
   timer_.set_in(kLookAtFolderEvery);
 }
@@ -31,16 +31,16 @@ void MemberDisk::configure(const FleetFile& file) {
   generation_file_ = wanted;
 }
 
-void MemberDisk::release(std::string_view places) {
+void MemberDisk::release(std::string_view note) {
   const std::scoped_lock lock(settling_);
   may_settle_ = false;
-  notes_.release(places);
+  CarryNotes::release(*this, note);
 }
 
 void MemberDisk::settle() {
   const std::scoped_lock lock(settling_);
   try {
-    if (std::exchange(may_settle_, false)) notes_.settle(machine_);
+    if (std::exchange(may_settle_, false)) notes_.settle(entry_.machine);
   } catch (const std::system_error&) {
     // The next look tries again. A member that can still write its logs stays ready meanwhile.
     may_settle_ = true;
@@ -58,6 +58,7 @@ void MemberDisk::look() {
         try {
           check_in_place();
           if (serves) settle();
+          if (serves) may_have_a_twin_ = false;
           if (serves && others_are_lost_) notes_.forget_the_loss();
           others_are_lost_ = notes_.others_are_lost();
         } catch (const std::system_error& error) {

@@ -18,17 +18,20 @@ class MemberDisk : public FolderDisk, public Part {
   // Throws, with nothing changed, if the file names a generation that cannot be read.
   void configure(const FleetFile& file);
   // See CarryNotes.
-  void release(std::string_view places);
+  void release(std::string_view note);
 
  private:
   std::string waiting_for() const override { return trouble_; }
   bool awaits_carried_folders() const override { return !others_are_lost_; }
-  bool may_have_a_twin() const override { return !notes_.is_released() && notes_.is_copy(machine_); }
+  bool may_have_a_twin() const override { return may_have_a_twin_; }
+  bool was_carried() const override { return entry_.carried; }
   void look();
   void settle();
 
   CarryNotes notes_;
-  std::string machine_;
+  NodeEntry entry_;
+  std::atomic<bool> may_have_a_twin_ =
+      !notes_.is_released() && (entry_.carried || notes_.is_copy(entry_.machine));
   std::atomic<bool> others_are_lost_ = false;
   // A worker must not take away a note that this run has written.
   std::mutex settling_;

@@ -14,8 +14,8 @@ namespace {
 // Well above the time for which a node may drain.
 constexpr Duration kStoppingLimit = 15s;
 
-// By the name of each member that is to note them.
-std::map<std::string, std::string> places_left(const FleetFile& before, const FleetFile& after) {
+// By the name of each member that is to take one.
+std::map<std::string, std::string> notes_of_move(const FleetFile& before, const FleetFile& after) {
   const std::vector<CellNumber> carried = cells_moved_away(before, after);
   if (carried.empty()) return {};
   const FleetPtr fleet = before.fleet();
@@ -25,7 +25,8 @@ std::map<std::string, std::string> places_left(const FleetFile& before, const Fl
     for (const std::string& name : movers) places += place_of(*fleet->find(node_id(name)));
     for (const NodeId id : fleet->find_cell(cell)->members) {
       const std::string& name = fleet->find(id)->name;
-      if (movers.contains(name) || std::ranges::count(carried, cell) > 0) notes[name] = places;
+      if (movers.contains(name) || std::ranges::count(carried, cell) > 0)
+        notes[name] = places + destination_line(after.node(name).place());
     }
   }
   return notes;
@@ -52,12 +53,12 @@ std::vector<std::string> await_stops(const FleetFile& file, std::vector<std::str
 
 }  // namespace
 
-std::string carrying_proof(std::string_view secret, std::string_view challenge, std::string_view places) {
-  return proof_of(secret, fmt::format("carry {} {}", challenge, places));
+std::string carrying_proof(std::string_view secret, std::string_view challenge, std::string_view note) {
+  return proof_of(secret, fmt::format("carry {} {}", challenge, note));
 }
 
 std::vector<std::string> stop_for_carrying(const FleetFile& before, const FleetFile& after) {
-  const auto notes = places_left(before, after);
+  const auto notes = notes_of_move(before, after);
   if (notes.empty()) return {};
 
   const boost::json::array reports = ask_statuses(before);

@@ -1,12 +1,13 @@
 #include "fleet/carry_notes.h"
 
+#include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
 #include "base/files.h"
+#include "base/hash.h"
 #include "runtime/log/disk_job.h"
-#include "runtime/log/folder_disk.h"
 #include "runtime/log/moves.h"
 #include "runtime/log/recovery.h"
 
@@ -16,47 +17,85 @@ namespace {
 constexpr const char* kPlacesLeft = "places-left";
 constexpr const char* kOriginal = "original";
 constexpr const char* kOthersAreLost = "others-are-lost";
+constexpr const char* kStampPrefix = "served-";
+constexpr std::string_view kDestination = "for ";
 
-std::string place_of(raft::MachineId machine) { return fmt::format("{:08x}\n", machine); }
+struct Note {
+  std::string places_left;
+  std::string destination;
+};
+
+Note read_note(const std::filesystem::path& path) {
+  const std::string text = exists(path) ? read_whole_file(path) : "";
+  const size_t at = text.find(kDestination);
+  if (at == std::string::npos) return {text};
+  return {text.substr(0, at), std::string(absl::StripAsciiWhitespace(text.substr(at + kDestination.size())))};
+}
 
 }  // namespace
 
-std::string place_of(const Member& member) { return place_of(raft::machine_of(member)); }
+std::string place_of(const Member& member) { return fmt::format("{:08x}\n", raft::machine_of(member)); }
 
-void CarryNotes::release(std::string_view places) const { replace_file(folder_ / kPlacesLeft, places); }
+std::string destination_line(std::string_view place) { return fmt::format("{}{}\n", kDestination, place); }
 
-void CarryNotes::release() const {
-  FolderDisk disk(folder_, FolderDisk::Access::repair);
-  const std::string name = absolute(folder_ / kPlacesLeft).lexically_normal().parent_path().filename();
-  std::set<std::string> places;
-  for (const raft::StoredLog& log : raft::recover(disk).logs) {
-    const raft::Roll::Seat seat = log.entries.roll().seat_of(node_id(name));
-    if (seat.given.index != 0) places.insert(place_of(seat.holder.machine));
-  }
-  if (places.empty())
-    throw Refusal(Code::malformed, fmt::format("{} has no logs of a node named {}", folder_.string(), name));
-  if (is_released()) places.insert(read_whole_file(folder_ / kPlacesLeft));
-  raft::replace_file(disk, kPlacesLeft, std::vector{Bytes(fmt::to_string(fmt::join(places, "")))});
+// The bar goes first, since 0.9.0 knows no notes.
+void CarryNotes::release(Disk& disk, std::string_view note) {
+  raft::replace_file(disk, raft::kBarName, raft::frame(std::array{raft::Record{raft::FileHead{}}}));
+  raft::replace_file(disk, kPlacesLeft, std::vector{Bytes(std::string(note))});
+}
+
+void CarryNotes::release_for(Disk& disk, std::string_view place) const {
+  release(disk, read_note(folder_ / kPlacesLeft).places_left + destination_line(place));
 }
 
 bool CarryNotes::is_released() const { return exists(folder_ / kPlacesLeft); }
 
-void CarryNotes::check(const Fleet& fleet) const {
+void CarryNotes::check(Disk& disk, const Fleet& fleet, const NodeEntry& node) const {
   if (!is_released()) return;
-  const std::string left = read_whole_file(folder_ / kPlacesLeft);
+  const Note note = read_note(folder_ / kPlacesLeft);
   for (const auto& [id, member] : fleet.members()) {
-    if (left.find(place_of(member)) == std::string::npos) continue;
+    if (note.places_left.find(place_of(member)) == std::string::npos) continue;
     throw Refusal(
         Code::malformed,
         fmt::format("this fleet file still has {} on {}, from where --carry-folders has moved it: run "
-                    "on the new file. If that has never been in force, you may delete {} instead",
-                    member.name, member.machine, (folder_ / kPlacesLeft).string()));
+                    "on the new file. If that has never been in force, you may delete {} and {} instead",
+                    member.name, member.machine, (folder_ / kPlacesLeft).string(), raft::kBarName));
+  }
+  if (note.destination != node.place()) {
+    throw Refusal(
+        Code::malformed,
+        fmt::format("this fleet file still has {0} on {1}, but a release has moved it to {2}. If it is "
+                    "to run here, run `duelcast inspect --release FOLDER --to {1}` on the copy that {2} "
+                    "has, and carry that. Only if there is none, run it on this folder",
+                    node.member.name, node.place(), note.destination));
+  }
+  // 0.9.0 left no stamp.
+  if (stamps().size() > 1 || raft::recover(disk).goes_back) {
+    throw Refusal(Code::conflict,
+                  fmt::format("{} has the files of two folders: rename it, and copy the carried one again",
+                              folder_.string()));
   }
 }
 
 void CarryNotes::settle(const std::string& machine) const {
-  if (!is_original(machine)) replace_file(folder_ / kOriginal, identity(machine));
+  const std::string own = identity(machine);
+  const std::filesystem::path stamp = folder_ / fmt::format("{}{:016x}", kStampPrefix, hash64(own));
+  for (const std::filesystem::path& other : stamps()) {
+    if (other != stamp) remove(other);
+  }
+  if (!exists(stamp)) replace_file(stamp, "");
+  if (!is_original(machine)) replace_file(folder_ / kOriginal, own);
   remove(folder_ / kPlacesLeft);
+  remove(folder_ / raft::kBarName);
+}
+
+std::vector<std::filesystem::path> CarryNotes::stamps() const {
+  std::vector<std::filesystem::path> found;
+  for (const auto& entry : std::filesystem::directory_iterator(folder_)) {
+    if (entry.path().filename().string().starts_with(kStampPrefix) && !entry.path().has_extension())
+      found.push_back(entry.path());
+  }
+  return found;
 }
 
 bool CarryNotes::is_original(const std::string& machine) const {

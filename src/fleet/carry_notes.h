@@ -1,25 +1,29 @@
 // A copy of most of a cell's folders is a second cell. So each folder is released before it is carried: it
-// gets a note of the places that are left, and runs on no fleet file that has one of them. A copy without
+// gets a note of the one place in which it may run, and of the places that its cell has left. A copy without
 // that note does not run in the new place.
 #pragma once
 
 #include "fleet/fleet_file.h"
+#include "runtime/node/disk.h"
 
 namespace duelcast {
 
-// A line of the note. The member must be a Fleet's.
+// The note has such a line for each place that is left. The member must be a Fleet's.
 std::string place_of(const Member& member);
+// Its last line, for a NodeEntry::place.
+std::string destination_line(std::string_view place);
 
 class CarryNotes {
  public:
   explicit CarryNotes(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
-  void release(std::string_view places) const;
-  // The same for a stopped node, from the places that its logs know.
-  void release() const;
+  // The disk is this folder's.
+  static void release(Disk& disk, std::string_view note);
+  // It keeps the places that an earlier release has left.
+  void release_for(Disk& disk, std::string_view place) const;
   bool is_released() const;
-  // Throws Refusal if the fleet has a place that was left.
-  void check(const Fleet& fleet) const;
+  // Throws Refusal if it is released, and may not run as that node or has been copied over another folder.
+  void check(Disk& disk, const Fleet& fleet, const NodeEntry& node) const;
 
   // The member has a vote in this folder, on the machine of that name. So any move is over.
   void settle(const std::string& machine) const;
@@ -33,6 +37,8 @@ class CarryNotes {
   // It has settled in this very folder and machine, whose address may have changed since.
   bool is_original(const std::string& machine) const;
   std::string identity(const std::string& machine) const;
+  // A folder that has served has one, named after its identity. So a copy over it leaves two.
+  std::vector<std::filesystem::path> stamps() const;
 
   std::filesystem::path folder_;
 };

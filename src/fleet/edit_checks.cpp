@@ -24,6 +24,19 @@ std::string why_not_carry(const CellView& cell) {
   return fmt::format("only {} of its {} members run and have caught up", ready, cell.cell().members.size());
 }
 
+// Without a leader in sight, a machine that a later file has replaced would pass for a member with all the
+// data.
+std::string why_not_trust(const FleetFile& file, const boost::json::array& reports, const CellView& cell) {
+  if (!cell.waits()) return "";
+  const std::string digest = file.digest();
+  for (size_t i = 0; i < reports.size(); ++i) {
+    const Member& member = file.nodes[i].member;
+    if (member.cell == cell.cell().number && has_another_file(reports[i], digest))
+      return fmt::format("this file shows no leader, and {} runs on another fleet file", member.name);
+  }
+  return "";
+}
+
 // A stage falls back on a draining tally cell if its region has no other.
 bool is_last_resort(const FleetFile& file, const Cell& cell) {
   const auto member =
@@ -99,6 +112,7 @@ void check_with_nodes(const FleetFile& before, const FleetFile& after) {
     std::string why;
     if (movers.contains(number)) why = why_not_move(view, movers.at(number));
     if (std::ranges::count(carried, number) > 0) why = why_not_carry(view);
+    if (why.empty() && movers.contains(number)) why = why_not_trust(before, reports, view);
     if (is_removed(view.cell())) why = why_not_remove(before, reports, view);
     if (why.empty()) continue;
     if (view.is_unfounded()) why = view.why_needed();

@@ -202,7 +202,7 @@ std::string replace_machine(FleetFile& file, const std::string& old, const Fleet
     node.machine = fresh.name;
     node.address = fresh.address;
     node.member.zone = fresh.zone;
-    node.member.draining = false;
+    node.member.draining = node.carried = false;
     if (default_url) node.member.url = node.default_client_url(tls);
   }
   return notes;
@@ -238,6 +238,14 @@ std::vector<CellNumber> cells_moved_away(const FleetFile& before, const FleetFil
     if (2 * moved.size() >= size) cells.push_back(cell);
   }
   return cells;
+}
+
+void mark_carried(const FleetFile& before, FleetFile& after) {
+  const std::vector<CellNumber> cells = cells_moved_away(before, after);
+  for (NodeEntry& node : after.nodes) {
+    if (std::ranges::count(cells, node.member.cell) > 0)
+      node.carried |= node.place() != before.node(node.member.name).place();
+  }
 }
 
 }  // namespace duelcast

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/crypto.h"
+#include "base/hash.h"
 
 namespace duelcast {
 namespace {
@@ -21,6 +22,10 @@ const std::string& address_for_clients(const NodeEntry& node) {
 std::string new_secret() { return absl::BytesToHexString(random_bytes(32)); }
 
 }  // namespace
+
+std::string NodeEntry::carried_line() const {
+  return fmt::format("# {} was carried here ({:08x}).", member.name, static_cast<uint32_t>(hash64(place())));
+}
 
 std::string NodeEntry::admin_url() const { return url_of("http", address, admin_port); }
 

@@ -32,8 +32,14 @@ struct NodeEntry {
   uint16_t rtmp_port = 0;
   uint16_t rtmps_port = 0;
   uint16_t srt_port = 0;
+  // --carry-folders has moved it to this machine and address, with most of its cell.
+  bool carried = false;
 
   const std::string& machine_or_address() const { return machine.empty() ? address : machine; }
+  // Such as "m1=10.0.0.1".
+  std::string place() const { return machine_or_address() + "=" + address; }
+  // The line that keeps `carried`, until the place is edited. It is a comment, as 0.9.0 would refuse a key.
+  std::string carried_line() const;
   // Such as "http://127.0.0.1:7002".
   std::string admin_url() const;
   std::string default_client_url(bool tls) const;
@@ -80,7 +86,7 @@ void check_change(const Fleet& before, const Fleet& after);
 struct FleetFile {
   static constexpr int kVersion = 1;
   // The line that keeps a cell in `retiring`. It is a comment, since 0.9.0 would refuse a new key.
-  static constexpr std::string_view kRetiring = "# Cell {} drains on if its region is undrained.\n";
+  static constexpr std::string_view kRetiring = "# Cell {} drains on if its region is undrained.";
 
   std::vector<NodeEntry> nodes;
   std::vector<Cell> cells;

@@ -19,6 +19,7 @@ class SimDisk : public Disk {
   void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   uint64_t generation() override { return vm_generation; }
+  bool may_have_a_twin() const override { return unreleased_copy; }
 
   // Keeps, drops, cuts or garbles what each file has had appended since its last sync. Call it after
   // Sim::crash for a power loss, and leave it out for a killed process.
@@ -36,6 +37,7 @@ class SimDisk : public Disk {
   // All that was ever appended.
   uint64_t written = 0;
   uint64_t vm_generation = 0;
+  bool unreleased_copy = false;
 
  private:
   struct File {

@@ -220,10 +220,12 @@ std::string replace_machines(FleetFile& file, const FleetOptions& options) {
             "from. Replace one machine at a time, or give --carry-folders and move their folders yourself",
             fmt::join(cells, " and of cell ")));
   }
-  return notes + fmt::format(
-                     "Before you copy the file, carry their folders to the new machines for the members that "
-                     "move. Cell {} waits for them, and starts only on this file.\n",
-                     fmt::join(cells, " and cell "));
+  mark_carried(before, file);
+  return notes +
+         fmt::format(
+             "Before you copy the file, carry their folders to the new machines for the members that "
+             "move, in place of any that are there. Cell {} waits for them, and starts only on this file.\n",
+             fmt::join(cells, " and cell "));
 }
 
 // Gives what is left for the operator to do.
@@ -232,7 +234,9 @@ std::string stop_carried_cells(const FleetFile& before, const FleetFile& after, 
   if (failures.empty()) return "";
   const std::string steps = fmt::format(
       "{}\nStop the service on each old machine that has one of these, and run `duelcast inspect --release "
-      "FOLDER` on their folders there, before you copy them. Rename its fleet file too.",
+      "FOLDER --to NEW_MACHINE` on their folders there, before you copy them. Rename its fleet file too. "
+      "Both machines need "
+      "0.10.0 or later.",
       fmt::join(failures, "\n"));
   if (!unchecked) throw std::runtime_error("the file is written, but " + steps);
   return steps + "\n";

@@ -15,6 +15,7 @@
 #include "contracts/model/segment.h"
 #include "contracts/protocol/battle_json.h"
 #include "fleet/carry_notes.h"
+#include "fleet/machine_list.h"
 #include "runtime/log/folder_disk.h"
 #include "runtime/log/recovery.h"
 
@@ -27,6 +28,7 @@ struct InspectOptions {
   bool replay = false;
   bool accept_loss = false;
   bool release = false;
+  std::string to;
 };
 
 void print_header(const Segment& segment) {
@@ -134,6 +136,15 @@ void check_for_nodes(const std::filesystem::path& folder) {
   }
 }
 
+void release(const std::filesystem::path& folder, const std::string& to) {
+  if (!has_logs(folder)) throw Refusal(Code::malformed, fmt::format("{} has no logs", folder.string()));
+  const FleetMachine machine = parse_machine(to, {});
+  const std::string place = NodeEntry{.machine = machine.name, .address = machine.address}.place();
+  FolderDisk disk(folder, FolderDisk::Access::repair);
+  CarryNotes(folder).release_for(disk, place);
+  fmt::print("released {}: it now runs only on {}\n", folder.string(), place);
+}
+
 void inspect(const InspectOptions& options) {
   if (is_directory(options.path)) {
     check_for_nodes(options.path);
@@ -141,11 +152,7 @@ void inspect(const InspectOptions& options) {
       FolderDisk disk(options.path, FolderDisk::Access::repair);
       fmt::print("gave up the lost entries of {} logs\n", raft::accept_loss(disk));
     }
-    if (options.release) {
-      CarryNotes(options.path).release();
-      return fmt::print("released {}: it may be carried, and no longer runs where it has\n",
-                        options.path.string());
-    }
+    if (options.release) return release(options.path, options.to);
     OpenedFolder folder(options.path);
     fmt::print("{}", describe_logs(folder, options.all));
     if (options.replay)
@@ -172,8 +179,12 @@ void add_inspect(CLI::App& app) {
                    "Apply a folder's logs in memory, and give a digest of each state");
   command.add_flag("--accept-loss", options->accept_loss,
                    "Let a stopped node go on without the entries that its damaged disk has lost");
-  command.add_flag("--release", options->release,
-                   "Let a stopped node's folder be carried, after --carry-folders could not tell that node");
+  CLI::Option* to = command.add_option("--to", options->to, "The new machine, as --replace names it");
+  to->needs(
+      command
+          .add_flag("--release", options->release,
+                    "Let a stopped node's folder be carried, after --carry-folders could not tell that node")
+          ->needs(to));
   command.callback([options] { inspect(*options); });
 }
 

@@ -4,14 +4,17 @@
 #include "base/wire.h"
 
 namespace duelcast::raft {
-
-MachineId machine_of(const Member& member) {
-  return static_cast<MachineId>(hash64(wire::encode(member.name, member.machine, member.address)));
-}
+namespace {
 
 bool has_moved(const Roll& roll, const Member& member) {
   const Roll::Seat seat = roll.seat_of(member.id());
   return seat.given.index != 0 && seat.holder.machine != machine_of(member);
+}
+
+}  // namespace
+
+MachineId machine_of(const Member& member) {
+  return static_cast<MachineId>(hash64(wire::encode(member.name, member.machine, member.address)));
 }
 
 bool most_have_moved(const Roll& roll, const Fleet& fleet) {
@@ -20,6 +23,10 @@ bool most_have_moved(const Roll& roll, const Fleet& fleet) {
     return member != nullptr && has_moved(roll, *member);
   });
   return moved > 0 && 2 * moved >= roll.seats.size();
+}
+
+bool has_moved_with_most(const Roll& roll, const Member& member, const Fleet& fleet) {
+  return has_moved(roll, member) && most_have_moved(roll, fleet);
 }
 
 }  // namespace duelcast::raft

@@ -7,8 +7,9 @@
 namespace duelcast::raft {
 
 MachineId machine_of(const Member& member);
-bool has_moved(const Roll& roll, const Member& member);
 // Those that stay are no majority.
 bool most_have_moved(const Roll& roll, const Fleet& fleet);
+// The member is among those.
+bool has_moved_with_most(const Roll& roll, const Member& member, const Fleet& fleet);
 
 }  // namespace duelcast::raft

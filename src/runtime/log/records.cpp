@@ -118,7 +118,7 @@ std::optional<uint64_t> wal_number(std::string_view name) {
 
 bool is_snapshot_name(std::string_view name) {
   const auto number = number_after("snapshot-", name);
-  return number && snapshot_name(*number) == name;
+  return number && snapshot_name(*number) == name && name != kBarName;
 }
 
 }  // namespace duelcast::raft

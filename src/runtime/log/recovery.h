@@ -50,6 +50,8 @@ struct Stored {
   // The files in which something that was saved cannot be read, and those that end in a torn write.
   std::set<std::string> damaged;
   std::set<std::string> torn;
+  // Files beyond the one that `ends` names take a log back, as those of a folder that was copied over do.
+  bool goes_back = false;
 };
 
 // Changes nothing. Damage makes the result older, which the restart rules allow for. Throws Refusal if the

@@ -117,6 +117,10 @@ bool Log::awaits_folders() const {
   return context_.disk.awaits_carried_folders() && most_have_moved(entries_.roll(), node_.fleet());
 }
 
+bool Log::may_be_a_twin() const {
+  return context_.disk.may_have_a_twin() && has_moved_with_most(entries_.roll(), node_.self(), node_.fleet());
+}
+
 bool Log::too_damaged(std::span<const Standing> all) const {
   const auto lost_more = [this](const Standing& member) { return member.reached > entries_.last(); };
   const auto unsound = [&](const Standing& member) { return lost_more(member) || member.tenure == 0; };

@@ -42,8 +42,10 @@ class Disk {
   virtual uint64_t generation() { return 0; }
   // Once most of the cell has moved, empty members do not stand in for its folders,
   virtual bool awaits_carried_folders() const { return false; }
-  // and no folder is used whose original could run too.
+  // and no folder whose original could run too has a part in an election.
   virtual bool may_have_a_twin() const { return false; }
+  // The operator has said that it comes from another machine, so it is no backup of this one.
+  virtual bool was_carried() const { return false; }
 };
 
 }  // namespace duelcast

@@ -3,7 +3,7 @@
 
 CONTROL=1: they boot after it has.
 """
-import shutil, time
+import glob, shutil, time
 from rig import CONTROL, Machine, MachineFleet, Receiver, main, need, points, say, wait
 
 
@@ -33,10 +33,9 @@ def case(fleet):
     fleet.settle()
     say("status exits 0, and a gift on the new fleet is", fleet.gift(battle, 500, "b"))
     need(lambda: hook.taken.get(battle), "the final is posted", 100)
-    wait(
-        lambda: len(hook.taken[battle]) > 1,
-        80 if any(old.process.poll() is None for old in olds) and not CONTROL else 5,
-    )
+    # A second cell's close would be a minute late. Members that have no logs by now have nobody left to copy from.
+    has_logs = any(glob.glob(f"{old.data}/*/wal-*") for old in olds)
+    wait(lambda: len(hook.taken[battle]) > 1, 80 if has_logs and not CONTROL else 5)
     posts = [(post["outcome"], points(post)) for post in hook.taken[battle]]
     return all(post[1] == [10, 500] for post in posts), f"[10, 500] were acknowledged, and the webhook got {posts}"
 

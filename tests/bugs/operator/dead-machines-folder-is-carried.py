@@ -25,7 +25,7 @@ def case(fleet):
             return False, "the copies run, and so could the originals"
         new.stop()
     for name in ("stage0", "tally0"):
-        fleet.tool("inspect", "--release", f"{old.data}/{name}/")
+        fleet.tool("inspect", "--release", f"{old.data}/{name}/", "--to", new.spec)
     shutil.copytree(old.data, new.data, dirs_exist_ok=True)
     new.start()
     old.start()

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """Folders are carried to a machine that never starts, and released there for another. CONTROL=1: it has served once."""
-# KNOWN BUG: the released folders run
 import os, shutil
 from rig import CONTROL, Machine, MachineFleet, main, need
 
@@ -19,7 +18,7 @@ def case(fleet):
         need(lambda: not any(os.path.exists(f"{folder}/places-left") for folder in folders), "it serves")
         second.stop()
     for folder in folders:
-        fleet.tool("inspect", "--release", folder)
+        fleet.tool("inspect", "--release", folder, "--to", "m9=127.0.1.9")
     second.start()
     refused = lambda: "has moved it" in second.said()
     need(lambda: refused() or fleet.status().returncode == 0, "the folders run or are refused")

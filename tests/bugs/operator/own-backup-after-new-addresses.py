@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """All machines get new addresses, and one is then restored from its earlier backup. CONTROL=1: the addresses stay."""
-# KNOWN BUG: its folders are refused as copies
 import glob
 from rig import CONTROL, MachineFleet, main, need, points, sh
 
