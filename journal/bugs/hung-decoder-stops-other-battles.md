@@ -5,7 +5,7 @@
 - **Cause:** a mixing thread waits 10 s for a decoder, and as long for a second one. By default a mixer has one such thread.
 - **Fix:** a batch that decodes is *overdue* 0.25 s after twice its estimate. It then gives up its place, and other battles go on in spare threads with other decoders. Only its own battle's pictures wait for it, and its bridges do not.
   No job fails or is cut short by this, so no segment's bytes depend on it. A batch that decodes now holds one battle's jobs only.
-- **Test:** `tests/bugs/hosts/hung-decoder-stops-other-battles.py`, which failed before. The other battle now gets all its pictures.
+- **Test:** `tests/bugs/hosts/hung-decoder-stops-other-battles.py`, which failed before. The other battle now gets all its pictures, also with two mixing threads and under the thread sanitizer. If the stop lasts, the first battle has pictures again after 10 s.
 - **Cost:** after the first overdue batch, four idle threads for each mixing thread, and 19 MB for each further decoder. Other battles wait about 0.3 s once for each hang.
 
 These lost on paper:
