@@ -8,7 +8,9 @@
 #include "common/media/h264/chunk.h"
 #include "common/media/h264/test_picture.h"
 #include "contracts/model/segment.h"
+#include "contracts/protocol/battle_json.h"
 #include "contracts/protocol/messages.h"
+#include "edge/api/playlists.h"
 #include "front/door.h"
 #include "stage/stage.h"
 #include "support/known_bug.h"
@@ -310,6 +312,31 @@ TEST_F(Hls, ThroughAStallThePlaylistKeepsChangingAndStaysLongEnough) {
     EXPECT_GE(names.size(), 6);
     last = names;
   }
+}
+
+// A proxy may send a player's requests to another edge, which has been asked less often.
+TEST_F(Hls, InAStallTheMediaSequenceIsTheSameAtEveryEdge) {
+  Battle stalled = battle_from_json(ok("GET", battle));
+  stalled.window_ms = 15'000;
+  const Rendition rendition{stalled.id, parse_layout("seat1.portrait0")};
+  const auto cut_off = [](const BattleId&) { return false; };
+  api::Playlists busy(sim.node(node_id("edge0")), cut_off);
+  api::Playlists quiet(sim.node(node_id("edge0")), cut_off);
+  const auto first_at = [&](api::Playlists& edge) {
+    return edge.extend(rendition, stalled, 99, false, 0).first;
+  };
+  Index seen = first_at(quiet);
+  for (int second = 0; second < 6; ++second, sim.run_for(1s)) seen = first_at(busy);
+  EXPECT_KNOWN_BUG(EXPECT_GE(first_at(quiet), seen), "first_at(quiet)");
+}
+
+TEST_F(Hls, TheFirstAddressWaitsOutAnOutage) {
+  const NodeId stage = node_id("stage0");
+  loop.tick = [this] { sim.run_for(20ms); };
+  sim.crash(stage);
+  sim.after(8s, [this, stage] { sim.start<Stage>(stage, disks[stage], results); });
+  const Response opened = call("GET", entry(), viewer);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(opened.result_int(), 200) << opened.body(), "unavailable");
 }
 
 // RFC 8216, section 6.2.1.

@@ -83,6 +83,27 @@ TEST(Demuxer, NeverTakesASecondSoundTrackForTheFirst) {
   }
 }
 
+// MPEG-TS marks both such a track and sound in FLAC only as private data.
+TEST(Demuxer, TakesTheSoundBehindAnUnnamedDataTrack) {
+  const std::string bytes = test::shell(
+                                "echo some data | ffmpeg -nostdin -v quiet -f lavfi -i color=s=64x64 -f data "
+                                "-i pipe:0 -f lavfi -i sine "
+                                "-t 2 -map 0 -map 1 -map 2 -c:v libx264 -c:d copy -c:a aac -f mpegts -")
+                                .output;
+  Demuxer demuxer(std::make_shared<BytesPipe>(bytes), "mpegts");
+  ASSERT_TRUE(demuxer.next());
+  ASSERT_EQ(demuxer.count_tracks(AVMEDIA_TYPE_AUDIO), 1);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(demuxer.first_track(AVMEDIA_TYPE_AUDIO)->index, 2), "first_track");
+}
+
+TEST(Demuxer, RecognizesMjpegOfTinyFramesInTime) {
+  const std::string minute =
+      test::shell("ffmpeg -nostdin -v quiet -f lavfi -i color=s=64x32:r=10:d=60 -f mjpeg -").output;
+  const auto pipe = std::make_shared<BytesPipe>(minute);
+  ASSERT_TRUE(Demuxer(pipe, nullptr).next());
+  EXPECT_KNOWN_BUG(EXPECT_LT(pipe->given, minute.size() / 6), "pipe->given");
+}
+
 TEST(Demuxer, HoldsNothingBackForAFurtherTrack) {
   for (const std::string second : {"s302m", "pcm_s16le"}) {
     const auto pipe = std::make_shared<BytesPipe>(encoded("-map 1 -map 1 -c:a:0 aac -c:a:1 " + second));

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { text as textOf } from "node:stream/consumers";
@@ -184,7 +185,32 @@ test("a recorder passes over a next battle that has ended before its turn", asyn
   await cluster.call("POST", `battles/${next}/end`);
   await until("its end", async () => (await cluster.call("GET", `battles/${next}`)).phase === "ended");
   const said = await recordThrough(t, battle, async () => void (await cluster.call("POST", `battles/${battle}/close`)));
-  assert.match(said, new RegExp(`^Recording ${battle}\\nWrote`));
+  assert.match(said, new RegExp(`^Recording ${battle}\\n${next} was already over, and was left out\\nWrote`));
+});
+
+test("a recorder goes on in a second file without waiting for the first one's copy", async () => {
+  const next = await cluster.create(["Ana", "Bo"], { media: { codec: "h264", fps: 8 }, result_s: 0 });
+  const battle = await cluster.create(["Ana", "Bo"], { ...VIDEO, result_s: 0, next });
+  const file = join(cluster.folder, "rates.mp4");
+  const words = ["record", "--fleet", cluster.fleetPath, battle, file, "--layout", "grid.portrait0"];
+  const recorder = cluster.spawn(binary, words);
+  const exited = once(recorder, "exit");
+  let said = "";
+  recorder.stdout.on("data", (text) => {
+    said += text;
+  });
+  // The copy cannot begin until this has a reader.
+  const copy = `${file}.${recorder.pid}.part`;
+  execFileSync("mkfifo", [copy]);
+  for (const id of [battle, next]) {
+    await until(`the recording of ${id}`, () => said.includes(`Recording ${id}`));
+    await cluster.call("POST", `battles/${id}/close`);
+  }
+  await readFile(copy);
+  assert.equal((await exited)[0], 0);
+  assert.match(said, /Wrote .*rates\.mp4\nWrote .*rates\.2\.mp4\n$/);
+  for (const each of [file, file.replace(/mp4$/, "2.mp4")])
+    execFileSync("ffmpeg", ["-v", "error", "-xerror", "-i", each, "-f", "null", "-"]);
 });
 
 test("a recorder waits for the host of its layout to be seated in the next battle", async (t) => {

@@ -761,7 +761,8 @@ test("a link that does not leave the page costs no vote", async () => {
   await takeDown(id);
 });
 
-test("a viewer who leaves in Firefox is heard though her Leave is lost", async () => {
+/** Gives the result's voters and unheard voters, after its only viewer has left a page that loses her Leave. */
+async function leaveAsInFirefox() {
   await page.addInitScript(() => Object.defineProperty(navigator, "userAgent", { value: "Gecko/128.0 Firefox/128.0" }));
   await page.addInitScript((leave) => {
     const { send } = WebSocket.prototype;
@@ -775,5 +776,17 @@ test("a viewer who leaves in Firefox is heard though her Leave is lost", async (
   await cluster.call("POST", `battles/${id}/start`);
   await until("the close", async () => (await read(id)).voters !== null);
   const { voters, unheard_voters } = await read(id);
-  assert.deepEqual([voters, unheard_voters], [1, 0]);
+  return [voters, unheard_voters];
+}
+
+test("a viewer who leaves in Firefox is heard though her Leave is lost", async () => {
+  assert.deepEqual(await leaveAsInFirefox(), [1, 0]);
+});
+
+// It is expected to fail: see docs/known-issues.md.
+test("a viewer who closes her tab in Firefox is heard though her beacon is lost too", async (t) => {
+  await page.addInitScript(() => Object.defineProperty(navigator, "sendBeacon", { value: () => true }));
+  const [voters, unheard] = await leaveAsInFirefox();
+  if (unheard === 0) return t.skip("KNOWN BUG DID NOT SHOW");
+  assert.deepEqual([voters, unheard], [1, 1]);
 });

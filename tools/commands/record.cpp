@@ -33,12 +33,13 @@ class Recorder {
       path_ = tools::battle_path(*id);
       token_ = options_.access.spectator_token(*id);
       const Battle battle = read([this](const Battle& copy) {
-        return copy.phase == Phase::ended || !recording_ || !lacks_only_a_host(copy);
+        return copy.phase == Phase::ended || files_.empty() || !lacks_only_a_host(copy);
       });
-      if (battle.phase == Phase::ended && !recording_) throw Refusal(Code::ended, "the battle has ended");
+      if (battle.phase == Phase::ended && files_.empty()) throw Refusal(Code::ended, "the battle has ended");
       if (battle.phase == Phase::ended && (lacks_only_a_host(battle) || was_passed_over(battle))) {
-        if (lacks_only_a_host(battle))
-          say(to_string(*id) + " never had a host for this layout, and was left out");
+        // The stages' clocks may differ, so nothing is passed over in silence.
+        say(fmt::format("{} {}, and was left out", to_string(*id),
+                        lacks_only_a_host(battle) ? "never had a host for this layout" : "was already over"));
         id = battle.next;
         continue;
       }
@@ -52,11 +53,12 @@ class Recorder {
     }
   }
 
+  // It copies each file, which can take longer than pictures are kept. So no file is finished sooner.
   void finish() {
-    if (!recording_) return;
-    tools::Recording recording = *std::exchange(recording_, {});
-    recording.finish();
-    say(fmt::format("Wrote {:.1f} s to {}", to_seconds(recording.length()), file().string()));
+    for (size_t place = 0; place < files_.size(); ++place) {
+      files_[place].finish();
+      say(fmt::format("Wrote {:.1f} s to {}", to_seconds(files_[place].length()), path_of(place).string()));
+    }
   }
 
  private:
@@ -80,7 +82,7 @@ class Recorder {
       try {
         return gateway_->fetch({.target = path_ + rest, .bearer = token_});
       } catch (const Refusal& refusal) {
-        if (!recording_ || !is_worth_asking_again(refusal.code())) throw;
+        if (files_.empty() || !is_worth_asking_again(refusal.code())) throw;
       }
     }
   }
@@ -112,17 +114,16 @@ class Recorder {
     }
   }
 
-  std::filesystem::path file() const {
+  std::filesystem::path path_of(size_t place) const {
     std::filesystem::path path = options_.file;
-    return files_ == 1 ? path
-                       : path.replace_extension(fmt::format("{}{}", files_, path.extension().string()));
+    return place == 0 ? path
+                      : path.replace_extension(fmt::format("{}{}", place + 1, path.extension().string()));
   }
 
   void open(tools::Recording::Tracks inits) {
-    if (recording_ && recording_->inits() == inits) return;
-    finish();
-    ++files_;
-    recording_.emplace(file(), std::move(inits));
+    if (!files_.empty() && files_.back().inits() == inits) return;
+    if (!files_.empty()) files_.back().end();
+    files_.emplace_back(path_of(files_.size()), std::move(inits));
   }
 
   // Nothing if the battle's pictures can no longer be had.
@@ -201,7 +202,7 @@ class Recorder {
       if (static_cast<size_t>(track.kind) < fragments.size())
         fragments[static_cast<size_t>(track.kind)] = track.data.view();
     }
-    recording_->add(fragments, media, segment.header.index);
+    files_.back().add(fragments, media, segment.header.index);
     last_cut_ms_ = segment.header.cut_ms;
   }
 
@@ -211,8 +212,8 @@ class Recorder {
   // Of the battle that is being recorded.
   std::string path_;
   std::string token_;
-  std::optional<tools::Recording> recording_;
-  size_t files_ = 0;
+  // The last is being written.
+  std::deque<tools::Recording> files_;
   WallMs last_cut_ms_ = 0;
   // The least `age_of` a cut of that battle as it arrived.
   Duration least_age_{};

@@ -159,8 +159,12 @@ void Recording::copy_to(const std::filesystem::path& path) const {
   if (fsync(OpenFile(path, O_WRONLY).descriptor()) != 0) av::check(AVERROR(errno), writing_);
 }
 
+void Recording::end() {
+  if (const File file = std::move(file_)) close(*file);
+}
+
 void Recording::finish() {
-  close(*file_);
+  end();
   const std::filesystem::path link = link_to(*held_);
   const std::filesystem::path plain = fmt::format("{}.{}.part", read_symlink(link).string(), getpid());
   try {

@@ -24,8 +24,10 @@ class Recording {
   Duration length() const { return length_; }
   // Appends the fragments of the segment with that index in its battle.
   void add(const Tracks& fragments, const Media& media, Index index);
-  // Makes it a plain MP4, whose start has its length and an index. If that fails, it warns and keeps the
-  // fragments.
+  // Writes the last fragment. Nothing can be added after that.
+  void end();
+  // Ends it, and makes it a plain MP4, whose start has its length and an index. If that fails, it warns and
+  // keeps the fragments.
   void finish();
 
  private:

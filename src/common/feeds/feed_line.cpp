@@ -334,6 +334,7 @@ void FeedLine::admit(const Answer& answer) {
     throw Refusal(Code::unavailable, "this node does not have the battle's codec");
   }
   if (may_ignore_wait(battle, *host, ticket)) waited_ms_ = 0;
+  if (yields_ && since_at(ticket) < host->since) throw Refusal(Code::displaced, explain(Code::displaced));
   source_.host = host - battle.hosts.data();
   source_.feed.ticket = ticket;
   source_.feed.since = yields_ ? std::max<uint64_t>(host->since, 1) : since_at(ticket);

@@ -82,8 +82,9 @@ class FeedLine {
 
   // Once. `since` is that of the device's last feed. Without one, the host chose the device so long ago.
   void start(const BattleId& battle, uint64_t since, uint64_t waited_ms);
-  // Before `start`. The line then ends as displaced if another device is sending to her seat.
-  // Otherwise it takes the seat's present `since`, so that it never outranks the device that she chose last.
+  // Before `start`. The line then ends as displaced if another device is sending to her seat, or went live
+  // after this one's dial. Otherwise it takes the seat's present `since`, so that it never outranks the
+  // device that she chose last.
   void yield_to_others() { yields_ = true; }
   // Only while it is open. `number` comes back with the answer.
   void send(uint32_t number, Bytes chunk);

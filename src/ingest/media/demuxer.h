@@ -32,6 +32,7 @@ class Demuxer {
   // As Pipe's.
   Duration delay() const { return pipe_ ? pipe_->delay() : 0us; }
   Time answered() const { return pipe_ ? pipe_->answered() : kLongAgo; }
+  Duration paused() const { return pipe_ ? pipe_->paused() : 0us; }
 
   // The rest is for the reading thread, and with a pipe only after the first packet.
 

@@ -230,7 +230,8 @@ std::optional<LiveStream::Waiting> LiveStream::next_due() {
   std::unique_lock lock(mutex_);
   while (!ended_) {
     const Time now = steady_now();
-    if (now >= frame_due_) {
+    decoder_ran_ = now;
+    if (now - demuxer_->paused() >= frame_due_) {
       throw Refusal(Code::malformed,
                     "the stream has no picture that can be decoded: send H.264 of up to 4K, "
                     "with a keyframe every few seconds");

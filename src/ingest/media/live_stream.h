@@ -37,6 +37,8 @@ class LiveStream {
   void end(const Error& why);
   bool ended() const { return ended_; }
   bool has_picture() const { return has_picture_; }
+  // It stays within about a second of now, unless the decoding thread hangs.
+  Time decoder_ran() const { return decoder_ran_; }
 
  private:
   friend class Playout;
@@ -70,7 +72,9 @@ class LiveStream {
   std::condition_variable queued_;
   std::atomic<bool> ended_ = false;
   std::atomic<bool> has_picture_ = false;
-  // The stream is refused unless a frame has been decoded by then. kNever once one has.
+  std::atomic<Time> decoder_ran_ = kLongAgo;
+  // The stream is refused unless a frame has been decoded by then, not counting a pipe's pauses. kNever once
+  // one has.
   Time frame_due_;
   std::vector<Playout*> playouts_;
   std::optional<Video> video_;

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/descriptor.h"
+#include "ingest/media/source.h"
 
 namespace duelcast::ingest {
 namespace {
@@ -23,17 +24,23 @@ class LocalPipe final : public Pipe {
 
   size_t read(std::span<char> room) override {
     constexpr int kLookMs = 50;
+    // A shorter gap lies between two frames.
+    const Time pause_begins = steady_now() + 1s;
+    const Duration earlier = paused_;
     for (pollfd wanted{file_.get(), POLLIN}; !closed_;) {
       if (poll(&wanted, 1, kLookMs) > 0)
         return std::max<ssize_t>(::read(file_.get(), room.data(), room.size()), 0);
+      paused_ = earlier + std::max<Duration>(steady_now() - pause_begins, 0us);
     }
     return 0;
   }
+  Duration paused() const override { return paused_; }
   void close(const Error& /*why*/) override { closed_ = true; }
 
  private:
   Descriptor file_;
   std::atomic<bool> closed_ = false;
+  std::atomic<Duration> paused_{};
 };
 
 }  // namespace

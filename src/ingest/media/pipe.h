@@ -21,6 +21,8 @@ class Pipe {
   virtual Duration delay() const { return 0us; }
   // From any thread: when the sender last proved that she is there and that nothing of hers is held up.
   virtual Time answered() const { return kLongAgo; }
+  // From any thread: for how long in all it has awaited a sender who may pause at will.
+  virtual Duration paused() const { return 0us; }
   // The owner calls it a few times a second, which keeps `answered` up to date.
   virtual void check_on_sender() {}
   // Her protocol and IP address.

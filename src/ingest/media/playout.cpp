@@ -114,10 +114,11 @@ std::optional<Time> Playout::await_beat(Lock& lock, const Order& order, const st
   Time beat = order.beat;
   lock.unlock();
   sleep_until(beat, stop);
+  taker_ran_ = steady_now();
   lock.lock();
   if (has_run_dry(steady_now())) playing_ = false;
   while (!playing_ && !stream_->ended_ && !stop.stop_requested()) {
-    beat = steady_now();
+    taker_ran_ = beat = steady_now();
     const Time start = starts_at();
     playing_ = beat >= start;
     flowing_ = false;

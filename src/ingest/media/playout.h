@@ -25,6 +25,8 @@ class Playout final : public Source {
   std::optional<Take> take(const Order& order, const std::stop_token& stop) override;
   // For the taker: nothing of the last take was sent before this.
   Time oldest_taken() const { return oldest_taken_; }
+  // From any thread. It stays within about a segment or a second of now, unless the taker hangs.
+  Time taker_ran() const { return taker_ran_; }
 
  private:
   friend class LiveStream;
@@ -56,6 +58,7 @@ class Playout final : public Source {
 
   std::shared_ptr<LiveStream> stream_;
   const Time since_;
+  std::atomic<Time> taker_ran_ = steady_now();
 
   // Under the stream's lock.
   Lateness sound_lateness_;

@@ -190,7 +190,7 @@ void Sender::take(const transcoding::Made& made) {
 }
 
 void Sender::take(const transcoding::Counts& counts) {
-  unanswered_pulses_ = 0;
+  if (!transcoder_->is_reader_stuck()) unanswered_pulses_ = 0;
   surroundings_.troubles.losses += counts.losses;
   surroundings_.troubles.sound_gaps += counts.sound_gaps;
   surroundings_.troubles.frames_left_out += counts.frames_left_out;

@@ -62,6 +62,8 @@ class Encoder {
     chunker_.align(advice.offset);
   }
 
+  Time ran() const { return playout_.taker_ran(); }
+
  private:
   void run(const std::stop_token& stop) {
     try {
@@ -109,8 +111,15 @@ class Child {
   void obey(const Stop& stop) { encoders_.erase(stop.encoder); }
   void obey(const Pulse& pulse) {
     pipe_->set_answered(steady_now() - Duration(pulse.unanswered_us));
+    if (has_a_stuck_thread()) return;
     node_.send(Report(Counts{troubles_->losses.exchange(0), troubles_->sound_gaps.exchange(0),
                              troubles_->frames_left_out.exchange(0)}));
+  }
+
+  bool has_a_stuck_thread() const {
+    const Time recently = steady_now() - kStuckAfter;
+    return stream_->decoder_ran() < recently ||
+           std::ranges::any_of(encoders_, [&](const auto& each) { return each.second.ran() < recently; });
   }
 
   Channel& node_;

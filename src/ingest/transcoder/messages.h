@@ -44,7 +44,9 @@ struct Advice {
 struct Stop {
   uint64_t encoder = 0;
 };
-// It is answered with Counts.
+// A thread that has got no further for so long is stuck, though perhaps not for good.
+inline constexpr Duration kStuckAfter = 2s;
+// It is answered with Counts, unless the decoder or an encoder is stuck.
 struct Pulse {
   // Since Pipe::answered.
   int64_t unanswered_us = 0;

@@ -26,6 +26,10 @@ void Transcoder::order(const transcoding::Order& order) {
 
 void Transcoder::stop() { control_.own.shut(); }
 
+bool Transcoder::is_reader_stuck() const {
+  return handing_over_ && heard() < steady_now() - transcoding::kStuckAfter;
+}
+
 void Transcoder::carry_stream(const char* format, const std::stop_token& stop) {
   const std::stop_callback on_stop(stop, [this] {
     pipe_->close({Code::unavailable, "the stream is no longer taken"});
@@ -35,8 +39,10 @@ void Transcoder::carry_stream(const char* format, const std::stop_token& stop) {
   stream_.own.send(transcoding::Head{format, pipe_->delay().count()});
   while (const size_t count = pipe_->read(room)) {
     heard_ = steady_now();
+    handing_over_ = true;
     // The supervisor tells why a transcoder has gone.
     if (!stream_.own.send(transcoding::Piece{pipe_->take_loss(), Bytes(room.substr(0, count))})) return;
+    handing_over_ = false;
   }
   listener_(pipe_->fault().value_or(Error{Code::ended, "the sender has left"}));
 }

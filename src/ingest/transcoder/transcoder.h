@@ -26,6 +26,8 @@ class Transcoder {
   void stop();
   // When the last of her bytes came.
   Time heard() const { return heard_; }
+  // Whether the process has stopped taking her bytes.
+  bool is_reader_stuck() const;
 
  private:
   struct Link {
@@ -42,6 +44,7 @@ class Transcoder {
   std::shared_ptr<Pipe> pipe_;
   Listener listener_;
   std::atomic<Time> heard_ = kLongAgo;
+  std::atomic<bool> handing_over_ = false;
   Link stream_ = new_link();
   Link control_ = new_link();
   std::jthread carrier_;

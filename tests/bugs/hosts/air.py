@@ -5,6 +5,9 @@ import tempfile
 import threading
 import time
 from pathlib import Path
+from types import SimpleNamespace
+
+from rig import need
 
 HOSTS = [{"id": "ana", "room": "room-1"}, {"id": "bo", "room": "room-2"}]
 X264 = "-c:v libx264 -preset ultrafast -tune zerolatency -g 30 -pix_fmt yuv420p"
@@ -38,6 +41,20 @@ def ffmpeg(words, **options):
 
 def feeding(fleet, battle, host="ana"):
     return host in fleet.insist("GET", f"battles/{battle}")["feeding"]
+
+
+def ana_on_air(fleet, ingests=1):
+    """Starts a fleet and a battle that her encoder feeds by RTMP. `dial` starts another one with the same key."""
+    nodes = start(fleet, ingests)
+    id = battle(fleet)
+    key = fleet.token("host", "--room", "room-1", "--host", "ana")
+
+    def dial(node=nodes[0], by_srt=False):
+        return ffmpeg(f"{PLAIN} -f mpegts {srt(node, key)}" if by_srt else f"{PLAIN} -f flv {rtmp(node, key)}")
+
+    encoder = dial()
+    need(lambda: feeding(fleet, id), "she is on the air")
+    return SimpleNamespace(nodes=nodes, battle=id, key=key, encoder=encoder, dial=dial)
 
 
 def redialling(nodes, key, source=PLAIN):

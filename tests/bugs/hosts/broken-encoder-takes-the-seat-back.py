@@ -8,18 +8,14 @@ from rig import CONTROL, main, need, wait
 
 
 def case(fleet):
-    (node,) = air.start(fleet)
-    battle, key = air.battle(fleet), fleet.token("host", "--room", "room-1", "--host", "ana")
-    to_node = f"{air.PLAIN} -f flv {air.rtmp(node, key)}"
-    encoder = air.ffmpeg(to_node)
-    need(lambda: air.feeding(fleet, battle), "she is on the air")
-    encoder.kill()
+    ana = air.ana_on_air(fleet)
+    ana.encoder.kill()
     phone = subprocess.Popen(
-        [fleet.program, "host", battle, "--token", key, "--fleet", fleet.file], stdout=subprocess.PIPE
+        [fleet.program, "host", ana.battle, "--token", ana.key, "--fleet", fleet.file], stdout=subprocess.PIPE
     )
     need(phone.stdout.readline, "her later device is on the air")
     if not CONTROL:
-        air.ffmpeg(to_node)
+        ana.dial()
     stopped = wait(lambda: phone.poll() is not None, 6)
     return not stopped, f"her later device {'is stopped' if stopped else 'keeps the seat'}"
 

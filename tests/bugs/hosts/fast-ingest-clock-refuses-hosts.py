@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """In a fleet of three machines, one machine's wall clock is two hours ahead. A host dials its ingest node with a fresh
-token for an hour, which the edge on the same machine takes. She must get on air. CONTROL=1 leaves the clock right."""
+token for an hour, which the edge on the same machine takes. She must get on air, and stay connected between two battles
+while no edge runs. CONTROL=1 leaves the clock right."""
 import time
 import air
 from rig import CONTROL, main, need, wait
@@ -27,10 +28,19 @@ def case(fleet):
 
     dials = air.redialling(ingests, key)
     fed = wait(lambda: air.feeding(fleet, battle), 20, 0.25)
-    return fed, (
-        f"the host is {'on air' if fed else 'off air'} after {len(dials)} dials with a valid token, "
-        f"and /readyz of that machine's ingest node answers {ingests[0].admin('/readyz')[0]}"
-    )
+    if not fed:
+        return False, (
+            f"the host is off air after {len(dials)} dials with a valid token, "
+            f"and /readyz of that machine's ingest node answers {ingests[0].admin('/readyz')[0]}"
+        )
+
+    fleet.insist("POST", f"battles/{battle}/take-down")
+    need(lambda: not ingests[0].metric("ingest_senders_on_air"), "she is between two battles")
+    before = len(dials)
+    for edge in fleet.edges:
+        edge.kill()
+    dropped = wait(lambda: len(dials) > before, 9)
+    return not dropped, f"she got on air, and {'is disconnected' if dropped else 'stays connected'} without edges"
 
 
 main(case)

@@ -8,19 +8,13 @@ from rig import CONTROL, main, need, wait
 
 
 def case(fleet):
-    nodes = air.start(fleet, ingests=2)
-    battle, key = air.battle(fleet), fleet.token("host", "--room", "room-1", "--host", "ana")
-
-    def dial(node):
-        return air.ffmpeg(f"{air.PLAIN} -f flv {air.rtmp(node, key)}")
-
-    encoder = dial(nodes[0])
-    need(lambda: air.feeding(fleet, battle), "she is on the air")
-    for node in nodes:
+    ana = air.ana_on_air(fleet, ingests=2)
+    battle, encoder = ana.battle, ana.encoder
+    for node in ana.nodes:
         phone = subprocess.Popen([fleet.program, "host", battle, "--as", "ana", "--fleet", fleet.file])
         need(lambda: encoder.poll() is not None, "the encoder is disconnected")
         if not CONTROL:
-            encoder = dial(node)
+            encoder = ana.dial(node)
         if wait(lambda: phone.poll() is not None, 5):
             return False, "the device that she chose last was stopped"
         phone.kill()
@@ -28,7 +22,7 @@ def case(fleet):
             return False, "the unattended encoder went on air when she stopped"
         encoder.terminate()
         need(lambda: not node.metric("ingest_senders"), "the encoder has left")
-        encoder = dial(nodes[0])
+        encoder = ana.dial()
         if not wait(lambda: air.feeding(fleet, battle), 10):
             return False, "she started the encoder anew, and is off the air"
     return True, "the device that she chose last has the seat"

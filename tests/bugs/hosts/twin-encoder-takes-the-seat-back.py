@@ -6,14 +6,10 @@ from rig import CONTROL, main, need, wait
 
 
 def case(fleet):
-    (node,) = air.start(fleet)
-    battle, key = air.battle(fleet), fleet.token("host", "--room", "room-1", "--host", "ana")
-    by_rtmp = f"{air.PLAIN} -f flv {air.rtmp(node, key)}"
-    first = air.ffmpeg(by_rtmp)
-    need(lambda: air.feeding(fleet, battle), "she is on the air")
-    second = air.ffmpeg(f"{air.PLAIN} -f mpegts {air.srt(node, key)}" if CONTROL else by_rtmp)
-    need(lambda: first.poll() is not None, "the first is disconnected")
-    air.ffmpeg(by_rtmp)
+    ana = air.ana_on_air(fleet)
+    second = ana.dial(by_srt=CONTROL)
+    need(lambda: ana.encoder.poll() is not None, "the first is disconnected")
+    ana.dial()
     ended = wait(lambda: second.poll() is not None, 5)
     return not ended, f"the later encoder is {'disconnected' if ended else 'still connected'}"
 
