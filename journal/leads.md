@@ -36,16 +36,7 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 ## Hosts, players and clients
 
 - *Seen once,* on busy cores: the checker's `haproxy` case with seed 1 broke two timed checks. 17 reads of gifts failed, and at least four of them with no edge's error and no fault near. One viewer had no picture for 6.5 s after a machine's loss. The recipe's new rate and single try may be the cause, since the old recipe was not run beside it.
-- *Seen once:* a transcoder with one hung thread leaves its host dark until her encoder dials again.
-- A data track before the sound is refused. A sender with only sound keeps its place without end.
-- A left encoder's redial can still displace a device that has opened a feed and has yet to send its first chunk. Once on air, it may give the seat back to the later device when that returns.
-- *Seen:* a pipe of MJPEG with very few bytes a second gave no picture in 20 s, probably because FFmpeg needs many to recognize it.
-- An ingest node with a fast clock loses its correction after 5 s without edges. A drain in a break may make a left encoder's next dial pass for her choice.
-- A pipe whose writer pauses for long may end `duelcast host`.
-- A redial within a moment of her other encoder's hang may yield to it for good, if that is at another node.
-- `StageReach` counts full nodes as ways to the stage.
-- `duelcast record` may lose the next battle's start while it copies a large file, or pass over a whole battle that ended in an outage on a stage whose clock is behind.
-- The first HLS address does not wait out an outage. Behind a proxy, a stalled playlist's media sequence may fall.
+- Once a left encoder's redial is on air, it may give the seat back to the later device when that returns.
 
 ## Not tried
 
@@ -61,3 +52,5 @@ A full rotation of token keys, `--accept-loss` on a stage cell, the systemd unit
 - Edges that die 50 to 650 ms after their relay wakes cost no vote in 48 simulated closes. By reading, `BattleState::finalize` clears `signed_off` after a `step::RecallTime`.
 - A viewer who leaves in a tally's outage is unheard by [the roster's rule](../docs/close.md#the-roster), since its vote stood refused when it left.
 - In one reshuffle of an earlier tree, 2% lost their picture again after the blackout of `Recovery.*/For3sBehindAQueue`. 330 reshuffles of b60e3672 passed, 80 of them at 250 ms. The cause is unknown.
+- A sender with only sound is disconnected when its token expires.
+- `StageReach` counts full nodes as ways to the stage, and should, by reading: it asks only three nodes, and a fourth may have room.
