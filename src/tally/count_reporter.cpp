@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/votes/batch_merger.h"
 #include "contracts/model/deadlines.h"
 #include "runtime/node/complaints.h"
 #include "tally/headroom.h"
@@ -34,9 +35,11 @@ void add_all(tally::Counts& counts, const Lane& lane, std::span<const tally::Pai
 
 }  // namespace
 
-CountReporter::CountReporter(Node& node, Headroom& headroom, const std::vector<std::unique_ptr<Lane>>& lanes)
+CountReporter::CountReporter(Node& node, Headroom& headroom, const BatchMerger& forwarder,
+                             const std::vector<std::unique_ptr<Lane>>& lanes)
     : Part(node),
       headroom_(headroom),
+      forwarder_(forwarder),
       lanes_(lanes),
       round_timer_(node, [this] { send_round(); }),
       heartbeat_timer_(node, [this] { send_heartbeats(); }),
@@ -46,6 +49,7 @@ CountReporter::CountReporter(Node& node, Headroom& headroom, const std::vector<s
   node.on<tally::Recount>([this](NodeId from, const tally::Recount& message) { recount(from, message); });
   node.on<tally::Confirm>([this](NodeId from, const tally::Confirm& message) { confirm(from, message); });
   node.on<tally::Lease>([this](NodeId from, const tally::Lease& lease) { take(from, lease); });
+  node.on<tally::NoWay>([this](NodeId /*from*/, const tally::NoWay& news) { tell_watchers(news); });
   node.on<tally::AskSerials>([this](NodeId from, const tally::AskSerials& ask) {
     const Lane* lane = find(ask.lane);
     const Member* asker = node_.fleet().find(from);
@@ -241,6 +245,31 @@ void CountReporter::send_heartbeats() {
     if (node_.healthy(to)) ask_for_lease(to);
   }
   if (!watchers_.empty()) heartbeat_timer_.set_in(tally::Counts::kHeartbeat);
+}
+
+void CountReporter::note_forward() {
+  if (!forwards_timer_.pending()) forwards_timer_.set_in(tally::NoWay::kAfter);
+}
+
+// What a former leader has yet to forward holds up nothing, since its senders have gone to the next.
+void CountReporter::check_forwards() {
+  if (forwarder_.waiting() > 0) forwards_timer_.set_in(tally::Counts::kHeartbeat);
+  tally::NoWay news{forwarder_.without_way(tally::NoWay::kAfter)};
+  std::erase_if(news.polls, [this](const Poll& poll) {
+    return std::ranges::none_of(
+        lanes_, [&](const auto& lane) { return lane->leads() && lane->state().spills().contains(poll); });
+  });
+  if (news.polls.empty() || node_.format() < tally::NoWay::kSince) return;
+  tell_watchers(news);
+  for (const NodeId member : node_.fleet().find_cell(node_.self().cell)->members) {
+    if (member != node_.id() && node_.healthy(member)) node_.send(member, news);
+  }
+}
+
+void CountReporter::tell_watchers(const tally::NoWay& news) {
+  for (const auto& [to, watcher] : watchers_) {
+    if (node_.healthy(to)) node_.send(to, news);
+  }
 }
 
 // The stage may have been restored, and must not give out serials that a lane has forgotten.

@@ -11,6 +11,7 @@
 
 namespace duelcast {
 
+class BatchMerger;
 class Lane;
 class Headroom;
 
@@ -18,7 +19,8 @@ class CountReporter : public Part {
  public:
   static constexpr Duration kShowHoldings = 2s;
 
-  CountReporter(Node& node, Headroom& headroom, const std::vector<std::unique_ptr<Lane>>& lanes);
+  CountReporter(Node& node, Headroom& headroom, const BatchMerger& forwarder,
+                const std::vector<std::unique_ptr<Lane>>& lanes);
 
   // A lane has changes to report, after deciding so many votes.
   void wake(size_t votes);
@@ -26,6 +28,8 @@ class CountReporter : public Part {
   void report_all(const Lane& lane, std::optional<LogId> shard = {});
   // Each of many battles that end together may ask for that, so it is done once in a heartbeat at most.
   void report_all_soon(const Lane& lane, const LogId& shard);
+  // A lane has passed votes on to another. See tally::NoWay.
+  void note_forward();
 
   // Whether a stage node that is in reach watches the pair.
   bool watched(const tally::Pair& pair) const;
@@ -57,10 +61,13 @@ class CountReporter : public Part {
   void send_round();
   void send_asked();
   void send_heartbeats();
+  void check_forwards();
+  void tell_watchers(const tally::NoWay& news);
   void show_holdings();
   std::vector<LogId> leading() const;
 
   Headroom& headroom_;
+  const BatchMerger& forwarder_;
   const std::vector<std::unique_ptr<Lane>>& lanes_;
   std::map<NodeId, Watcher> watchers_;
   RemovedStages removed_{node_};
@@ -71,6 +78,7 @@ class CountReporter : public Part {
   std::set<tally::Pair> asked_;
   Time next_asked_{};
   Timer asked_timer_{node_, [this] { send_asked(); }};
+  Timer forwards_timer_{node_, [this] { check_forwards(); }};
   Timer round_timer_;
   Timer heartbeat_timer_;
   Timer holdings_timer_;

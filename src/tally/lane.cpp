@@ -98,6 +98,7 @@ void Lane::forward(const LogId& shard, std::map<LaneState::Place, LaneState::Par
       put(std::vector(count, VoteAnswer{Verdict::retry}));
     } else {
       tally_.forwarder().add(line, part.batch.take().view(), count, tally::Start::direct, message.slow, put);
+      reporter_.note_forward();
     }
   }
 }

@@ -6,7 +6,6 @@
 #include "contracts/messages/tally.h"
 #include "contracts/messages/vote_batch.h"
 #include "support/fleet_draft.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -226,20 +225,28 @@ TEST_P(Spill, TheClockStopsWhileALaneHasNoWayToForward) {
   cluster.run_for(3s);
   flood({&hot}, 4000);
   ASSERT_GT(ballot_of(hot).added, 0);
-  for (const Role role : {Role::stage, Role::relay, Role::tally}) {
-    for (const NodeId id : cluster.with_role(role)) {
-      if (cluster.sim().fleet().find(id)->cell == cell) continue;
-      cluster.sim().block(id, cut, true);
-      cluster.sim().block(cut, id, true);
+  const auto block = [&](bool blocked) {
+    for (const Role role : {Role::stage, Role::relay, Role::tally}) {
+      for (const NodeId id : cluster.with_role(role)) {
+        if (cluster.sim().fleet().find(id)->cell == cell) continue;
+        cluster.sim().block(id, cut, blocked);
+        cluster.sim().block(cut, id, blocked);
+      }
     }
-  }
+  };
+  const auto stopped = [&] { return (*cluster.command(hot.id, command::Read{}))->on_air.clock_stopped; };
+  block(true);
   for (uint64_t id = kRoom; id < kRoom + 50; ++id, cluster.run_for(100ms)) {
     ++open;
     cast(hot, id);
   }
   ASSERT_EQ(open, 50);
-  const bool stopped = (*cluster.command(hot.id, command::Read{}))->on_air.clock_stopped;
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(stopped) << "the clock runs", "the clock runs");
+  EXPECT_TRUE(stopped());
+  block(false);
+  cluster.await("the answers", [&] { return open == 0; });
+  cluster.run_for(1500ms);
+  EXPECT_FALSE(stopped());
+  expect_final(hot, "exact");
 }
 
 TEST_P(Spill, NoneGoesToACellThatHasJustLostPower) {

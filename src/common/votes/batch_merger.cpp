@@ -36,28 +36,39 @@ size_t BatchMerger::waiting() const {
 
 bool BatchMerger::is_slow(const tally::Line& line, Duration span) const {
   const auto oldest = under_way_.lower_bound({line, Time::min()});
-  return oldest != under_way_.end() && oldest->first == line &&
-         node_.now() >= oldest->second + span + node_.hearing().distance(line.pair.lane.cell);
+  return oldest != under_way_.end() && oldest->first.first == line &&
+         node_.now() >= oldest->first.second + span + node_.hearing().distance(line.pair.lane.cell);
+}
+
+std::vector<Poll> BatchMerger::without_way(Duration span) const {
+  std::vector<Poll> polls;
+  for (const auto& [sent, request] : under_way_) {
+    const Poll poll{sent.first.pair.shard, sent.first.spilled};
+    if (poll.serial != 0 && node_.now() >= sent.second + span && (polls.empty() || polls.back() != poll) &&
+        sender_.reached(request) == BatchSender::Reached::nobody)
+      polls.push_back(poll);
+  }
+  return polls;
 }
 
 void BatchMerger::send(const tally::Line& line, Batch& batch) {
-  const auto place = under_way_.emplace(line, node_.now());
-  sender_.send({.lane = line.pair.lane,
-                .batch = Bytes(std::move(batch.bytes)),
-                .slow = batch.slow,
-                .spilled = line.spilled,
-                .round = line.round},
-               batch.votes, batch.start,
-               [this, place, cell = line.pair.lane.cell, shares = std::move(batch.shares)](
-                   uint64_t /*request*/, auto answers) {
-                 under_way_.erase(place);
-                 for (const Share& share : shares) {
-                   const auto own = answers.first(std::min(share.votes, answers.size()));
-                   answers = answers.subspan(own.size());
-                   waiting_[cell] -= share.votes;
-                   share.done(own);
-                 }
-               });
+  const auto place = under_way_.emplace(std::pair(line, node_.now()), 0);
+  place->second = sender_.send({.lane = line.pair.lane,
+                                .batch = Bytes(std::move(batch.bytes)),
+                                .slow = batch.slow,
+                                .spilled = line.spilled,
+                                .round = line.round},
+                               batch.votes, batch.start,
+                               [this, place, cell = line.pair.lane.cell, shares = std::move(batch.shares)](
+                                   uint64_t /*request*/, auto answers) {
+                                 under_way_.erase(place);
+                                 for (const Share& share : shares) {
+                                   const auto own = answers.first(std::min(share.votes, answers.size()));
+                                   answers = answers.subspan(own.size());
+                                   waiting_[cell] -= share.votes;
+                                   share.done(own);
+                                 }
+                               });
 }
 
 }  // namespace duelcast

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "common/votes/batch_sender.h"
 #include "common/votes/batch_window.h"
@@ -24,6 +24,8 @@ class BatchMerger {
            Done done);
   // Whether a batch of that line has been unanswered for so long.
   bool is_slow(const tally::Line& line, Duration span = World::kLinkSilence) const;
+  // The spilled battles with a batch that is so old, and that no other node has.
+  std::vector<Poll> without_way(Duration span) const;
   size_t waiting() const;
 
  private:
@@ -43,8 +45,8 @@ class BatchMerger {
 
   Node& node_;
   absl::flat_hash_map<CellNumber, size_t> waiting_;
-  // When each unanswered batch was sent.
-  std::multiset<std::pair<tally::Line, Time>> under_way_;
+  // Each unanswered batch's request, by when it was sent.
+  std::multimap<std::pair<tally::Line, Time>, uint64_t> under_way_;
   BatchSender sender_;
   BatchWindow<Batch> window_;
 };

@@ -173,6 +173,14 @@ struct Lease {
   uint64_t asked_us = 0;
   std::vector<Pair> unheard{};
 };
+// These battles' votes have found no way from a lane to the next for a second. The lane's leader says so to
+// its watchers, and to its followers, who tell theirs.
+struct NoWay {
+  static constexpr uint16_t kType = 352 | kNotice;
+  static constexpr Format kSince = 10;
+  static constexpr Duration kAfter = 1s;
+  std::vector<Poll> polls;
+};
 // From a stage node to a lane's leader, or to a follower that passes it on. It may be lost.
 struct Orders {
   static constexpr uint16_t kType = 314;

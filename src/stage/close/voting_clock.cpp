@@ -164,7 +164,8 @@ bool VotingClock::look() {
   }
   const bool broken = now > listens_from_ + kBreak &&
                       (awaits_tally_ || !uses_.lanes.current_within(staged_.battle.ballot, kBreak) ||
-                       uses_.lanes.lacks_room(staged_.battle.ballot, kBreak) || no_edge_works());
+                       uses_.lanes.lacks_room(staged_.battle.ballot, kBreak) ||
+                       uses_.lanes.lacks_way(staged_.battle.ballot) || no_edge_works());
   if (broken || now > slot_ + kBreak) close_->lose(now, {calls::Blame::Cause::stop});
   return broken;
 }

@@ -6,9 +6,9 @@ namespace duelcast::stage {
 
 // A leader's clock for one battle's voting. It stops the countdown, and starts the close at zero.
 //
-// A *break* is a time of over a second in which one of the battle's lanes is silent or lacks room, no edge is
-// heard, or the shard makes no cut. It stops the clock, and counts as a loss for the close. BattleState
-// bounds how late stops can make that.
+// A *break* is a time of over a second in which one of the battle's lanes is silent, lacks room or cannot
+// forward, no edge is heard, or the shard makes no cut. It stops the clock, and counts as a loss for the
+// close. BattleState bounds how late stops can make that.
 class VotingClock {
  public:
   struct Uses {

@@ -21,6 +21,9 @@ LaneWatcher::LaneWatcher(Node& node, Leaders& leaders)
   node.on<tally::Counts>([this](NodeId from, const tally::Counts& counts) { take(from, counts); });
   node.on<tally::Holdings>([this](NodeId from, const tally::Holdings& holdings) { take(from, holdings); });
   node.on<tally::AskLease>([this](NodeId from, const tally::AskLease& ask) { take(from, ask); });
+  node.on<tally::NoWay>([this](NodeId /*from*/, const tally::NoWay& news) {
+    for (const Poll& poll : news.polls) without_way_[poll] = node_.now();
+  });
   node.on<tally::Barred>([this](NodeId /*from*/, const tally::Barred& barred) {
     if (Listener* shard = listener_of(barred.bar.poll.shard)) shard->on_barred(barred.lane, barred.bar);
   });
@@ -235,6 +238,7 @@ void LaneWatcher::tick() {
   absl::erase_if(heard_, old);
   absl::erase_if(vouched_, old);
   absl::erase_if(recounted_, old);
+  absl::erase_if(without_way_, [this](const auto& entry) { return node_.now() - entry.second >= kFreshFor; });
   absl::erase_if(refused_,
                  [this](const auto& entry) { return node_.now() - entry.second.second >= kFreshFor; });
   tick_timer_.set_in(kWatchTick);

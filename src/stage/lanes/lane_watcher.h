@@ -52,6 +52,8 @@ class LaneWatcher : public Part {
   bool current_within(const Ballot& ballot, Duration span) const;
   // Whether its lanes tell new IDs to retry for lack of room, and have done so for that long.
   bool lacks_room(const Ballot& ballot, Duration span) const;
+  // Whether one of its lanes cannot forward its votes.
+  bool lacks_way(const Ballot& ballot) const { return without_way_.contains(ballot.poll); }
   // When a lane last had an answer from an earlier leader of a watched shard. Empty until a lane has
   // reported, and kLongAgo if none remembers.
   std::optional<Time> last_led(const LogId& shard) const { return pasts_.at(shard).led; }
@@ -109,6 +111,8 @@ class LaneWatcher : public Part {
   absl::btree_map<LogId, Time> recounted_;
   // When a battle was first and last said to be refused votes, without a gap.
   absl::btree_map<Poll, std::pair<Time, Time>> refused_;
+  // When that was last said of a battle.
+  absl::btree_map<Poll, Time> without_way_;
   // Emptied at the end of each turn of the loop.
   absl::btree_map<LogId, LaneOrders> orders_;
   absl::btree_map<NodeId, tally::Confirm> confirms_;
