@@ -36,9 +36,12 @@ A second model-made reading found fifteen more. These verdicts are by a model th
 | D22 | `openapi.json` refused `await_sign_off` | Fixed |
 | D23 | The peak has never passed, and the README left out the failed run with TLS | Open. The README says both |
 | D24 | A valid vote gets no other lasting answer, but a retry got `expired`, or `forbidden` after a ban | The second is fixed, and the first is open |
-| D26 | Runs are gapless through a minute, but the player joins anew after 15 s | The guarantees now allow a client that choice. The edge keeps the minute |
-| D27 | Nothing from a break is shown, but a steady delay airs it | Open |
-| D28 | The bitrate cap and a full edge's viewers | Open |
+| D26 | Runs are gapless through a minute, but the player joins anew after 15 s | Open. The guarantees at first allowed a client that choice, which the measures do not. It is now a known issue, and the edge keeps the minute |
+| D27 | Nothing from a break is shown, but a steady delay airs it | Open. The promise stands, and the hosts' page links to the known issue |
+| D28 | The bitrate cap and a full edge's viewers | Open. Both promises stand, and each breach is a known issue |
 | D29 | Folders name no viewer, but the roster does | Gone. The security page says that it holds unkeyed hashes |
 | D30 | A slow machine took work after one minute, or two | Fixed. It is one |
 | D31 | A lobby's hosts, a forfeit in a lobby, and the banner's `If-Match` | Gone |
+
+A last reading of the guarantees against the measures found further gaps. The page left out when `unheard_voters` must be 0, how late a close may be, and when a bridge or a client's own refusal is allowed.
+It also excused a close that cannot judge a tie. It now states all of these as the measures do.

@@ -13,12 +13,8 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 
 ## The close
 
-- *Seen twice:* a close came 1.6 and 2.9 s late with no fault near it, in the checker's `spill` with `MATCHES=1` (seeds 25386 and 1). One rerun of each held.
+- *Seen twice:* a close came 1.6 and 2.9 s late with no fault near it, in the checker's `spill` with `MATCHES=1` (seeds 25386 and 1). Five reruns of those seeds and one of another held, though four had only one core, where the checker excuses more. A spill in the grace delayed none of 19 simulated closes. A vote that is handed back, or an edge that is short of CPU, would fit both delays, and the checker allows for neither.
 - *Seen once:* two timely votes were `closed` in a calm battle whose `token` listener failed one time in five.
-- `end_visit` overwrites `may_lack_votes`, and `note_left` may clear a voter before a later `retry`.
-- A voter who signs out and in again on a dead link may not be counted.
-- *Seen:* simulator seed 23002586 closes 114 ms too late. Seed 22002066 closes 26 s late, as four of its five viewers stall.
-- `Summary::behind` can delay a close by 2.4 s with no spell.
 
 ## Load
 
@@ -48,6 +44,8 @@ A full rotation of token keys, `--accept-loss` on a stage cell, the systemd unit
 - A guest who is seated after the final is missing from a post that came before. She has no points, and the winners stay. `docs/integration.md` now says so.
 - A last write-ahead file that the node cannot write is named by `status`. After a `chmod` the node went on without a restart, and the final was whole.
 - Cells that are founded by separate calls do leave a new fleet at format 9, and `status` then asks for `finalize`.
+- By reading, `end_visit` may overwrite `may_lack_votes`. The socket's refused votes are still listed then, unless they have had a lasting answer here or at another edge.
+- A voter who signs out and in again on a dead link is not `enrolled`, so the page offers it no vote (`tests/integration/new-tokens.test.js`). An app that votes regardless breaks the protocol, and that voter is not counted as unheard.
 - One sender's refusals used up a lane's room for them only after 260,000 votes in 830 battles that were all open. A token's allowance needs over two hours for those, and a valid vote still counted.
 - Edges that die 50 to 650 ms after their relay wakes cost no vote in 48 simulated closes. By reading, `BattleState::finalize` clears `signed_off` after a `step::RecallTime`.
 - A viewer who leaves in a tally's outage is unheard by [the roster's rule](../docs/close.md#the-roster), since its vote stood refused when it left.

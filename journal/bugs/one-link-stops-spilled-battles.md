@@ -6,5 +6,4 @@
 - **Fix:** a node's ways span three machines. It gets a third stage member unless its relays do that already.
 - **Tests:** `Ways.LeadRoundACutLinkBetweenAnyTwoMachines`, which failed for 84 pairs without the fix, and `tests/bugs/votes/one-link-stops-spilled-battles.py`.
 - **Cost:** such a node may open one more link while its votes race. Edges of a fleet with relays on three machines are as before.
-- **Left:** if several cuts leave a forwarding lane no way at all, the close waits and says `forced`, but the countdown does not stop meanwhile. The stage hears every lane, and is not told that one cannot forward.
-  `Spill.TheClockStopsWhileALaneHasNoWayToForward` is expected to fail. No cure was built. A lane could report a forward that is a second old, but a busy finale looks the same, and its clock would stop too. That needs runs at full load.
+- **Left, and fixed since:** if several cuts left a forwarding lane no way at all, [the countdown ran on](countdown-runs-while-a-lane-cannot-forward.md).
