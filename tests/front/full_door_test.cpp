@@ -5,6 +5,8 @@
 
 #include "contracts/protocol/messages.h"
 #include "front/door.h"
+#include "support/fleet_draft.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -64,6 +66,31 @@ TEST_F(AFullEdge, TakesTheVotesBehindAJoinThatItRefuses) {
   EXPECT_EQ(next<protocol::VoteAnswers>(peer).items.at(0).answer.verdict, Verdict::counted);
   sim.run_for(2s);
   EXPECT_EQ(next<protocol::Goodbye>(peer).code, Code::overloaded);
+}
+
+TEST_F(AFullEdge, SendsAVoterOnThoughADrainIsUndoneMeanwhile) {
+  // A drain sends its first viewer away at once.
+  const Peer first = open_socket("/v1/watch", own);
+  Peer peer = open_socket("/v1/watch", own);
+  for (const bool draining : {true, false}) {
+    sim.change_fleet(edited(sim.fleet(), [draining](Draft& draft) {
+      for (Member& member : draft.members) member.draining = draining && member.role == Role::edge;
+    }));
+    sim.run_for(100ms);
+  }
+  sim.run_for(1500ms);
+  EXPECT_EQ(next<protocol::Goodbye>(peer).code, Code::overloaded);
+}
+
+TEST_F(AFullEdge, KeepsAPlaceForAVoterBesideThePlatformsSockets) {
+  while (peers.size() < kExtraPlaces / 2) ASSERT_EQ(handshake("/v1/votes", kKey), 101);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(handshake("/v1/watch", own), 101), "503");
+}
+
+TEST_F(AFullEdge, KeepsAPlaceForAVoterBesideOneTokensSockets) {
+  loop.tick = [this] { sim.run_for(1us); };
+  while (peers.size() < kExtraPlaces / 2) handshake("/v1/watch", token({.room = "ana"}));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(handshake("/v1/watch", own), 101), "503");
 }
 
 TEST_F(AFullEdge, KeepsPlacesForThePlatformAndForRequests) {

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { createServer } from "node:http";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import WebSocket from "ws";
@@ -21,8 +22,8 @@ let battle;
 
 const tokenFor = (claims, key) => cluster.token({ role: "viewer", battle, ...claims }, key);
 
-async function watching(t, token, listener = {}) {
-  const viewer = await Viewer.connect(cluster.edges, token, battle, listener);
+async function watching(t, token, listener = {}, Client = Viewer) {
+  const viewer = await Client.connect(cluster.edges, token, battle, listener);
   t.after(() => viewer.close());
   viewer.join(battle, LAYOUT);
   await until("a picture", () => viewer.served);
@@ -223,3 +224,30 @@ test(
     assert.equal((await read()).unheard_voters, 2);
   },
 );
+
+/** The Viewer of 0.9.0, from this repository's history. */
+async function releasedViewer() {
+  const cwd = new URL("../..", import.meta.url);
+  const input = execFileSync("git", ["archive", "608fd728", "package.json", "web/client"], { cwd });
+  execFileSync("tar", ["-x", "-C", cluster.folder], { input });
+  return (await import(join(cluster.folder, "web/client/index.js"))).Viewer;
+}
+
+test("a client of 0.9.0 that gives up a vote is unheard, and one that only renews is not", LIMIT, async (t) => {
+  const Released = await releasedViewer();
+  const other = await cluster.create(["Cy", "Di"]);
+  battle = await cluster.create(["Ana", "Bo"], { voting_s: 3, start: "manual" });
+  const four = (token) => Promise.all([0, 1, 2, 3].map(() => watching(t, token, {}, Released)));
+  const [renewer, ...others] = await withLapsedToken(four, { sub: "a" });
+  await cluster.call("POST", `battles/${battle}/start`);
+  const [renewed, ...givenUp] = [renewer, ...others].map((viewer) => viewer.vote(battle, 0));
+  renewer.setToken(tokenFor({ sub: "a" }));
+  for (const viewer of others.slice(1)) viewer.setToken(tokenFor({ role: "spectator" }));
+  others[0].setToken(tokenFor({ battle: other }));
+  assert.match((await renewed).verdict, /counted/);
+  for (const answer of givenUp) assert.equal((await answer).verdict, "retry");
+  others[1].leave();
+  const read = () => cluster.call("GET", `battles/${battle}`);
+  await until("the close", async () => (await read()).voters !== null);
+  assert.equal((await read()).unheard_voters, 3);
+});

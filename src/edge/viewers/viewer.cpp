@@ -43,8 +43,13 @@ Viewer::Viewer(Audience& audience, Socket& socket, Grant grant, const TokenCheck
       uses_tokens_(std::move(uses_tokens)),
       stay_(stay) {
   wake_.set(std::min(last_heard_ + kIdleLimit, idle_at_));
-  stay == Edge::Stay::to_watch ? audience.welcome(number_)
-                               : send_away(opened_ + kStayToVote, Code::overloaded);
+  if (stay == Edge::Stay::to_watch) audience.welcome(number_);
+  plan_stay();
+}
+
+void Viewer::plan_stay() {
+  leave_at_ = kNever;
+  if (stay_ == Edge::Stay::to_vote) send_away(opened_ + kStayToVote, Code::overloaded);
 }
 
 // A racing client speaks only now, so its wait so far is no part of the round trip.
@@ -269,7 +274,8 @@ void Viewer::take_answer(const protocol::CastVote& request, VoteAnswer answer, T
 void Viewer::take_token(const std::string& token) {
   reconnect_to_renew_from_ = kNever;
   if (keys_ == nullptr) return outlet_.queue(protocol::TokenAnswer{Code::unsupported});
-  if (!may_tap()) return outlet_.queue(protocol::TokenAnswer{Code::rate_limited});
+  token_put_off_ = !may_tap();
+  if (token_put_off_) return outlet_.queue(protocol::TokenAnswer{Code::rate_limited});
   try {
     grant_ = keys_->check_viewer(token);
     if (run_) run_->offer_to(grant_);
@@ -304,12 +310,21 @@ void Viewer::share_answers(const BattleId& id, size_t votes) {
     outlet_.pacer().keep_beside(battle->spec.media);
 }
 
+// A client tries its earlier token if a new one forbids a vote. One without a visit cannot say how that went.
+bool Viewer::may_give_up_unseen(const protocol::CastVote& request) {
+  if (has_shown_visit() || find_seat(request.battle) == nullptr) return false;
+  const Battle* battle = audience_.battles.find(request.battle);
+  if (battle == nullptr || !grant_.votes_in(*battle)) return true;
+  const auto earlier = refused_.find({request.battle, request.id});
+  return earlier != refused_.end() && earlier->second != grant_.person;
+}
+
 void Viewer::answer_vote(const protocol::CastVote& request, VoteAnswer answer, Time due) {
   receipt_at_ = kNever;
-  if (is_lasting(answer)) {
+  if (is_lasting(answer) && !(answer.verdict == Verdict::forbidden && may_give_up_unseen(request))) {
     refused_.erase({request.battle, request.id});
   } else if (refused_.size() < kMostRefused) {
-    refused_.emplace(request.battle, request.id);
+    refused_.try_emplace({request.battle, request.id}, grant_.person);
   } else {
     refused_too_many_ |= !refused_.contains({request.battle, request.id});
   }
@@ -499,8 +514,8 @@ Viewer::Ping Viewer::ping(bool urgent, bool own_word) {
   const Time now = audience_.node().now();
   const bool rides_along = run_ && (!urgent || audience_.crowded());
   if (!closed_ && !rides_along) wake_.set_by(outlet_.beat().wake_at(now, Beat::kTick));
-  const Time sent = outlet_.queue_ping(now, probed_from_ != kNever);
-  const bool by_report = own_word && probed_from_ == kNever && has_reported_ && run_;
+  const Time sent = outlet_.queue_ping(now, has_shown_visit());
+  const bool by_report = own_word && !has_shown_visit() && has_reported_ && run_;
   if (by_report) {
     asked_ = Asked{sent, outlet_.segments()};
     run_->ask_for_reports(true);
@@ -523,8 +538,7 @@ void Viewer::on_pong(uint16_t payload) {
   if (ping > probed_from_) return;
   if (asked_ && ping >= asked_->ping) return void(asked_->ponged = true);
   audience_.voters.note_message(last_pong_ = now);
-  const bool own_word =
-      probed_from_ == kNever && !(has_reported_ && run_) && !audience_.node().self().proxied;
+  const bool own_word = !has_shown_visit() && !(has_reported_ && run_) && !audience_.node().self().proxied;
   hear(ping, own_word ? Crowd::Votes::all_sent : Crowd::Votes::unknown);
 }
 
@@ -539,8 +553,10 @@ bool Viewer::has_been_sent(const BattleId& id, Index index) const {
 }
 
 bool Viewer::has_refused_votes(const BattleId& id) const {
+  // Its votes wait until it has repeated the NewToken, and only a visit could say so.
+  if (token_put_off_ && !has_shown_visit()) return true;
   return refused_too_many_ ||
-         std::ranges::any_of(refused_, [&](const auto& refused) { return refused.first == id; });
+         std::ranges::any_of(refused_, [&](const auto& refused) { return refused.first.first == id; });
 }
 
 Time Viewer::keeps_name_until() const {
@@ -601,7 +617,7 @@ void Viewer::step() {
     wake = std::min(wake, waits ? answers_due_ : outlet_.flush(now));
   }
 
-  if (leave_for_ == Code::draining && !audience_.draining()) leave_at_ = kNever;
+  if (leave_for_ == Code::draining && !audience_.draining()) plan_stay();
   if (run_ && !leaving() && audience_.hands_on(now, *run_)) send_away(now, Code::overloaded);
   // Just after a segment or a Hold, the viewer has the most time to resume. The move could outlast an open
   // tap.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include "edge/edge.h"
 #include "edge/load/allowance.h"
@@ -81,6 +81,8 @@ class Viewer : public Session, private Prefetching {
     bool ponged = false;
   };
 
+  void plan_stay();
+  bool has_shown_visit() const { return probed_from_ != kNever; }
   void ask_stage(Layout layout, auto then);
   void join(const protocol::Join& request);
   void take(const protocol::Report& report);
@@ -118,6 +120,7 @@ class Viewer : public Session, private Prefetching {
   void give_up_seat(const Seat& seat, Crowd::Parting parting);
   // So many votes also go through another edge.
   void share_answers(const BattleId& id, size_t votes);
+  bool may_give_up_unseen(const protocol::CastVote& request);
   void answer_vote(const protocol::CastVote& request, VoteAnswer answer, Time due = kLongAgo);
   bool may_tap();
   void step();
@@ -168,13 +171,16 @@ class Viewer : public Session, private Prefetching {
   std::optional<Asked> asked_;
   Edge::Stay stay_;
   bool has_reported_ = false;
+  // Its last NewToken was answered `rate_limited`.
+  bool token_put_off_ = false;
   bool may_be_banned_ = false;
   // Its run has yet to get its battle.
   bool joining_ = false;
   // Those that are valid, and whose answers wait for the roster.
   uint32_t new_tokens_ = 0;
-  // The votes that it has been told to send again, which it may do under other tags.
-  absl::btree_set<std::pair<BattleId, VoteId>> refused_;
+  // The votes that it has been told to send again, which it may do under other tags. Each has the person
+  // under whom it first came.
+  absl::btree_map<std::pair<BattleId, VoteId>, uint64_t> refused_;
   bool refused_too_many_ = false;
   // The vote that each tag stands for, until it has a lasting answer.
   absl::flat_hash_map<uint16_t, VoteId> tags_;
