@@ -181,6 +181,7 @@ inline VoteAnswer LaneState::decide(const Step& step, const tally::EntryHead& he
   if (spilled) return kSpilled;
   if (box.status == Status::open) {
     if ((round & Spill::kLookOnly) != 0) return VoteAnswer{Verdict::retry};
+    if (vote.objection == Objection::impossible_host) return VoteAnswer{Verdict::unknown_host};
     // `retry` would tell the close that votes are being held up.
     if (!refusals_.has_room(box.poll, vote.sender)) return VoteAnswer{Verdict::rate_limited};
     refusals_.add(box.poll, {vote.id, vote.host, vote.objection, vote.sender});

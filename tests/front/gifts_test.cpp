@@ -100,6 +100,33 @@ TEST_F(Door, AGiftForAHostWhoCanNeverBeSeatedIsRefusedAtOnce) {
   expect_refusal("anna");
 }
 
+TEST_F(Door, ACountedIdIsNotRefusedIfItsRepeatNamesAHostWhoCanNeverBeSeated) {
+  const std::string battle = create();
+  const std::string viewer = token({id_of(battle)});
+  const auto vote_for = [](const std::string& host) {
+    return fmt::format(R"({{"id": "{}", "host": "{}"}})", to_string(VoteId{1, 0}), host);
+  };
+  const auto answers = [&](const std::string& host) {
+    return client->call(request_text("POST", battle + "/votes", kKey, gift_for(host))).body() +
+           client->call(request_text("POST", battle + "/votes", viewer, vote_for(host))).body();
+  };
+  const auto twice = [](const std::string& text) { return testing::ContainsRegex(text + ".*" + text); };
+  loop.tick = [this] { sim.run_for(20ms); };
+  // The refusal binds no later copy, not even one for a guest.
+  EXPECT_THAT(answers(""), twice("unknown_host"));
+  ok("PUT", battle + "/hosts/cy", kKey, "{}");
+  EXPECT_THAT(answers("cy"), twice("\"counted\""));
+  EXPECT_THAT(answers(""), twice("already_counted"));
+  for (size_t number = 3; number < kMaxHosts; ++number) {
+    ok("PUT", fmt::format("{}/hosts/{}", battle, number), kKey, "{}");
+    ok("POST", fmt::format("{}/hosts/{}/remove", battle, number));
+  }
+  EXPECT_THAT(answers("anna"), twice("already_counted"));
+  ok("POST", battle + "/end");
+  EXPECT_THAT(answers(""), twice("already_counted"));
+  EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/2/points"), 6);
+}
+
 TEST_F(Door, AGiftForAMistypedHostIsRefusedBeforeTheClose) {
   EXPECT_KNOWN_BUG(
       EXPECT_THAT(refusal("POST", create() + "/votes", kKey, gift_for("anna")), testing::StartsWith("404")),

@@ -14,6 +14,8 @@ enum class Objection : uint8_t {
   no_host = 2,
   // Its token's room was not in the battle. No later copy counts under that room.
   other_room = 3,
+  // Nobody can be its host. The refusal is not stored, since it binds no copy for another.
+  impossible_host = 4,
 };
 
 struct Vote {
@@ -53,7 +55,8 @@ enum class Verdict : uint8_t {
 };
 
 constexpr Verdict verdict_on(Objection objection) {
-  return objection == Objection::no_host ? Verdict::unknown_host : Verdict::forbidden;
+  const bool to_host = objection == Objection::no_host || objection == Objection::impossible_host;
+  return to_host ? Verdict::unknown_host : Verdict::forbidden;
 }
 
 struct VoteAnswer {

@@ -41,14 +41,14 @@ bool VoteRules::pass_unchanged(std::span<const Vote> votes) const {
 
 std::variant<Vote, Verdict> VoteRules::judge(Vote vote) const {
   const bool unseated = vote.host >= battle_.hosts.size();
-  // After the close the ledger tells whether a gift has counted for another host. For a free vote its lane
-  // does.
+  // After the close the ledger tells whether a gift has counted for another host. Otherwise its lane does.
   const bool late_gift = vote.gift != 0 && battle_.phase != Phase::voting;
-  const bool for_good = unseated && (vote.host >= kMaxHosts || late_gift);
-  if (for_good && objection_ == Objection::none) return Verdict::unknown_host;
-  // A gift is paid for, so it waits for the start and for its guest's seating.
-  if (vote.gift != 0 && (battle_.in_lobby() || unseated)) return Verdict::retry;
+  if (unseated && late_gift) return Verdict::unknown_host;
   Objection objection = objection_;
+  if (objection == Objection::none && vote.host >= kMaxHosts) objection = Objection::impossible_host;
+  // A gift is paid for, so it waits for the start and for its guest's seating.
+  if (vote.gift != 0 && objection == Objection::none && (battle_.in_lobby() || unseated))
+    return Verdict::retry;
   if (objection == Objection::none && battle_.in_lobby()) objection = Objection::not_allowed;
   if (objection != Objection::none) {
     // It may name any host, and a batch has room only for valid numbers.
