@@ -334,5 +334,24 @@ TEST_F(AFirstVote, IsKeptThoughAnotherViewerFloodsItsEdgeInAnOutage) {
   EXPECT_EQ(points(0), 1);
 }
 
+TEST_F(AFirstVote, IsKeptThoughHundredsOfViewersFloodItsEdgeInAnOutage) {
+  cut_off(true);
+  // Each sends a little more than its share of the room.
+  for (uint64_t person = 100, votes = 5000; person < 300; ++person, votes -= votes / 18) {
+    cluster.sim().after(1ms, edge, [&] {
+      const Grant greedy = in_room(person);
+      for (uint64_t number = 0; number < votes; ++number)
+        cluster.edge(edge)->edge.vote(
+            {battle.shard, battle.nonce + 1}, {{0, number}}, [](VoteAnswer) {}, &greedy);
+    });
+    cluster.run_for(60ms);
+  }
+  cluster.run_for(2s);
+  ASSERT_EQ(cluster.edge(edge)->edge.copy_of(battle), nullptr);
+  EXPECT_EQ(vote("edge0", 1), Verdict::retry);
+  cut_off(false);
+  EXPECT_EQ(points(0), 1);
+}
+
 }  // namespace
 }  // namespace duelcast::test

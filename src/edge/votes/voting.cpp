@@ -235,12 +235,17 @@ bool Voting::may_lack_ban(const Battle& battle, const Grant* grant) const {
           (battles_.cut_off(battle.id) && !hears_tally(node_, battle)));
 }
 
+bool Voting::has_room_to_keep(const Grant& grant) const {
+  const auto own = unchecked_by_viewer_.find(viewer_of(grant));
+  if (own == unchecked_by_viewer_.end() || own->second < kFew)
+    return unchecked_votes_ < kMostUnchecked + kKeptForFew;
+  return unchecked_votes_ + own->second * kShares <= kMostUnchecked;
+}
+
 // No answer ever comes from a shard that the fleet lacks. Without room, the copy here must do.
 void Voting::keep_unchecked(const BattleId& id, const Unchecked& unchecked) {
   if (!stage::is_listed(node_.fleet(), id.shard)) return;
-  const auto own = unchecked_by_viewer_.find(viewer_of(unchecked.grant));
-  const size_t left = kMostUnchecked - unchecked_votes_;
-  if (left == 0 || (own != unchecked_by_viewer_.end() && own->second > left / kShares)) {
+  if (!has_room_to_keep(unchecked.grant)) {
     if (const Battle* battle = battles_.find(id)) cast_kept(*battle, unchecked);
     return;
   }

@@ -66,6 +66,9 @@ class Voting {
   static constexpr size_t kMostUnchecked = 80'000;
   // One viewer may hold one part in so many of what is left of that room.
   static constexpr size_t kShares = 16;
+  // Further room is kept for each viewer's first few, so that it takes thousands of tokens to shut one out.
+  static constexpr size_t kFew = 4;
+  static constexpr size_t kKeptForFew = 20'000;
 
   // All that votes need of a battle. A ballot's first lanes never change, and a roster only grows.
   struct Route {
@@ -80,6 +83,7 @@ class Voting {
   void await_stage(const BattleId& id, const Grant* grant, std::span<const Vote> votes,
                    const std::optional<std::string>& host_id, VoteRouter::Answered answered,
                    VoteRouter::Asker asker, Enrol enrol);
+  bool has_room_to_keep(const Grant& grant) const;
   void keep_unchecked(const BattleId& id, const Unchecked& unchecked);
   void cast_kept(const Battle& battle, const Unchecked& unchecked);
   VoteRouter::Answered if_let_in(const BattleId& id, const Grant& grant, VoteRouter::Answered answered);
