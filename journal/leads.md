@@ -2,15 +2,6 @@
 
 Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the code, unless it says *seen*. None has a test.
 
-## Votes
-
-- *Seen once:* a vote beyond `free_votes_per_viewer` is `forbidden`, and `closed` if it is sent again after the close. It never counts.
-- A counted ID that is sent again for a host that nobody can be, such as an empty ID, should get `unknown_host`.
-- `VoteRouter::dropped_` lasts until the close, so one viewer's vote that a full edge has shed may force it, although its resend has counted.
-- In a stage's outage, the stray votes of dozens of tokens may fill an edge's room for kept votes, or for requests that wait for a stage.
-- At a full edge, 32 bulk sockets or one token's superseded sockets may take all the places of viewers who vote. A drain that is undone within 1.5 s lets such a viewer stay.
-- A lane's lease across a VM's suspension, in which the monotonic clock stops, is untried.
-
 ## The close
 
 - *Seen twice:* a close came 1.6 and 2.9 s late with no fault near it, in the checker's `spill` with `MATCHES=1` (seeds 25386 and 1). Five reruns of those seeds and one of another held, though four had only one core, where the checker excuses more. A spill in the grace delayed none of 19 simulated closes. A vote that is handed back, or an edge that is short of CPU, would fit both delays, and the checker allows for neither.

@@ -9,5 +9,5 @@
 - **Second fix:** a lease (`src/tally/leases.h`). It counts from when the lane asked, so a pause can only shorten it. A shard that has yet to hear the lane gives none. A removal has no such gap, since it is confirmed only once every lane has logged it.
 - **Also rejected:** confirming no take-down until the lanes are heard, which would bring back `take-down-waits-for-tally.py`.
 - **A slip on the way:** under a frozen stage, votes waited 5 s for their confirmation, and the next ones 5 s more for a lease. Those are now turned away at once.
-- **Tests:** `Restored.AGiftThatIsFirstSentAfterATakeDownDoesNotCount` and `tests/bugs/storage/gift-after-take-down-at-a-stalled-tally.py`. `Counts.NoVoteIsAcknowledgedWhileTheStageIsFrozenAndNoneWaitsLong` expected a vote that was told to retry to be saved, and now expects it to count once when it is sent again. The first was seen to fail without either fix.
+- **Tests:** `ALateGift.ThatIsFirstSentAfterATakeDownDoesNotCount` and `tests/bugs/storage/gift-after-take-down-at-a-stalled-tally.py`. `Counts.NoVoteIsAcknowledgedWhileTheStageIsFrozenAndNoneWaitsLong` expected a vote that was told to retry to be saved, and now expects it to count once when it is sent again. The first was seen to fail without either fix.
 - **Cost:** votes that arrive while a shard has no leader are answered one commit of the lane and one of the stage later. A repeat of a counted vote is told to retry meanwhile. The lease takes five questions a second from each tally node to each stage node that watches it, and applies once the upgrade is finalized.

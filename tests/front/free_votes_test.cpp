@@ -5,6 +5,7 @@
 #include "base/crypto.h"
 #include "contracts/protocol/messages.h"
 #include "front/door.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -60,6 +61,16 @@ TEST_F(FreeVotes, AllTokensOfOneSubShareItsLimit) {
   EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/1/points"), 104);
   battle = create(R"("free_votes_per_viewer": 3)");
   EXPECT_EQ(cast(first, 5), "counted");
+}
+
+TEST_F(FreeVotes, OneBeyondTheLimitKeepsItsVerdictAfterTheClose) {
+  battle = create(R"("free_votes_per_viewer": 1)");
+  const std::string viewer = token_with(R"("sub": "17")");
+  EXPECT_EQ(cast(viewer, 1), "counted");
+  EXPECT_THAT(cast(viewer, 2), StartsWith("403"));
+  ok("POST", battle + "/close");
+  EXPECT_KNOWN_BUG(EXPECT_THAT(cast(viewer, 2), StartsWith("403")), "\"closed\"");
+  EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/1/points"), 1);
 }
 
 TEST_F(FreeVotes, NoneCountsWithoutASub) {

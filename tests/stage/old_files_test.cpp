@@ -1,6 +1,7 @@
 // A fleet file or a data folder from earlier decides nothing for good.
 #include "stage/rig.h"
 #include "support/fleet_draft.h"
+#include "support/known_bug.h"
 #include "tally/tally.h"
 
 namespace duelcast::test {
@@ -191,22 +192,29 @@ TEST_F(Restored, ATakeDownKeepsItsTimeIfTheLanesHaveNoMore) {
 }
 
 // The second edge has not heard of the take-down. No disk goes back, but the stage cannot know that.
-TEST_F(Restored, AGiftThatIsFirstSentAfterATakeDownDoesNotCount) {
-  const auto part = [&](bool parted) {
+class ALateGift : public Restored {
+ protected:
+  enum class TallyFault : uint8_t { none, restart, pause, suspension };
+
+  void part(bool parted) {
     for (const NodeId tally : tallies_) {
       for (const NodeId member : sim.fleet().with_role(Role::stage)) {
         sim.block(tally, member, parted);
         sim.block(member, tally, parted);
       }
     }
-  };
-  enum class TallyFault : uint8_t { none, restart, pause };
-  for (const TallyFault fault : {TallyFault::none, TallyFault::restart, TallyFault::pause}) {
+  }
+  void halt_tally(TallyFault fault, bool halted) {
+    if (fault == TallyFault::pause) pause_tally(halted);
+    if (fault != TallyFault::suspension) return;
+    for (const NodeId tally : tallies_) sim.pause_vm(tally, halted);
+  }
+  void expect_it_not_to_count(TallyFault fault) {
     SCOPED_TRACE(static_cast<int>(fault));
     const BattleId id = must(mint(), command::Create{small_spec()}).id;
     vote(id, 0, 40);
     // Their sockets then hold words of the stage, which they read only after the take-down.
-    pause_tally(fault == TallyFault::pause);
+    halt_tally(fault, true);
     sim.run_for(200ms);
     part(true);
     restart_stage([](NodeId /*member*/) {});
@@ -221,7 +229,7 @@ TEST_F(Restored, AGiftThatIsFirstSentAfterATakeDownDoesNotCount) {
     };
     cast();
     sim.run_for(100ms);
-    pause_tally(false);
+    halt_tally(fault, false);
     sim.run_for(2s);
     for (const NodeId tally : fault == TallyFault::restart ? tallies_ : std::vector<NodeId>()) {
       sim.crash(tally);
@@ -235,6 +243,15 @@ TEST_F(Restored, AGiftThatIsFirstSentAfterATakeDownDoesNotCount) {
     expect_exact(final, 40);
     EXPECT_EQ(final.closed_ms, down.closed_ms);
   }
+};
+
+TEST_F(ALateGift, ThatIsFirstSentAfterATakeDownDoesNotCount) {
+  for (const TallyFault fault : {TallyFault::none, TallyFault::restart, TallyFault::pause})
+    expect_it_not_to_count(fault);
+}
+
+TEST_F(ALateGift, DoesNotCountThoughTheTallysClocksHaveStoodStill) {
+  EXPECT_KNOWN_BUG(expect_it_not_to_count(TallyFault::suspension), "Verdict::closed");
 }
 
 TEST_F(Restored, ACloseThatIsLearntFromTheLanesClaimsNoReasonAndNoCountOfVoters) {

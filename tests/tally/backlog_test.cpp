@@ -1,4 +1,5 @@
 // Votes that wait at their edge.
+#include "support/known_bug.h"
 #include "tally/lane.h"
 #include "vote_rig.h"
 
@@ -27,6 +28,14 @@ class Backlog : public testing::Test {
   void freeze_stage(bool frozen = true) { rig.sim.pause(nth(Role::stage, 0), frozen); }
   void cut_off_edge(bool cut = true) {
     for (const NodeId member : rig.members()) rig.sim.block(nth(Role::edge, 0), member, cut);
+  }
+  void shed_a_viewers_vote() {
+    rig.router().keep(rig.ballot);
+    size_t reserved = 0;
+    for (; rig.router().reserve(VoteRouter::kMostBytes / 128); ++reserved) {
+    }
+    EXPECT_EQ(rig.await(rig.cast(many_votes(0, 1), 0, kViewer), 1ms).verdict, Verdict::retry);
+    for (; reserved > 0; --reserved) rig.router().release(VoteRouter::kMostBytes / 128);
   }
 
   VoteRig rig{{.logs = 1}};
@@ -185,14 +194,16 @@ TEST_F(Backlog, AViewersVoteHoldsTheCloseUntilItIsDecidedHoweverLongNoWayIsFound
 }
 
 TEST_F(Backlog, AViewersVoteThatFindsNoRoomHoldsTheCloseForGood) {
-  rig.router().keep(rig.ballot);
-  size_t reserved = 0;
-  for (; rig.router().reserve(VoteRouter::kMostBytes / 128); ++reserved) {
-  }
-  EXPECT_EQ(rig.await(rig.cast(many_votes(0, 1), 0, kViewer), 1ms).verdict, Verdict::retry);
-  for (; reserved > 0; --reserved) rig.router().release(VoteRouter::kMostBytes / 128);
+  shed_a_viewers_vote();
   rig.sim.run_for(100s);
   EXPECT_EQ(rig.router().progress(rig.ballot).oldest, kLongAgo);
+}
+
+TEST_F(Backlog, AViewersVoteThatFoundNoRoomHoldsNoCloseOnceItsResendHasCounted) {
+  shed_a_viewers_vote();
+  EXPECT_EQ(rig.await(rig.cast(many_votes(0, 1), 1, kViewer)).verdict, Verdict::counted);
+  rig.sim.run_for(5s);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(rig.router().progress(rig.ballot).oldest, kNever), "oldest");
 }
 
 TEST_F(Backlog, AnEdgeThatNeverFindsAWayLetsGoOfItsVotes) {
