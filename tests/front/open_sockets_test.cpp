@@ -61,8 +61,8 @@ TEST_F(OpenSockets, AReusedTagGetsNoAnswerOfItsLastVote) {
   Peer viewer = watch(token({id}));
   sim.pause(node_id("tally0"), true);
   send(viewer, protocol::CastVote{1, id, {1, 1}, 1});
-  send(viewer, protocol::CastVote{1, id, {2, 1}, kMaxHosts});
-  EXPECT_EQ(next<protocol::VoteAnswers>(viewer).items.at(0).answer.verdict, Verdict::unknown_host);
+  send(viewer, protocol::CastVote{1, {id.shard, id.nonce + 1}, {2, 1}, 1});
+  EXPECT_EQ(next<protocol::VoteAnswers>(viewer).items.at(0).answer.verdict, Verdict::forbidden);
   sim.pause(node_id("tally0"), false);
   sim.run_for(2s);
   send(viewer, protocol::CastVote{2, id, {3, 1}, 1});
