@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <thread>
 
 #include "common/media/h264/chunk.h"
 #include "common/media/h264/ffmpeg.h"
@@ -52,6 +53,17 @@ TEST(Sandbox, GivesTheSameBytesEvenIfDecodersDieOfSomethingElse) {
     signal_descendants(depth, signal);
     EXPECT_EQ(mix_afresh(cut, kSmallGrid), segment) << depth << " " << signal;
   }
+}
+
+TEST(Sandbox, MakesTheSegmentThoughADecoderWasKilledAfterItsWorker) {
+  decoding::use_decoders(1);
+  const Cut cut = video_battle(kSlowVideo, 2);
+  const Bytes segment = mix_afresh(cut, kSmallGrid);
+  for (const int depth : {2, 1}) {
+    signal_descendants(depth, SIGKILL);
+    std::this_thread::sleep_for(100ms);
+  }
+  EXPECT_EQ(mix_afresh(cut, kSmallGrid), segment);
 }
 
 TEST(Sandbox, AChunkThatCrashesItsDecoderCostsOnlyItsTile) {

@@ -93,8 +93,10 @@ class Lease {
   // Every mixer must make the same bytes, so only the crash of a fresh process is blamed on the input.
   Outcome run(const Job& job) {
     const std::string message = wire::encode(job);
-    Word word = attempt(message);
-    if (word != Word::done) word = attempt(message);
+    const Word first = attempt(message);
+    Word word = first == Word::done ? first : attempt(message);
+    // That first word may have been the last of a dead decoder, so no fresh process has had the job yet.
+    if (word == Word::gone && first != Word::gone) word = attempt(message);
     if (word == Word::crashed) throw Refusal(Code::malformed, "it crashes the decoder");
     if (word != Word::done)
       throw std::runtime_error("the decoder's process has hung, was killed, or cannot use seccomp");
