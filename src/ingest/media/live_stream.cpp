@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <set>
+#include <span>
 
 #include "ingest/media/playout.h"
 
@@ -47,6 +48,29 @@ class Allowance {
   double per_s_;
   Time paid_until_ = kLongAgo;
 };
+
+// FLV gives a sequence header in mid-stream only with the one packet that follows it.
+std::span<const uint8_t> new_header_in(const AVPacket& packet) {
+  size_t size = 0;
+  const uint8_t* header = av_packet_get_side_data(&packet, AV_PKT_DATA_NEW_EXTRADATA, &size);
+  return {header, size};
+}
+
+std::shared_ptr<AVCodecParameters> copy_of(const AVCodecParameters& settings) {
+  std::shared_ptr<AVCodecParameters> copy(
+      avcodec_parameters_alloc(), [](AVCodecParameters* unused) { avcodec_parameters_free(&unused); });
+  if (!copy) throw std::bad_alloc();
+  av::check(avcodec_parameters_copy(copy.get(), &settings), "keep the video's settings");
+  return copy;
+}
+
+void replace_header(AVCodecParameters& settings, std::span<const uint8_t> header) {
+  auto* bytes = static_cast<uint8_t*>(av_mallocz(header.size() + AV_INPUT_BUFFER_PADDING_SIZE));
+  if (bytes == nullptr) throw std::bad_alloc();
+  std::ranges::copy(header, bytes);
+  av_free(std::exchange(settings.extradata, bytes));
+  settings.extradata_size = static_cast<int>(header.size());
+}
 
 void check_codec(const AVStream& track) {
   constexpr std::array kUsual = {AV_CODEC_ID_H264, AV_CODEC_ID_HEVC, AV_CODEC_ID_AAC, AV_CODEC_ID_AAC_LATM,
@@ -108,6 +132,10 @@ class LiveStream::Reader {
 
   void take_video(const AVStream& track, av::Ptr<AVPacket> packet, Time now) {
     if (video_setup_ != setup_of(track)) begin_video(track);
+    if (const auto header = new_header_in(*packet); !header.empty()) {
+      video_codec_ = copy_of(*video_codec_);
+      replace_header(*video_codec_, header);
+    }
     const auto place = time_of(packet->dts != AV_NOPTS_VALUE ? packet->dts : packet->pts, track.time_base);
     const Arrivals::Arrival arrival = video_arrivals_.note_frame(demuxer_, place, sound_arrivals_, now);
     const std::scoped_lock lock(stream_.mutex_);
@@ -130,10 +158,7 @@ class LiveStream::Reader {
     ages_.emplace(*track.codecpar);
     if (!video_setup_) video_arrivals_ = Arrivals(sound_arrivals_.lag());
     video_setup_ = setup_of(track);
-    video_codec_.reset(avcodec_parameters_alloc(),
-                       [](AVCodecParameters* unused) { avcodec_parameters_free(&unused); });
-    if (!video_codec_) throw std::bad_alloc();
-    av::check(avcodec_parameters_copy(video_codec_.get(), track.codecpar), "keep the video's settings");
+    video_codec_ = copy_of(*track.codecpar);
     const std::scoped_lock lock(stream_.mutex_);
     if (!stream_.video_) stream_.video_ = {track.time_base, Posture(track)};
   }
@@ -270,8 +295,10 @@ void LiveStream::decode() {
   Time began;
   Allowance pixels(kMostPixelsPerS);
   while (std::optional<Waiting> next = next_due()) {
-    if (codec != next->codec || starves_a_playout(*next, began)) {
-      codec = next->codec;
+    // A decoder follows a new header by itself, unless that packet was dropped.
+    const bool outdated = codec != next->codec && new_header_in(*next->packet).empty();
+    codec = next->codec;
+    if (!decoder || outdated || starves_a_playout(*next, began)) {
       decoder = open_decoder(*codec, video_->time_base, options_.guarded ? 1 : 3,
                              options_.guarded ? kMostPixels : INT_MAX);
       began = next->arrival.sent;
