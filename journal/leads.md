@@ -22,7 +22,6 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 
 ## Hosts, players and clients
 
-- *Seen once,* on busy cores: the checker's `haproxy` case with seed 1 broke two timed checks. 17 reads of gifts failed, and at least four of them with no edge's error and no fault near. One viewer had no picture for 6.5 s after a machine's loss. The recipe's new rate and single try may be the cause, since the old recipe was not run beside it.
 - Once a left encoder's redial is on air, it may give the seat back to the later device when that returns.
 
 ## Not tried
