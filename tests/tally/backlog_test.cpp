@@ -1,5 +1,4 @@
 // Votes that wait at their edge.
-#include "support/known_bug.h"
 #include "tally/lane.h"
 #include "vote_rig.h"
 
@@ -29,12 +28,14 @@ class Backlog : public testing::Test {
   void cut_off_edge(bool cut = true) {
     for (const NodeId member : rig.members()) rig.sim.block(nth(Role::edge, 0), member, cut);
   }
-  void shed_a_viewers_vote() {
+  // The edge has no room for that time.
+  void shed_viewers_votes(size_t count, Duration full = 0s) {
     rig.router().keep(rig.ballot);
     size_t reserved = 0;
     for (; rig.router().reserve(VoteRouter::kMostBytes / 128); ++reserved) {
     }
-    EXPECT_EQ(rig.await(rig.cast(many_votes(0, 1), 0, kViewer), 1ms).verdict, Verdict::retry);
+    EXPECT_EQ(rig.await(rig.cast(many_votes(0, count), 0, kViewer), 1ms).verdict, Verdict::retry);
+    rig.sim.run_for(full);
     for (; reserved > 0; --reserved) rig.router().release(VoteRouter::kMostBytes / 128);
   }
 
@@ -193,17 +194,34 @@ TEST_F(Backlog, AViewersVoteHoldsTheCloseUntilItIsDecidedHoweverLongNoWayIsFound
   EXPECT_TRUE(rig.sim.run_until([&] { return rig.bar() == 1; }));
 }
 
-TEST_F(Backlog, AViewersVoteThatFindsNoRoomHoldsTheCloseForGood) {
-  shed_a_viewers_vote();
-  rig.sim.run_for(100s);
-  EXPECT_EQ(rig.router().progress(rig.ballot).oldest, kLongAgo);
+TEST_F(Backlog, AViewersVoteThatFindsNoRoomHoldsTheCloseUntilItHasCounted) {
+  const Time cast = rig.sim.now();
+  shed_viewers_votes(1, 100s);
+  cut_off_edge();
+  for (int second = 0; second < 100; ++second, rig.sim.run_for(1s))
+    ASSERT_EQ(rig.router().progress(rig.ballot).oldest, cast) << second;
+  cut_off_edge(false);
+  EXPECT_TRUE(rig.sim.run_until([&] { return rig.router().progress(rig.ballot).oldest > cast; }));
+  EXPECT_EQ(rig.bar(), 1);
 }
 
 TEST_F(Backlog, AViewersVoteThatFoundNoRoomHoldsNoCloseOnceItsResendHasCounted) {
-  shed_a_viewers_vote();
-  EXPECT_EQ(rig.await(rig.cast(many_votes(0, 1), 1, kViewer)).verdict, Verdict::counted);
-  rig.sim.run_for(5s);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(rig.router().progress(rig.ballot).oldest, kNever), "oldest");
+  shed_viewers_votes(1);
+  EXPECT_TRUE(rig.await(rig.cast(many_votes(0, 1), 1, kViewer)).saved());
+  rig.sim.run_for(1s);
+  EXPECT_EQ(rig.router().progress(rig.ballot).oldest, kNever);
+  EXPECT_EQ(rig.bar(), 1);
+}
+
+TEST_F(Backlog, AViewersVoteThatIsDroppedHoldsTheCloseForGood) {
+  ShedVotes shed;
+  for (const Vote& vote : many_votes(0, ShedVotes::kMost + 1)) shed.add(rig.ballot, vote, rig.sim.now());
+  size_t cast = 0;
+  shed.cast_again(
+      SIZE_MAX, rig.sim.now(), [&](const Ballot&, const Vote&) { ++cast; },
+      [](const Ballot&) { return kNever; });
+  EXPECT_EQ(cast, ShedVotes::kMost);
+  EXPECT_EQ(shed.oldest(rig.ballot.poll), kLongAgo);
 }
 
 TEST_F(Backlog, AnEdgeThatNeverFindsAWayLetsGoOfItsVotes) {

@@ -12,6 +12,10 @@ constexpr Duration kCheckEvery = 100ms;
 constexpr Duration kKeepLine = 10s;
 // Beyond this many votes in one line, a battle has a backlog.
 constexpr size_t kBacklogVotes = 1000;
+// At each check.
+constexpr size_t kShedVotesCast = 5000;
+// No viewer has this number.
+constexpr VoteRouter::Asker kNobody{UINT64_MAX};
 
 tally::Line line_of(const Ballot& ballot, const LogId& lane) {
   return {{ballot.poll.shard, lane}, ballot.added > 0 ? ballot.poll.serial : 0};
@@ -45,8 +49,9 @@ void VoteRouter::cast(std::span<const Stretch> stretches, std::span<const Vote> 
       add(*ballot, votes.subspan(next.place, count), next, votes.size() == 1);
     } else if (asker == Asker::other || !held_.join(next, ballot->poll)) {
       shed(ballot->poll, count, next);
-      if (!room && asker != Asker::other && context_.kept.contains(ballot->poll))
-        dropped_.insert(ballot->poll);
+      if (!room && asker != Asker::other && context_.kept.contains(ballot->poll)) {
+        for (const Vote& vote : votes.subspan(next.place, count)) shed_votes_.add(*ballot, vote, node_.now());
+      }
     }
     next.place += count;
   }
@@ -106,8 +111,13 @@ VoteLine& VoteRouter::line_for(const tally::Line& key) {
 }
 
 VoteRouter::Progress VoteRouter::progress(const Ballot& ballot) const {
+  Progress progress = progress_in_lines(ballot);
+  progress.oldest = std::min(progress.oldest, shed_votes_.oldest(ballot.poll));
+  return progress;
+}
+
+VoteRouter::Progress VoteRouter::progress_in_lines(const Ballot& ballot) const {
   Progress progress;
-  if (dropped_.contains(ballot.poll)) progress.oldest = kLongAgo;
   if (const auto found = returned_.find(ballot.poll); found != returned_.end())
     progress.returned = found->second;
   for (const LogId& lane : ballot.first_lanes()) {
@@ -150,7 +160,21 @@ void VoteRouter::resume(const tally::Pair& pair, VoteLine& from) {
   }
 }
 
+// They wait for so much room that none of them is shed again.
+void VoteRouter::cast_shed_votes() {
+  static_assert(kShedVotesCast * HeldVotes::bytes_of(1) < kMostBytes / 16);
+  const bool room = held_.bytes() + reserved_ < kMostBytes / 16 * 11;
+  shed_votes_.cast_again(
+      room ? kShedVotesCast : 0, node_.now(),
+      [this](const Ballot& ballot, const Vote& vote) {
+        cast(
+            ballot, {&vote, 1}, [](auto /*answers*/) {}, kNobody);
+      },
+      [this](const Ballot& ballot) { return progress_in_lines(ballot).oldest; });
+}
+
 void VoteRouter::check_lines() {
+  cast_shed_votes();
   const Time now = node_.now();
   std::erase_if(lines_, [&](const auto& entry) {
     return entry.second.empty() && entry.second.heard() < now - kKeepLine && !window_.has(entry.first);
@@ -160,7 +184,7 @@ void VoteRouter::check_lines() {
     line.check_for_stall();
   }
   absl::erase_if(returned_, [&](const auto& entry) { return entry.second < now - deadline::kLatestClose; });
-  if (!lines_.empty() || !returned_.empty()) check_timer_.set_in(kCheckEvery);
+  if (!lines_.empty() || !returned_.empty() || !shed_votes_.empty()) check_timer_.set_in(kCheckEvery);
 }
 
 }  // namespace duelcast

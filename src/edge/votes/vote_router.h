@@ -1,8 +1,7 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include "common/votes/batch_window.h"
+#include "edge/votes/shed_votes.h"
 #include "edge/votes/vote_line.h"
 
 namespace duelcast {
@@ -44,10 +43,13 @@ class VoteRouter : public Part {
   void release(size_t votes) { reserved_ -= HeldVotes::bytes_of(votes); }
 
   // Viewers' votes of this battle are held until they have a lasting answer, even if told to retry.
-  void keep(const Ballot& ballot) { context_.kept[ballot.poll] = ballot.added > 0; }
+  void keep(const Ballot& ballot) {
+    context_.kept[ballot.poll] = ballot.added > 0;
+    shed_votes_.update(ballot);
+  }
   void stop_keeping(const Poll& poll) {
     context_.kept.erase(poll);
-    dropped_.erase(poll);
+    shed_votes_.forget(poll);
   }
 
   Progress progress(const Ballot& ballot) const;
@@ -69,6 +71,8 @@ class VoteRouter : public Part {
   VoteLine& line_for(const tally::Line& key);
   Duration longest_window() const;
   void resume(const tally::Pair& pair, VoteLine& from);
+  Progress progress_in_lines(const Ballot& ballot) const;
+  void cast_shed_votes();
   void check_lines();
 
   HeldVotes held_{node_};
@@ -78,8 +82,8 @@ class VoteRouter : public Part {
   BatchWindow<VoteLine*> window_;
   absl::flat_hash_map<Poll, Time> returned_;
   Time last_returned_ = kLongAgo;
-  // The kept battles for one of whose viewers' votes there was no room.
-  absl::flat_hash_set<Poll> dropped_;
+  // Of kept battles.
+  ShedVotes shed_votes_;
   size_t reserved_ = 0;
   std::vector<NodeId> relays_ = node_.fleet().own_relays(node_.id());
   Timer check_timer_{node_, [this] { check_lines(); }};
