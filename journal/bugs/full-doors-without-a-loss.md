@@ -25,7 +25,7 @@ A door still leaves a connection unread if it [rations them for lack of CPU](../
 Each try of a voter then gets in only by chance. No door can read all, since reading costs time and clients can dial without bound.
 An unread connection looks the same for a gift and for another battle's spectator, so a close that waits for the first can be forced by the second. Nor may it count the second as unheard.
 
-The platform's sockets count among those 32, and so do one token's, which linger for 2 s after their end. A smaller share for the platform would refuse gifts in favour of free votes, and a limit for each token would shut out viewers who share one.
-Both `AFullEdge.KeepsAPlaceForAVoterBeside*` are expected to fail. A vote over HTTP still gets in there.
+One token's sockets can be all of those 32, since each lingers for 2 s after its end. A limit for each token would shut out viewers who share one.
+`AFullEdge.KeepsAPlaceForAVoterBesideOneTokensSockets` is expected to fail. A vote over HTTP still gets in there.
 
 `Close.HasAFirstVoteThatMeetsFullDoorsWithoutALoss` is expected to fail, and `Close.IsNotHeldUpByFullDoorsWithoutALoss` is its twin.

@@ -1,13 +1,32 @@
 // The three WebSockets.
 #include "edge/api/call.h"
+#include "edge/api/wrapped_session.h"
 #include "runtime/http/web_socket.h"
 
 namespace duelcast::api {
 namespace {
 
-// At a full edge, viewers' sockets leave so many of the extra places free, and the platform's so many.
-constexpr size_t kKeptFromViewers = kExtraPlaces / 2;
+// Of a full edge's extra places, sockets leave so many free. Viewers' may hold so many, and so may the
+// platform's, so neither kind shuts out the other.
 constexpr size_t kKeptForRequests = kExtraPlaces / 4;
+constexpr size_t kMostOfAKind = kExtraPlaces / 2;
+
+// A bulk socket's session, with its mark if it has an extra place.
+class Marked final : public WrappedSession {
+ public:
+  Marked(std::shared_ptr<void> mark, std::unique_ptr<Session> session)
+      : WrappedSession(std::move(session)), mark_(std::move(mark)) {}
+
+ private:
+  std::shared_ptr<void> mark_;
+};
+
+void need_place_for_socket(const Call& call) {
+  const size_t held = kExtraPlaces - call.request.extra_places.value_or(kExtraPlaces);
+  const size_t by_platform = std::min(held, call.limits.extra_bulk_sockets());
+  const size_t by_its_kind = call.from_platform() ? by_platform : held - by_platform;
+  call.request.need_room(by_its_kind < kMostOfAKind ? kKeptForRequests : kExtraPlaces);
+}
 
 void upgrade(const Call& call, http::Pings pings, http::OpenSession open_session) {
   call.respond(upgrade_to_web_socket(call.request, call.files, std::move(open_session), pings));
@@ -15,7 +34,7 @@ void upgrade(const Call& call, http::Pings pings, http::OpenSession open_session
 
 void watch(const Call& call) {
   const Grant grant = call.claims->as_viewer();
-  call.request.need_room(grant.only_watches ? kExtraPlaces : kKeptFromViewers);
+  grant.only_watches ? call.request.need_room() : need_place_for_socket(call);
   const auto stay = call.request.extra_places ? Edge::Stay::to_vote : Edge::Stay::to_watch;
   upgrade(call, http::Pings::no,
           [&edge = call.edge, &limits = call.limits, &keys = call.keyring, grant, stay](Socket& socket) {
@@ -37,11 +56,13 @@ void feed(const Call& call) {
 }
 
 void bulk(const Call& call) {
-  call.request.need_room(kKeptForRequests);
-  upgrade(call, http::Pings::yes,
-          [&edge = call.edge, &keys = call.keyring, key = fingerprint(call.credential())](Socket& socket) {
-            return keys.tie(key, socket, edge.open_bulk(socket));
-          });
+  need_place_for_socket(call);
+  const auto mark = call.request.extra_places ? call.limits.extra_bulk_mark() : nullptr;
+  upgrade(
+      call, http::Pings::yes,
+      [&edge = call.edge, &keys = call.keyring, key = fingerprint(call.credential()), mark](Socket& socket) {
+        return keys.tie(key, socket, std::make_unique<Marked>(mark, edge.open_bulk(socket)));
+      });
 }
 
 }  // namespace

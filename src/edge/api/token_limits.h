@@ -20,6 +20,10 @@ class TokenLimits {
   // From now on the socket counts against these tokens and no others.
   void recount(Socket& socket, const Tokens& tokens);
 
+  // Each of the platform's sockets that came past the limit of connections holds one.
+  std::shared_ptr<void> extra_bulk_mark() const { return extra_bulk_; }
+  size_t extra_bulk_sockets() const { return extra_bulk_.use_count() - 1; }
+
  private:
   class Counted;
 
@@ -30,6 +34,7 @@ class TokenLimits {
   absl::flat_hash_map<Socket*, Tokens> tokens_;
   // The oldest first.
   absl::flat_hash_map<uint64_t, absl::InlinedVector<Socket*, 2>> sockets_;
+  std::shared_ptr<bool> extra_bulk_ = std::make_shared<bool>();
   uint64_t& superseded_;
 };
 
