@@ -84,7 +84,8 @@ TEST_F(AFullEdge, SendsAVoterOnThoughADrainIsUndoneMeanwhile) {
 
 TEST_F(AFullEdge, KeepsAPlaceForAVoterBesideThePlatformsSockets) {
   while (peers.size() < kExtraPlaces / 2) ASSERT_EQ(handshake("/v1/votes", kKey), 101);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(handshake("/v1/watch", own), 101), "503");
+  while (peers.size() < kExtraPlaces) handshake("/v1/votes", kKey);
+  EXPECT_EQ(handshake("/v1/watch", own), 101);
 }
 
 TEST_F(AFullEdge, KeepsAPlaceForAVoterBesideOneTokensSockets) {
@@ -114,6 +115,32 @@ TEST_F(AFullEdge, TakesAGiftAmongRefusedClientsThatNeverHangUp) {
   while (peers.size() < 2 * kExtraPlaces) ASSERT_EQ(handshake("/v1/feed", own), 503);
   EXPECT_THAT(gift(), HasSubstr(R"("counted")"));
   EXPECT_LE(connections(), 1 + kExtraPlaces);
+}
+
+TEST_F(Door, VotersWhoFindNoRoomToWatchBehindAProxyHoldNoClose) {
+  sim.change_fleet(edited(sim.fleet(), [](Draft& draft) {
+    draft.settings.edge_viewers = 1;
+    for (Member& member : draft.members) member.proxied = true;
+  }));
+  const auto join = [this](const BattleId& id, uint64_t number) {
+    const auto expires = static_cast<int64_t>(sim.wall_ms() / 1000 + 600 + number);
+    Peer peer = open_socket("/v1/watch", sign_token(kTokenKey, {TokenRole::viewer, {id}, expires}));
+    peer.send(client_frame(protocol::encode(protocol::Join{.request = 1, .battle = id, .visit = number})));
+    return peer;
+  };
+  Peer occupant = join(id_of(create()), 100);
+  next<protocol::Joined>(occupant);
+  const std::string battle = create(R"("voting_s": 5)");
+  for (uint64_t number = 1; number <= 5; ++number) {
+    Peer voter = join(id_of(battle), number);
+    ASSERT_EQ(next<protocol::JoinRefused>(voter).code, Code::overloaded);
+    voter.send(client_frame(protocol::encode(protocol::CastVote{1, id_of(battle), {number, 1}, 1})));
+    EXPECT_EQ(next<protocol::VoteAnswers>(voter).items.at(0).answer.verdict, Verdict::counted);
+  }
+  ok("GET", battle);
+  sim.run_for(11s);
+  EXPECT_EQ(ok("GET", battle).at("outcome"), "exact");
+  EXPECT_EQ(ok("GET", battle).at("unheard_voters"), 5);
 }
 
 }  // namespace

@@ -775,6 +775,7 @@ void Run::end(Code code, bool by_viewer) {
   answer_tap(started_ ? Code::ended : Code::not_watching);
   if (!started_) {
     audience_.counters.refused_joins += by_viewer ? 0 : 1;
+    turned_away_ = code == Code::overloaded;
     const std::string edge = code == Code::overloaded ? audience_.edge_with_room(join_.battle) : "";
     outlet_.queue(protocol::JoinRefused{join_.request, code, edge});
   } else if (!by_viewer) {

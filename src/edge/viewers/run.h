@@ -58,6 +58,8 @@ class Run {
   // It has an open tap that another edge could still serve.
   bool tap_fits_a_move(Time now) const;
   bool over() const { return over_; }
+  // Its Join was refused as `overloaded`.
+  bool turned_away() const { return turned_away_; }
   // Its viewer seemed gone, and others have taken its place.
   bool displaced() const { return displaced_; }
   bool started() const { return started_; }
@@ -189,6 +191,7 @@ class Run {
   bool withheld_ = false;
   bool asks_for_reports_ = false;
   bool over_ = false;
+  bool turned_away_ = false;
   bool displaced_ = false;
   // It was asked for while no edge nearby had pictures. Refused, it would only go from door to door.
   bool in_outage_ = false;

@@ -63,8 +63,8 @@ Viewer::~Viewer() {
   const Socket::Ending ending = outlet_.socket().ending();
   auto parting = Crowd::Parting::closed;
   // A proxy that fails or stops ends its streams in good order, with any code. A client with a visit would
-  // have said Leave, unless it was only let in to vote.
-  if (audience_.node().self().proxied && stay_ == Edge::Stay::to_watch) {
+  // have said Leave, unless this edge had room only for its votes.
+  if (audience_.node().self().proxied && stay_ == Edge::Stay::to_watch && !turned_away_) {
     if (ending != close_frame || (visit_ != 0 && !closed_)) parting = Crowd::Parting::dropped;
     if (ending == going_away && visit_ == 0) parting = Crowd::Parting::went_away;
   }
@@ -172,6 +172,7 @@ void Viewer::join(const protocol::Join& request) {
     return outlet_.queue(protocol::JoinRefused{request.request, Code::overloaded, edge});
   }
   ++runs_;
+  turned_away_ = false;
   reconnect_to_renew_from_ = request.reports ? kNever : Time();
   if (request.reports) outlet_.transit().expect_reports();
   run_.emplace(audience_, outlet_, wake_, request, watched_);
@@ -358,6 +359,7 @@ void Viewer::leave() {
   spectator_.reset();
   if (!run_) return;
   watched_ |= run_->started();
+  turned_away_ = run_->turned_away() && !watched_;
   run_->end(Code::superseded, true);
   run_.reset();
 }

@@ -134,6 +134,8 @@ class Viewer : public Session, private Prefetching {
   uint16_t runs_ = 0;
   bool spoken_ = false;
   bool watched_ = false;
+  // It has had no picture here, and its last Join found no room.
+  bool turned_away_ = false;
   bool voted_ = false;
   bool closed_ = false;
   // It was told to go on at another edge, or its connection broke or fell silent.
