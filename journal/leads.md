@@ -5,7 +5,6 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 ## The close
 
 - *Seen twice:* a close came 1.6 and 2.9 s late with no fault near it, in the checker's `spill` with `MATCHES=1` (seeds 25386 and 1). Five reruns of those seeds and one of another held, though four had only one core, where the checker excuses more. A spill in the grace delayed none of 19 simulated closes. A vote that is handed back, or an edge that is short of CPU, would fit both delays, and the checker allows for neither.
-- *Seen once:* two timely votes were `closed` in a calm battle whose `token` listener failed one time in five.
 
 ## Load
 
@@ -30,6 +29,7 @@ A full rotation of token keys, `--accept-loss` on a stage cell, the systemd unit
 
 ## Tried and held
 
+- A vote that was tapped at zero under a lapsed token counted if the `token` listener failed up to three times in a row. After four, the app had given no valid token by the close: the vote was `closed`, and its voter was unheard.
 - A stage that is restored after a taken-down battle has retired shows it as voting, without the take-down. It ends `lost` at its close, which was an hour away in the run that saw no final. `docs/storage.md` now says so.
 - A guest who is seated after the final is missing from a post that came before. She has no points, and the winners stay. `docs/integration.md` now says so.
 - A last write-ahead file that the node cannot write is named by `status`. After a `chmod` the node went on without a restart, and the final was whole.
