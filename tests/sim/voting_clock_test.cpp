@@ -97,6 +97,20 @@ TEST(VotingClock, RunsOnAfterTheTallyHasRestartedTooWithMostClocksAhead) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(read(cluster, battle)->phase, Phase::voting), "Phase::voting");
 }
 
+// The twin of the last test: stage and tally come back with the same disks and clocks.
+TEST(VotingClock, HasRunOutAfterStageAndTallyWereDownForThatLong) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, kLength, 3600s));
+  cluster.run_for(3s);
+  std::vector<NodeId> members = cluster.with_role(Role::stage);
+  std::ranges::copy(cluster.with_role(Role::tally), std::back_inserter(members));
+  for (const NodeId id : members) cluster.crash(id);
+  cluster.run_for(10min + 5s);
+  for (const NodeId id : members) cluster.restart(id);
+  cluster.run_for(5s);
+  EXPECT_NE(read(cluster, battle)->phase, Phase::voting);
+}
+
 TEST(VotingClock, OneClockThatIsAheadAfterARestartUsesUpNoTimeForWaiting) {
   for (size_t wrong = 0; wrong < 3; ++wrong) {
     for (const size_t restarted : {2, 3}) {
