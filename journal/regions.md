@@ -90,3 +90,4 @@ The other known issues of a lag within a region were left alone. There every com
 ## Not explained
 
 One run of `regions.toml` stated one unheard voter although no fault had struck. It had the longer wait for a tap. Neither two runs with five rounds of closes and more churn, nor 60 simulated closes with viewers who come and go abroad, showed it again.
+That build tied runs together by names, which [visits](visits.md) have since replaced. Three runs of 0.10.0 at a fifth of the scale, on one core, had no violation of `votes`. One of them failed because its generator fell behind. The cause stays unknown.

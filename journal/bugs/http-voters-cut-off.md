@@ -34,3 +34,8 @@ None of these was built.
 | Other battles' voters fall silent at the edge | They alone could then hold a battle that their tokens do not open |
 | A fall in the rate of playlist requests | Behind a cache, one spectator could raise the rate and stop at zero. Without one, so could viewers who leave |
 | A stable `sub` shows that a voter is no renewed player | A viewer who opens HLS and then signs in changes its rank too, and would lose timely votes |
+
+## An idle HLS audience
+
+We tried awaiting players who have not voted lately even while the hosts' video runs. `HttpVoters.WhoAreCutOffAreAwaitedThoughTheyHaveNotVotedLately` then passed.
+But `HttpVoters.WhoHaveNotVotedLatelyAreAwaitedOnlyIfTheVideoIsMissingToo` and one more test failed, since a close then waits its whole minute for idle players who stop asking. So it was undone.

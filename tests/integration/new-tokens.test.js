@@ -251,3 +251,15 @@ test("a client of 0.9.0 that gives up a vote is unheard, and one that only renew
   await until("the close", async () => (await read()).voters !== null);
   assert.equal((await read()).unheard_voters, 3);
 });
+
+test("a vote beyond the limit is forbidden after a renewal too, and its voter is heard", LIMIT, async (t) => {
+  battle = await cluster.create(["Ana", "Bo"], { voting_s: 3, start: "manual", free_votes_per_viewer: 1 });
+  const viewer = await withLapsedToken((token) => watching(t, token), { sub: "a" });
+  await cluster.call("POST", `battles/${battle}/start`);
+  const answers = [viewer.vote(battle, 0), viewer.vote(battle, 0)];
+  viewer.setToken(tokenFor({ sub: "a" }));
+  assert.deepEqual((await Promise.all(answers)).map(({ verdict }) => verdict).sort(), ["counted", "forbidden"]);
+  const read = () => cluster.call("GET", `battles/${battle}`);
+  await until("the close", async () => (await read()).voters !== null);
+  assert.equal((await read()).unheard_voters, 0);
+});

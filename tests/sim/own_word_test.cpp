@@ -371,6 +371,19 @@ TEST_F(OwnWord, ComesFromASocketThatHasNotVotedForMinutes) {
   EXPECT_EQ(final()->voter_count, (VoterCount{1, 0, 0}));
 }
 
+TEST_F(OwnWord, OfThePlatformIsAwaitedFor65SecondsInAllThoughOvertimeComes) {
+  BattleSpec spec = thin_battle(2, 5s, 600s);
+  spec.overtime_ms = 5000;
+  spec.await_sign_off = true;
+  battle = cluster.create(spec);
+  cluster.run_for(60s);
+  const BattlePtr result = final();
+  ASSERT_TRUE(result->overtime);
+  const Duration late =
+      1ms * static_cast<int64_t>(result->closed_ms - result->created_ms) - 2 * (5s + deadline::kGrace);
+  EXPECT_KNOWN_BUG(EXPECT_LE(late / 1ms, 65'000), "late");
+}
+
 TEST_F(OwnWord, OfTheLanesIsAwaitedBeforeATieIsJudged) {
   allow_overtime();
   cluster.gift(battle, 0, 100);

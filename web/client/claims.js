@@ -30,3 +30,16 @@ export function personOf(token) {
  * @param {string} later
  */
 export const mayCountTwice = (earlier, later) => ![undefined, personOf(later)].includes(personOf(earlier));
+
+/**
+ * Whether a vote gets the same verdict under both tokens, while they are valid.
+ * @param {string} one
+ * @param {string} other
+ */
+export function haveSameRights(one, other) {
+  const [first, second] = [one, other].map((token) => {
+    const { role, sub, battle, room } = claimsOf(token);
+    return JSON.stringify([role, sub, battle, room]);
+  });
+  return claimsOf(one).role !== undefined && first === second;
+}
