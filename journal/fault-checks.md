@@ -305,7 +305,7 @@ in the auditor, and TCP does not feel it. A clone runs at another address under 
 | The tests of a cell's room follow the new shares, with ranges for exact counts. A stopped clock spares the cuts of an outage's first second, not only one | Accepted. Both follow the design |
 | The other stories of the close allow 5 s after a short spell, and a lost relay or edge is one | Accepted, as the promise now says so |
 
-Two of the auditor's checks were eased, and their author is this reviewer. An edge's failure counts for as long as the connection has brought nothing since, as in the C++ checks. And once the
+Two of the auditor's checks were eased by the model that also made this review. An edge's failure counts for as long as the connection has brought nothing since, as in the C++ checks. And once the
 vote IDs are dropped, a gift may be `closed` if its ID had counted as a free vote.
 
 ### What the fault tests found in the new code
