@@ -21,6 +21,7 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 
 ## Hosts, players and clients
 
+- Four left encoders of one host at one node may [evict each other](bugs/two-left-encoders-go-on-air.md) until one goes on air.
 - Once a left encoder's redial is on air, it may give the seat back to the later device when that returns.
 
 ## Not tried

@@ -12,4 +12,4 @@
 ## A race in the fix
 
 CI failed once in `IngestRole.AnEncoderThatSheComesBackToDoesNotYieldToOneThatHangs`, and so did one of twelve runs beside each other. The redial stayed off the air for good.
-By reading, the stage still showed the hung encoder as feeding when the redial's 4 s were over. A redial now counts as her choice once a rival that is on air at its node has fallen silent. The test then passed 24 of 24. A hung rival at another node still meets that race.
+By reading, the stage still showed the hung encoder as feeding when the redial's 4 s were over. A redial now counts as her choice once a rival that is on air at its node has fallen silent. The test then passed 24 of 24. A hung rival at another node still meets that race (`tests/bugs/hosts/redial-yields-to-a-hung-encoder.py`). A longer wait would close it, but her tap on Stop would then air the unattended camera more often.

@@ -23,6 +23,8 @@ constexpr Duration kRefusalRest = 1s;
 constexpr Duration kClearLead = World::kLinkReset;
 // How long a stopping node keeps hosts on air. It must exit within 10 s.
 constexpr Duration kTimeToMove = 9s;
+// Of one host's senders. Each costs a transcoder, but one that is disconnected only dials again.
+constexpr int kMostYielded = 3;
 
 WallMs wall_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 
@@ -208,14 +210,15 @@ class Ingest::Parts : public Part {
     sender->start(std::move(pipe), format);
     desk_.await(sender->encoder_key(), sender->connected());
     left_encoders_.note_dial(sender->encoder_key(), sender->connected());
-    end_others_of(*sender, [](const Sender& other) { return !other.has_picture(); });
+    end_others_of(
+        *sender, [](const Sender& other) { return !other.has_picture(); }, 0);
     inform_gate();
   }
 
-  // So a host has at most one sender that is starting, and one that has yielded.
-  void end_others_of(const Sender& kept, bool (*is_spare)(const Sender&)) {
-    for (const auto& other : senders_) {
-      if (are_rivals(kept, *other) && is_spare(*other))
+  // So a host has at most one sender that is starting, and a few that have yielded. The newest are spared.
+  void end_others_of(const Sender& kept, bool (*is_spare)(const Sender&), int spared) {
+    for (const auto& other : std::views::reverse(senders_)) {
+      if (are_rivals(kept, *other) && is_spare(*other) && --spared < 0)
         other->end({Code::displaced, "a newer connection of this host has taken over"});
     }
   }
@@ -225,7 +228,8 @@ class Ingest::Parts : public Part {
     for (const auto& other : senders_) {
       if (!are_rivals(newcomer, *other) || !other->has_picture() || has_yielded(*other)) continue;
       // Its last picture can outlast any wait, and the stage would take that for a device that sends.
-      if (other->on_air() && !other->sends() && !newcomer.too_new_to_yield()) newcomer.take_as_chosen();
+      if (other->on_air() && other->fell_silent_by(newcomer.connected()) && !newcomer.too_new_to_yield())
+        newcomer.take_as_chosen();
       if (other->rank() <= newcomer.rank()) {
         other->displace();
       } else if (other->claim() > newcomer.rank() && !newcomer.too_new_to_yield()) {
@@ -314,7 +318,7 @@ class Ingest::Parts : public Part {
       sender->give_way_if_displaced();
       if (sender->ending()) continue;
       if (sender->redialled() && sender->sends() && !sender->displaced()) keep_highest_rank(*sender);
-      if (has_yielded(*sender)) end_others_of(*sender, has_yielded);
+      if (has_yielded(*sender)) end_others_of(*sender, has_yielded, kMostYielded - 1);
       desk_.await(sender->encoder_key(), sender->connected());
       if (sender->has_picture()) look_for_battles(*sender);
     }

@@ -21,10 +21,12 @@ void SeatDesk::announce(seats::Key key) {
   for (const NodeId desk : seats::all_desks_of(node_, key)) outbox_.send(desk, seats::Seated{key, {}});
 }
 
-void SeatDesk::take(NodeId /*from*/, const seats::Seated& seated) {
+void SeatDesk::take(NodeId from, const seats::Seated& seated) {
   Entry& entry = entries_[seated.key];
   entry.battles[seated.battle] = node_.now();
   for (const auto& [node, asked] : entry.waiting) outbox_.send(node, seats::Found{seated.key, seated.battle});
+  // A node that announces a key must hear when another has a sender with it.
+  if (seated.battle == BattleId{}) entry.waiting[from] = node_.now();
 }
 
 void SeatDesk::take(NodeId from, const seats::Await& await) {

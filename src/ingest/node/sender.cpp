@@ -242,8 +242,13 @@ void Sender::note_redial() {
   redialled_ = true;
 }
 
-bool Sender::sends() const {
-  return has_picture_ && std::max(transcoder_->heard(), pipe_->answered()) > steady_now() - kSilentAfter;
+Duration Sender::silence() const { return steady_now() - std::max(transcoder_->heard(), pipe_->answered()); }
+
+bool Sender::sends() const { return has_picture_ && silence() < kSilentAfter; }
+
+bool Sender::fell_silent_by(Time then) const {
+  constexpr Duration kUnderWay = 500ms;
+  return !sends() && surroundings_.node.now() - silence() < then + kUnderWay;
 }
 
 bool Sender::too_new_to_yield() const {

@@ -50,6 +50,8 @@ class Sender : public std::enable_shared_from_this<Sender> {
   // The rank that it holds against her other senders. One that has fallen silent displaces none.
   Time claim() const { return sends() ? rank() : connected_ - std::chrono::years(2); }
   bool sends() const;
+  // It does not send, and has not since about then. A later silence may be a stall of her uplink.
+  bool fell_silent_by(Time then) const;
   bool redialled() const { return redialled_; }
   // No other device is sending, so this one is hers again.
   void take_as_chosen() { redialled_ &= displaced(); }
@@ -75,6 +77,7 @@ class Sender : public std::enable_shared_from_this<Sender> {
   class Airing;
   class Maker;
 
+  Duration silence() const;
   void pulse();
   void take(const transcoding::FirstPicture& news);
   void take(const transcoding::Made& made);

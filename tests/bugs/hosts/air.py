@@ -43,6 +43,11 @@ def feeding(fleet, battle, host="ana"):
     return host in fleet.insist("GET", f"battles/{battle}")["feeding"]
 
 
+def phone(fleet, battle, key, *more, **options):
+    """Stands for a device that sends by WebSocket."""
+    return subprocess.Popen([fleet.program, "host", battle, "--token", key, "--fleet", fleet.file, *more], **options)
+
+
 def ana_on_air(fleet, ingests=1):
     """Starts a fleet and a battle that her encoder feeds by RTMP. `dial` starts another one with the same key."""
     nodes = start(fleet, ingests)

@@ -10,9 +10,7 @@ from rig import CONTROL, main, need, wait
 def case(fleet):
     ana = air.ana_on_air(fleet)
     ana.encoder.kill()
-    phone = subprocess.Popen(
-        [fleet.program, "host", ana.battle, "--token", ana.key, "--fleet", fleet.file], stdout=subprocess.PIPE
-    )
+    phone = air.phone(fleet, ana.battle, ana.key, stdout=subprocess.PIPE)
     need(phone.stdout.readline, "her later device is on the air")
     if not CONTROL:
         ana.dial()

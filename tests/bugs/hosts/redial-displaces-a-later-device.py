@@ -10,8 +10,7 @@ from rig import CONTROL, main, need, wait
 def case(fleet):
     ana = air.ana_on_air(fleet)
     (node,) = ana.nodes
-    host = [fleet.program, "host", ana.battle, "--token", ana.key, "--fleet", fleet.file]
-    left = subprocess.Popen(host)
+    left = air.phone(fleet, ana.battle, ana.key)
     need(lambda: ana.encoder.poll() is not None, "the encoder is disconnected")
     left.kill()
     if not CONTROL:
@@ -19,7 +18,7 @@ def case(fleet):
         need(lambda: "had left" in node.said(), "the encoder has dialled again")
         time.sleep(0.2)
     # Its only pictures come before it is on air.
-    phone = subprocess.Popen([*host, "--video", "pipe:0"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    phone = air.phone(fleet, ana.battle, ana.key, "--video", "pipe:0", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     air.ffmpeg(f"-f lavfi -i testsrc2=size=320x180:d=1 {air.X264} -f mpegts -", stdout=phone.stdin)
     need(phone.stdout.readline, "the new device has opened its feed")
     stopped = wait(lambda: phone.poll() is not None, 6)

@@ -2,7 +2,6 @@
 """Ana turns from her encoder to another device, and the encoder's node is then stopped. The encoder dials the other node after
 5 s, by itself. The device should keep the seat. CONTROL=1: the first node runs on."""
 # KNOWN BUG: her later device is stopped
-import subprocess
 import time
 import air
 from rig import CONTROL, main, need, wait
@@ -10,7 +9,7 @@ from rig import CONTROL, main, need, wait
 
 def case(fleet):
     ana = air.ana_on_air(fleet, ingests=2)
-    phone = subprocess.Popen([fleet.program, "host", ana.battle, "--token", ana.key, "--fleet", fleet.file])
+    phone = air.phone(fleet, ana.battle, ana.key)
     need(lambda: ana.encoder.poll() is not None, "the encoder is disconnected")
     if not CONTROL:
         ana.nodes[0].stop()
