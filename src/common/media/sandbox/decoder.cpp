@@ -58,8 +58,12 @@ Outcome do_job(const Desk& desk) {
 
 // Gives how it has ended.
 Word run_worker(const Desk& desk) {
+  auto [watched, held_by_worker] = socket_pair();
   const pid_t worker = fork();
   if (worker == 0) work(desk);
+  held_by_worker = Descriptor();
+  // A worker that hangs does not notice that the node has gone, but it dies with this process.
+  if (!desk.outlasts(watched)) _exit(0);
   int status = 0;
   if (worker < 0 || TEMP_FAILURE_RETRY(waitpid(worker, &status, 0)) < 0) return Word::killed;
   const bool blameless = WIFSIGNALED(status) ? WTERMSIG(status) == SIGKILL : WEXITSTATUS(status) == kUnfit;

@@ -53,6 +53,12 @@ bool Desk::has_word_within(Duration time) const {
   return poll(&wanted, 1, static_cast<int>(time / 1ms)) > 0;
 }
 
+bool Desk::outlasts(const Descriptor& socket) const {
+  pollfd ends[] = {{.fd = socket_.get()}, {.fd = socket.get()}};
+  TEMP_FAILURE_RETRY(poll(ends, std::size(ends), -1));
+  return ends[0].revents == 0;
+}
+
 void Desk::put_message(std::string_view message) const {
   check_fit(message.size() <= memory_->message.size());
   memory_->message_size = message.copy(memory_->message.data(), message.size());

@@ -51,6 +51,8 @@ class Desk {
   void say(Word word) const;
   Word hear() const;
   bool has_word_within(Duration time) const;
+  // Waits until the far end of its own socket or of that one closes, and gives whether its own is still open.
+  bool outlasts(const Descriptor& socket) const;
 
   // Those that follow throw Refusal for what does not fit.
   void put_message(std::string_view message) const;
