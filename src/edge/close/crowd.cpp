@@ -259,7 +259,7 @@ void Crowd::settle() {
     Voter& voter = voters_.at(name);
     --voter.clearings;
     if (state == State::open) continue;
-    if (const auto until = void_until_.find(socket); until != void_until_.end() && until->second >= at) {
+    if (const auto back = handed_back_.find(socket); back != handed_back_.end() && back->second >= at) {
       for (Seat& seat : voter.seats) seat.through &= seat.viewer->number() != socket;
       continue;
     }
@@ -269,12 +269,20 @@ void Crowd::settle() {
     reporter.note(haste());
     reporter.note(name, voter.entry, haste());
   }
-  if (clearings_.empty()) return void_until_.clear();
+  if (clearings_.empty()) return handed_back_.clear();
   settle_.set_in(closing() ? deadline::kEdgeBatch : deadline::kVoteAnswer);
 }
 
+Crowd::Unanswered Crowd::add_early_vote() {
+  if (clearings_.empty()) return unanswered_;
+  Unanswered::weak_type& first = clearings_.front().unanswered;
+  Unanswered vote = first.lock();
+  if (!vote) first = vote = std::make_shared<char>();
+  return vote;
+}
+
 void Crowd::note_handed_back(uint64_t socket) {
-  if (!clearings_.empty()) void_until_[socket] = node_.now();
+  if (!clearings_.empty()) handed_back_[socket] = node_.now();
 }
 
 void Crowd::note(Name name, uint64_t visit, HttpUse use) {
@@ -326,12 +334,7 @@ void Crowd::note(Name name, uint64_t visit, HttpUse use) {
 }
 
 void Crowd::note_left(Name name, uint64_t visit, uint64_t socket) {
-  if (!by_visits_) return;
-  const Time now = node_.now();
-  // The socket's earlier clearings would not wait for a vote that sets out only now.
-  Time& void_until = void_until_.try_emplace(socket, kLongAgo).first->second;
-  void_until = std::max(void_until, now - 1us);
-  clear(voters_[name], {now, name, visit >> 1U, State::left, socket});
+  if (by_visits_) clear(voters_[name], {node_.now(), name, visit >> 1U, State::left, socket});
 }
 
 void Crowd::note_poll() {

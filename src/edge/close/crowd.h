@@ -41,6 +41,8 @@ class Crowd {
   // lasting, this edge may have dropped the vote, so that socket's clearings are void.
   using Unanswered = std::shared_ptr<const void>;
   Unanswered add_vote() const { return unanswered_; }
+  // The same for one that came before this crowd was here, and so before all its clearings.
+  Unanswered add_early_vote();
   void note_handed_back(uint64_t socket);
   // A socket of that name has another token.
   void note_token(roster::Name name);
@@ -187,8 +189,8 @@ class Crowd {
   Index zero_ = 0;
   std::deque<Clearing> clearings_;
   Unanswered unanswered_ = std::make_shared<char>();
-  // By socket, for as long as clearings wait: those up to that time are void.
-  absl::flat_hash_map<uint64_t, Time> void_until_;
+  // By socket, for as long as clearings wait.
+  absl::flat_hash_map<uint64_t, Time> handed_back_;
   Timer settle_{node_, [this] { settle(); }};
   Timer round_{node_, [this] {
                  Hearing hearing;

@@ -244,8 +244,9 @@ void Viewer::vote(const protocol::CastVote& request, bool doubled) {
     unseated_ = std::make_shared<Unseated>(Unseated{visit_ != 0 ? visit_ << 1U : made_up});
   }
   const Crowd* crowd = audience_.voters.find(request.battle);
+  const auto early = crowd == nullptr && !seated ? std::make_shared<Crowd::Unanswered>() : nullptr;
   auto answered =
-      [&audience = audience_, number = number_, request, due, unseated = seated ? nullptr : unseated_,
+      [&audience = audience_, number = number_, request, due, early, unseated = seated ? nullptr : unseated_,
        unanswered = crowd != nullptr ? crowd->add_vote() : nullptr](std::span<const VoteAnswer> answers) {
         if (Crowd* same = is_lasting(answers[0]) ? nullptr : audience.voters.find(request.battle))
           same->note_handed_back(number);
@@ -262,7 +263,7 @@ void Viewer::vote(const protocol::CastVote& request, bool doubled) {
       };
   const VoteRouter::Asker asker{uint64_t{1} << 48U | uint64_t{number_} << 16U | request.tag};
   audience_.voting.cast(request.battle, &grant_, std::array{Vote{request.id, request.host}}, answered, asker,
-                        seated ? Voting::Enrol() : enrolment(request.battle, doubled));
+                        seated ? Voting::Enrol() : enrolment(request.battle, doubled, early));
 }
 
 void Viewer::take_answer(const protocol::CastVote& request, VoteAnswer answer, Time due) {
@@ -395,13 +396,17 @@ void Viewer::seat_for_vote(const BattleId& id, bool doubled) {
 
 // The battle may come here only for a vote, and only once its socket has ended. The voter is then entered
 // like one who voted over HTTP, where a visit loses its lowest bit.
-Voting::Enrol Viewer::enrolment(const BattleId& id, bool doubled) const {
+Voting::Enrol Viewer::enrolment(const BattleId& id, bool doubled,
+                                std::weak_ptr<Crowd::Unanswered> early) const {
   Grant voter = grant_;
   voter.visit = unseated_->visit;
-  return [&audience = audience_, number = number_, id, doubled, voter, unseated = unseated_] {
+  return [&audience = audience_, number = number_, id, doubled, voter, unseated = unseated_,
+          early = std::move(early)] {
     Viewer* viewer = unseated->ended ? nullptr : audience.find(number);
     if (viewer != nullptr && !viewer->closed_) viewer->seat_for_vote(id, doubled);
     if (viewer == nullptr || viewer->find_seat(id) == nullptr) audience.voters.note_vote(id, voter);
+    Crowd* crowd = audience.voters.find(id);
+    if (const auto vote = early.lock(); vote && crowd != nullptr) *vote = crowd->add_early_vote();
     if (unseated->ended && !unseated->may_lack_votes) audience.voters.note_left(id, voter, number);
   };
 }

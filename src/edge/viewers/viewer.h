@@ -104,7 +104,8 @@ class Viewer : public Session, private Prefetching {
   // Null if it may not vote in the battle, or that is not here and voting.
   Seat* take_seat(const BattleId& id, Crowd::Way way);
   void seat_for_vote(const BattleId& id, bool doubled);
-  Voting::Enrol enrolment(const BattleId& id, bool doubled) const;
+  // `early` lasts until the answer of a vote that has found no crowd.
+  Voting::Enrol enrolment(const BattleId& id, bool doubled, std::weak_ptr<Crowd::Unanswered> early) const;
   void count_if_spectator();
   void seat_for_run();
   void await_sign_in();
