@@ -15,6 +15,6 @@ These lost on paper:
 
 ## Still open
 
-- The sender's whole battle loses its picture. To drop only her tile, the stage would have to decide so for all mixers.
+- The sender's whole battle loses its picture. To drop only her tile, the stage would have to decide so for all mixers. `tests/bugs/hosts/hung-decoder-darkens-its-battle.py` is expected to fail.
 - A decoder that spins takes a core's time. With over three hangs at once for each mixing thread, other battles wait again. So can those whose batches a full event loop had handed out ahead.
 - Stills have one thread, which a hang holds.

@@ -1,54 +1,12 @@
 #!/usr/bin/env python3
-"""Two battles share a mixer. A stop of its busy decoder stands in for a chunk that hangs FFmpeg. Only one battle may
-lose its pictures, and both must have them once the decoder goes on. CONTROL=1 has no fault."""
-import contextlib
-import os
-import signal
-import subprocess
-import time
-from pathlib import Path
-import air
-from rig import CONTROL, main, need, wait
-from rig.clients import Viewer
-
-BRIDGE = 38
-# A mixer gives a decoder up after 10 s.
-HANG_S = 6
-
-
-def cpu_ticks(process):
-    return sum(map(int, Path(f"/proc/{process}/stat").read_text().split()[13:15]))
-
-
-def watched_battle(fleet, number):
-    battle = air.battle(fleet, hosts=[{"id": host, "room": f"{host}-{number}"} for host in ("ana", "bo")])
-    subprocess.Popen([fleet.program, "host", battle, "--as", "ana", "--fleet", fleet.file], stdout=subprocess.DEVNULL)
-    need(lambda: air.feeding(fleet, battle), "the host feeds")
-    return Viewer(fleet.token("viewer", "--battle", battle), battle, [fleet.edge()], taps_per_s=1e-9)
-
-
-def pictures(viewer):
-    return sum(segment["focus"] != BRIDGE for segment in viewer.segments)
-
-
-def pictures_within(seconds, viewers):
-    before = [pictures(viewer) for viewer in viewers]
-    time.sleep(seconds)
-    return [pictures(viewer) - had for viewer, had in zip(viewers, before)]
+"""A decoder hangs at a mixer of two battles. Only one may lose its pictures, and both must have them once the decoder
+goes on. CONTROL=1 has no fault."""
+from hung_decoder import hang, pictures_within
+from rig import main, wait
 
 
 def case(fleet):
-    air.start(fleet, ingests=0)
-    (mixer,) = (each for each in fleet.nodes.values() if each.role == "mixer")
-    viewers = [watched_battle(fleet, number) for number in range(2)]
-    need(lambda: min(pictures_within(2, viewers)) >= 4, "both battles have pictures")
-    busy = max(air.sandboxed_below(mixer.process.pid), key=cpu_ticks)
-    if not CONTROL:
-        os.kill(busy, signal.SIGSTOP)
-    time.sleep(2)
-    counts = pictures_within(HANG_S - 2, viewers)
-    with contextlib.suppress(ProcessLookupError):
-        os.kill(busy, signal.SIGCONT)
+    viewers, counts = hang(fleet)
     if max(counts) < 8:
         return False, f"in the hang, the battles got {counts} of 16 pictures"
     if not wait(lambda: min(pictures_within(1, viewers)) >= 2, 10):
