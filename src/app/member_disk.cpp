@@ -37,10 +37,10 @@ void MemberDisk::release(std::string_view note) {
   CarryNotes::release(*this, note);
 }
 
-void MemberDisk::settle() {
+void MemberDisk::settle(Epoch epoch) {
   const std::scoped_lock lock(settling_);
   try {
-    if (std::exchange(may_settle_, false)) notes_.settle(entry_.machine);
+    if (std::exchange(may_settle_, false)) notes_.settle(entry_, epoch);
   } catch (const std::system_error&) {
     // The next look tries again. A member that can still write its logs stays ready meanwhile.
     may_settle_ = true;
@@ -54,11 +54,11 @@ void MemberDisk::look() {
   auto trouble = std::make_shared<std::string>();
   node_.world().work(
       Workers::bulk,
-      [this, trouble, serves] {
+      [this, trouble, serves, epoch = node_.part<Replica>()->id(0).epoch] {
         try {
           check_in_place();
-          if (serves) settle();
-          if (serves) may_have_a_twin_ = false;
+          if (serves) settle(epoch);
+          if (serves) may_serve_ = true;
           if (serves && others_are_lost_) notes_.forget_the_loss();
           others_are_lost_ = notes_.others_are_lost();
         } catch (const std::system_error& error) {

@@ -23,15 +23,17 @@ class MemberDisk : public FolderDisk, public Part {
  private:
   std::string waiting_for() const override { return trouble_; }
   bool awaits_carried_folders() const override { return !others_are_lost_; }
-  bool may_have_a_twin() const override { return may_have_a_twin_; }
-  bool was_carried() const override { return entry_.carried; }
+  bool may_have_a_twin(Epoch epoch) const override { return !may_serve_ && (is_copy_ || was_carried(epoch)); }
+  bool was_carried(Epoch epoch) const override { return !entry_.carry.empty() && epoch != arrived_; }
   void look();
-  void settle();
+  void settle(Epoch epoch);
 
   CarryNotes notes_;
   NodeEntry entry_;
-  std::atomic<bool> may_have_a_twin_ =
-      !notes_.is_released() && (entry_.carried || notes_.is_copy(entry_.machine));
+  bool is_copy_ = notes_.is_copy(entry_.machine);
+  Epoch arrived_ = notes_.arrived(entry_);
+  // It was released for this place, or has served in this run.
+  std::atomic<bool> may_serve_ = notes_.is_released();
   std::atomic<bool> others_are_lost_ = false;
   // A worker must not take away a note that this run has written.
   std::mutex settling_;

@@ -1,6 +1,8 @@
 #include "fleet/carry_notes.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
@@ -16,6 +18,7 @@ namespace {
 
 constexpr const char* kPlacesLeft = "places-left";
 constexpr const char* kOriginal = "original";
+constexpr const char* kArrived = "arrived";
 constexpr const char* kOthersAreLost = "others-are-lost";
 constexpr const char* kStampPrefix = "served-";
 constexpr std::string_view kDestination = "for ";
@@ -30,6 +33,15 @@ Note read_note(const std::filesystem::path& path) {
   const size_t at = text.find(kDestination);
   if (at == std::string::npos) return {text};
   return {text.substr(0, at), std::string(absl::StripAsciiWhitespace(text.substr(at + kDestination.size())))};
+}
+
+// Empty if the file cannot be read.
+std::string text_of(const std::filesystem::path& path) {
+  try {
+    return read_whole_file(path);
+  } catch (const Refusal&) {
+    return "";
+  }
 }
 
 }  // namespace
@@ -77,16 +89,25 @@ void CarryNotes::check(Disk& disk, const Fleet& fleet, const NodeEntry& node) co
   }
 }
 
-void CarryNotes::settle(const std::string& machine) const {
-  const std::string own = identity(machine);
+void CarryNotes::settle(const NodeEntry& node, Epoch epoch) const {
+  const std::string own = identity(node.machine);
   const std::filesystem::path stamp = folder_ / fmt::format("{}{:016x}", kStampPrefix, hash64(own));
   for (const std::filesystem::path& other : stamps()) {
     if (other != stamp) remove(other);
   }
   if (!exists(stamp)) replace_file(stamp, "");
-  if (!is_original(machine)) replace_file(folder_ / kOriginal, own);
+  if (!is_original(node.machine)) replace_file(folder_ / kOriginal, own);
+  if (!node.carry.empty() && arrived(node) != epoch)
+    replace_file(folder_ / kArrived, fmt::format("{} {}\n", node.carry, epoch));
   remove(folder_ / kPlacesLeft);
   remove(folder_ / raft::kBarName);
+}
+
+Epoch CarryNotes::arrived(const NodeEntry& node) const {
+  const std::string text = text_of(folder_ / kArrived);
+  absl::string_view rest = text;
+  Epoch epoch = 0;
+  return absl::ConsumePrefix(&rest, node.carry + " ") && absl::SimpleAtoi(rest, &epoch) ? epoch : 0;
 }
 
 std::vector<std::filesystem::path> CarryNotes::stamps() const {
@@ -99,11 +120,7 @@ std::vector<std::filesystem::path> CarryNotes::stamps() const {
 }
 
 bool CarryNotes::is_original(const std::string& machine) const {
-  try {
-    return read_whole_file(folder_ / kOriginal) == identity(machine);
-  } catch (const Refusal&) {
-    return false;
-  }
+  return text_of(folder_ / kOriginal) == identity(machine);
 }
 
 bool CarryNotes::is_copy(const std::string& machine) const {

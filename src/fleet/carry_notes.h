@@ -25,8 +25,10 @@ class CarryNotes {
   // Throws Refusal if it is released, and may not run as that node or has been copied over another folder.
   void check(Disk& disk, const Fleet& fleet, const NodeEntry& node) const;
 
-  // The member has a vote in this folder, on the machine of that name. So any move is over.
-  void settle(const std::string& machine) const;
+  // The member has a vote in this folder, as that node. So any move is over.
+  void settle(const NodeEntry& node, Epoch epoch) const;
+  // The epoch of the logs that have settled in this folder since the node's carry, or 0.
+  Epoch arrived(const NodeEntry& node) const;
   // It has settled in another folder or machine. The folders of 0.9.0 and earlier do not say where.
   bool is_copy(const std::string& machine) const;
   // By the operator's word, the other members' folders will never arrive.

@@ -1,9 +1,11 @@
 #include "fleet/fleet_edits.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <map>
 
+#include "base/crypto.h"
 #include "base/http_url.h"
 
 namespace duelcast {
@@ -202,7 +204,8 @@ std::string replace_machine(FleetFile& file, const std::string& old, const Fleet
     node.machine = fresh.name;
     node.address = fresh.address;
     node.member.zone = fresh.zone;
-    node.member.draining = node.carried = false;
+    node.member.draining = false;
+    node.carry.clear();
     if (default_url) node.member.url = node.default_client_url(tls);
   }
   return notes;
@@ -242,9 +245,11 @@ std::vector<CellNumber> cells_moved_away(const FleetFile& before, const FleetFil
 
 void mark_carried(const FleetFile& before, FleetFile& after) {
   const std::vector<CellNumber> cells = cells_moved_away(before, after);
+  const std::string carry = absl::BytesToHexString(random_bytes(8));
   for (NodeEntry& node : after.nodes) {
-    if (std::ranges::count(cells, node.member.cell) > 0)
-      node.carried |= node.place() != before.node(node.member.name).place();
+    if (std::ranges::count(cells, node.member.cell) > 0 &&
+        node.place() != before.node(node.member.name).place())
+      node.carry = carry;
   }
 }
 

@@ -32,14 +32,14 @@ struct NodeEntry {
   uint16_t rtmp_port = 0;
   uint16_t rtmps_port = 0;
   uint16_t srt_port = 0;
-  // --carry-folders has moved it to this machine and address, with most of its cell.
-  bool carried = false;
+  // The random name of the carry that has moved it to this machine and address with most of its cell, if any.
+  std::string carry;
 
   const std::string& machine_or_address() const { return machine.empty() ? address : machine; }
   // Such as "m1=10.0.0.1".
   std::string place() const { return machine_or_address() + "=" + address; }
-  // The line that keeps `carried`, until the place is edited. It is a comment, as 0.9.0 would refuse a key.
-  std::string carried_line() const;
+  // How the line that keeps `carry` begins, for this place. It is a comment, as 0.9.0 would refuse a key.
+  std::string carry_prefix() const;
   // Such as "http://127.0.0.1:7002".
   std::string admin_url() const;
   std::string default_client_url(bool tls) const;

@@ -69,5 +69,21 @@ TEST_F(Moves, ACellThatRestartsWholeGoesOnWithAnEarlierBackup) {
   EXPECT_TRUE(rig_.recorder(a_).has("after the move"));
 }
 
+// The log is far longer than what is sent at once, and its first part ends before the move.
+TEST_F(Moves, ADiskThatBeganEmptyIsNoCopyHalfwayThroughTheLog) {
+  for (int entry = 0; entry < 40; ++entry)
+    ASSERT_TRUE(rig_.commit(std::to_string(entry) + std::string(50'000, 'x')));
+  move_one_by_one();
+  SimDisk empty;
+  empty.unreleased_copy = true;
+  rig_.restart_with(a_, empty);
+  ASSERT_TRUE(rig_.sim.run_until([&] { return rig_.disks[a_].written > 200'000; }, 5s));
+  ASSERT_FALSE(rig_.voter(a_));
+  for (const NodeId id : rig_.members) rig_.sim.crash(id);
+  for (const NodeId id : rig_.members) rig_.restart(id);
+  ASSERT_TRUE(rig_.converges());
+  EXPECT_TRUE(rig_.recorder(a_).has("after the move"));
+}
+
 }  // namespace
 }  // namespace duelcast::test

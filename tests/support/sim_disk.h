@@ -19,7 +19,7 @@ class SimDisk : public Disk {
   void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   uint64_t generation() override { return vm_generation; }
-  bool may_have_a_twin() const override { return unreleased_copy; }
+  bool may_have_a_twin(Epoch /*of_its_logs*/) const override { return unreleased_copy; }
 
   // Keeps, drops, cuts or garbles what each file has had appended since its last sync. Call it after
   // Sim::crash for a power loss, and leave it out for a killed process.

@@ -25,8 +25,8 @@ bool most_have_moved(const Roll& roll, const Fleet& fleet) {
   return moved > 0 && 2 * moved >= roll.seats.size();
 }
 
-bool has_moved_with_most(const Roll& roll, const Member& member, const Fleet& fleet) {
-  return has_moved(roll, member) && most_have_moved(roll, fleet);
+bool has_moved_with_most(const Roll& roll, LogIndex tenure, const Member& member, const Fleet& fleet) {
+  return tenure != 0 && has_moved(roll, member) && most_have_moved(roll, fleet);
 }
 
 }  // namespace duelcast::raft

@@ -118,7 +118,8 @@ bool Log::awaits_folders() const {
 }
 
 bool Log::may_be_a_twin() const {
-  return context_.disk.may_have_a_twin() && has_moved_with_most(entries_.roll(), node_.self(), node_.fleet());
+  return context_.disk.may_have_a_twin(context_.epoch()) &&
+         has_moved_with_most(entries_.roll(), ballot_.tenure, node_.self(), node_.fleet());
 }
 
 bool Log::too_damaged(std::span<const Standing> all) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "contracts/model/ids.h"
 
 namespace duelcast {
 
@@ -43,9 +44,10 @@ class Disk {
   // Once most of the cell has moved, empty members do not stand in for its folders,
   virtual bool awaits_carried_folders() const { return false; }
   // and no folder whose original could run too has a part in an election.
-  virtual bool may_have_a_twin() const { return false; }
-  // The operator has said that it comes from another machine, so it is no backup of this one.
-  virtual bool was_carried() const { return false; }
+  virtual bool may_have_a_twin(Epoch /*of_its_logs*/) const { return false; }
+  // The operator has said that it comes from another machine, and it has not served since. So it is no backup
+  // of this one.
+  virtual bool was_carried(Epoch /*of_its_logs*/) const { return false; }
 };
 
 }  // namespace duelcast
