@@ -12,6 +12,19 @@
 - **Tests:** `AFullEdge.*`. On real processes, 360 spectators dialled another region's three edges, which had room for 300. A first vote and a gift were sent there 1 s before zero. Before the fix both were `closed`, and the other host won. Now both counted, and the close came 5.3 s after zero.
 - **Cost:** a racing viewer spends a turn at such an edge, as at one that has its most viewers, where it was refused at once. A browser now learns `overloaded` there, so without open votes it rests up to 8 s and not 1 s.
 
+## The tests, with each part of the fix undone
+
+| Undone | What failed in `AFullEdge` |
+|---|---|
+| The door reads requests past its limit | Seven: all but `RefusesTheWatching` and the one that is expected to fail |
+| It refuses other calls, the player's files, or spectators | `RefusesTheWatching`, for each |
+| A voter's socket may not watch | `TakesTheVotesBehindAJoinThatItRefuses` |
+| That socket is sent on after 1.5 s | `SendsAVoterOnThoughADrainIsUndoneMeanwhile` |
+| An extra connection serves one request | `TakesAFirstVoteAndAGiftOverHttp` |
+| Viewers leave places for the platform, or sockets for requests | `KeepsPlacesForThePlatformAndForRequests`, for each |
+| A silent connection gives way | `TakesAGiftAmongConnectionsThatSendNothing` |
+| An answered one does | `TakesAGiftAmongRefusedClientsThatNeverHangUp` |
+
 ## What a model-made test of the fix found
 
 We had reasoned that nobody could hold a close this way, and that regions made no difference. Both were wrong.

@@ -131,14 +131,18 @@ TEST_F(Door, VotersWhoFindNoRoomToWatchBehindAProxyHoldNoClose) {
   Peer occupant = join(id_of(create()), 100);
   next<protocol::Joined>(occupant);
   const std::string battle = create(R"("voting_s": 5)");
+  sim.run_for(3s);
+  std::list<Peer> voters;
   for (uint64_t number = 1; number <= 5; ++number) {
-    Peer voter = join(id_of(battle), number);
+    Peer& voter = voters.emplace_back(join(id_of(battle), number));
     ASSERT_EQ(next<protocol::JoinRefused>(voter).code, Code::overloaded);
     voter.send(client_frame(protocol::encode(protocol::CastVote{1, id_of(battle), {number, 1}, 1})));
     EXPECT_EQ(next<protocol::VoteAnswers>(voter).items.at(0).answer.verdict, Verdict::counted);
   }
+  sim.run_for(500ms);
+  voters.clear();
   ok("GET", battle);
-  sim.run_for(11s);
+  sim.run_for(8s);
   EXPECT_EQ(ok("GET", battle).at("outcome"), "exact");
   EXPECT_EQ(ok("GET", battle).at("unheard_voters"), 5);
 }
