@@ -226,6 +226,46 @@ TEST_F(ASlowerEdgeInAFinale, LosesNoPictureAndDelaysNoClose) {
   EXPECT_KNOWN_BUG(expect_every_promise(), "was sent a bridge");
 }
 
+TEST_F(ASlowerEdgeInAFinale, DelaysNoCloseThoughItSlowsDownLateInTheGrace) {
+  start({.edges = 2, .relays = 1, .mixers = 1, .stage_cells = 1, .tally_cells = 1}, thin_battle(2, 6s));
+  const Time zero = cluster->now() + 5s;
+  SimViewer& voter = *crowd(600).front();
+  cluster->run_for(zero + 1500ms - cluster->now());
+  slow({node_id("edge0")}, 0.6);
+  // Answers that took over a second would make a spell.
+  for (int i = 0; i < 16; ++i, cluster->run_for(250ms)) voter.vote(0);
+  cluster->run_for(5s);
+  const std::string late = cluster->finish().close_delay.example;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(late, ""), "where its spells allow 1000 ms");
+}
+
+class FullEdges : public Capacity {
+ protected:
+  void TearDown() override {}
+};
+
+TEST_F(FullEdges, CostTheirViewersNoPictureThoughACrowdTriesToJoin) {
+  constexpr size_t kEach = 150;
+  constexpr size_t kCrowd = 420;
+  start({.edges = 2,
+         .relays = 1,
+         .mixers = 1,
+         .stage_cells = 1,
+         .tally_cells = 1,
+         .settings = {.edge_viewers = kEach}});
+  const std::vector<SimViewer*> people = crowd(2 * kEach);
+  make_busy(cluster->with_role(Role::edge), 0.5);
+  ASSERT_EQ(cluster->total(Role::edge, "viewers"), people.size());
+  ASSERT_LT(longest_wait(people, 1s), 700ms);
+  for (size_t i = 0; i < kCrowd; ++i, cluster->run_for(Duration(1s) / kCrowd))
+    cluster->add_viewer(i % 2).join(battle, {});
+  cluster->run_for(10s);
+  const auto bridged = std::ranges::count_if(people, [](const SimViewer* viewer) {
+    return std::ranges::any_of(viewer->segments, &Layout::is_bridge, &Segment::layout);
+  });
+  EXPECT_KNOWN_BUG(EXPECT_EQ(bridged, 0), "bridged");
+}
+
 // Lone votes keep these loops busy, and leave the timers on time.
 class EdgesBusyWithVotes : public Capacity {
  protected:

@@ -58,8 +58,8 @@ class StolenCores : public testing::TestWithParam<uint16_t> {
     keep_tapping();
   }
 
-  BattleId create_at(MachineNumber home, uint32_t top_bits_per_s) {
-    BattleSpec spec = thin_battle(kHosts);
+  BattleId create_at(MachineNumber home, uint32_t top_bits_per_s, Duration voting = 300s) {
+    BattleSpec spec = thin_battle(kHosts, voting);
     spec.media.segment_ms = GetParam();
     spec.media.rung_bits_per_s.back() = top_bits_per_s;
     for (;;) {
@@ -192,6 +192,23 @@ TEST_P(StolenCores, CostNoPictureThoughThreeQuartersAreTaken) {
 }
 
 INSTANTIATE_TEST_SUITE_P(SegmentMs, StolenCores, testing::Values(250, 500),
+                         testing::PrintToStringParamName());
+
+class StolenCoresAtAClose : public StolenCores {};
+
+TEST_P(StolenCoresAtAClose, DelayItByNoMoreThanASecond) {
+  std::string late;
+  for (uint64_t i = 0; i < plays_to_show(5, 1) && late.empty(); ++i) {
+    start(0);
+    const MachineNumber slow = cluster->sim().fleet().homes().machine_of(victims.front());
+    for (int battle = 0; battle < 3; ++battle) seat(create_at(slow, 1'000'000, 2s), 6);
+    steal({.share = 0.75, .longest = 800ms, .link = 20}, 10s);
+    late = check::judge(cluster->recorder().record()).close_delay.example;
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(late, ""), "where its spells allow");
+}
+
+INSTANTIATE_TEST_SUITE_P(SegmentMs, StolenCoresAtAClose, testing::Values(250),
                          testing::PrintToStringParamName());
 
 // Edges notice its start and its end one after another. At the shortest lag, only some ways count as slow.
