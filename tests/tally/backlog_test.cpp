@@ -213,12 +213,19 @@ TEST_F(Backlog, AViewersVoteThatFoundNoRoomHoldsNoCloseOnceItsResendHasCounted) 
   EXPECT_EQ(rig.bar(), 1);
 }
 
+TEST_F(Backlog, AViewersVoteThatFoundNoRoomIsCastThoughOthersKeepItsEdgeNearlyFull) {
+  shed_viewers_votes(1);
+  ASSERT_TRUE(rig.router().reserve(VoteRouter::kMostBytes * 4 / 5 / 128));
+  EXPECT_TRUE(rig.sim.run_until([&] { return rig.router().progress(rig.ballot).oldest == kNever; }));
+  EXPECT_EQ(rig.bar(), 1);
+}
+
 TEST_F(Backlog, AViewersVoteThatIsDroppedHoldsTheCloseForGood) {
   ShedVotes shed;
   for (const Vote& vote : many_votes(0, ShedVotes::kMost + 1)) shed.add(rig.ballot, vote, rig.sim.now());
   size_t cast = 0;
   shed.cast_again(
-      SIZE_MAX, rig.sim.now(), [&](const Ballot&, const Vote&) { ++cast; },
+      SIZE_MAX, rig.sim.now(), [&](const Ballot&, const Vote&) { return ++cast > 0; },
       [](const Ballot&) { return kNever; });
   EXPECT_EQ(cast, ShedVotes::kMost);
   EXPECT_EQ(shed.oldest(rig.ballot.poll), kLongAgo);

@@ -26,13 +26,13 @@ void ShedVotes::forget(const Poll& poll) {
   if (const auto battle = battles_.extract(poll)) size_ -= battle.mapped().votes.size();
 }
 
-void ShedVotes::cast_again(size_t most, Time now, absl::FunctionRef<void(const Ballot&, const Vote&)> cast,
+void ShedVotes::cast_again(size_t most, Time now, absl::FunctionRef<bool(const Ballot&, const Vote&)> cast,
                            absl::FunctionRef<Time(const Ballot&)> oldest_held) {
   for (auto at = battles_.begin(); at != battles_.end();) {
     OfBattle& battle = at->second;
-    for (; most > 0 && !battle.votes.empty(); --most, --size_) {
+    for (; most > 0 && !battle.votes.empty() && cast(battle.ballot, *battle.votes.begin()); --most, --size_) {
       battle.last_cast = now;
-      cast(battle.ballot, battle.votes.extract(battle.votes.begin()).value());
+      battle.votes.erase(battle.votes.begin());
     }
     const bool decided =
         battle.votes.empty() && battle.oldest != kLongAgo && oldest_held(battle.ballot) > battle.last_cast;

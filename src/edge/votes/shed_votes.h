@@ -21,9 +21,9 @@ class ShedVotes {
   // The battle may have spilled.
   void update(const Ballot& ballot);
   void forget(const Poll& poll);
-  // Gives up to so many to `cast`, which must hold them. `oldest_held` says when the oldest came that it
-  // holds.
-  void cast_again(size_t most, Time now, absl::FunctionRef<void(const Ballot&, const Vote&)> cast,
+  // Offers up to so many to `cast`, which says whether it had room to hold the vote. `oldest_held` says when
+  // the oldest came that it holds.
+  void cast_again(size_t most, Time now, absl::FunctionRef<bool(const Ballot&, const Vote&)> cast,
                   absl::FunctionRef<Time(const Ballot&)> oldest_held);
 
   // No undecided one came before this time, which is kLongAgo for good once one was dropped.

@@ -160,15 +160,14 @@ void VoteRouter::resume(const tally::Pair& pair, VoteLine& from) {
   }
 }
 
-// They wait for so much room that none of them is shed again.
 void VoteRouter::cast_shed_votes() {
-  static_assert(kShedVotesCast * HeldVotes::bytes_of(1) < kMostBytes / 16);
-  const bool room = held_.bytes() + reserved_ < kMostBytes / 16 * 11;
   shed_votes_.cast_again(
-      room ? kShedVotesCast : 0, node_.now(),
+      kShedVotesCast, node_.now(),
       [this](const Ballot& ballot, const Vote& vote) {
+        if (!has_room(std::array{Stretch{&ballot, 1}}, 1)) return false;
         cast(
             ballot, {&vote, 1}, [](auto /*answers*/) {}, kNobody);
+        return true;
       },
       [this](const Ballot& ballot) { return progress_in_lines(ballot).oldest; });
 }
