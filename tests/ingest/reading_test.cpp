@@ -96,6 +96,17 @@ TEST(Demuxer, TakesTheSoundBehindAnUnnamedDataTrack) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(demuxer.first_track(AVMEDIA_TYPE_AUDIO)->index, 2), "first_track");
 }
 
+TEST(Demuxer, GivesEveryFrameOfBareMjpeg) {
+  const std::string frames =
+      test::shell(
+          "ffmpeg -nostdin -v quiet -f lavfi -i color=s=480x320,noise=alls=99 -frames:v 5 -q:v 2 -f mjpeg -")
+          .output;
+  Demuxer demuxer(std::make_shared<BytesPipe>(frames), nullptr);
+  int count = 0;
+  while (demuxer.next()) ++count;
+  EXPECT_EQ(count, 5);
+}
+
 TEST(Demuxer, RecognizesMjpegOfTinyFramesInTime) {
   const std::string minute =
       test::shell("ffmpeg -nostdin -v quiet -f lavfi -i color=s=64x32:r=10:d=60 -f mjpeg -").output;
