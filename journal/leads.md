@@ -22,6 +22,7 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 ## Hosts, players and clients
 
 - Four left encoders of one host at one node may [evict each other](bugs/two-left-encoders-go-on-air.md) until one goes on air.
+- With a twin, an encoder that she starts again [may still stay off the air](bugs/restarted-encoder-stays-off-air.md) for a start within 30 s.
 - Once a left encoder's redial is on air, it may give the seat back to the later device when that returns.
 
 ## Not tried

@@ -7,7 +7,7 @@
   A wrong guess now costs only that wait, so an encoder that a twin has displaced counts as left too.
 - **Tests:** `tests/bugs/hosts/redial-in-the-break-takes-the-seat.py`, `twin-encoder-takes-the-seat-back.py` and `IngestRole.AnEncoderThatSheComesBackToDoesNotYieldToOneThatHangs`.
 - **Cost:** an encoder that she comes back to within 30 s is on air about 4 s later.
-- **Failed:** judging 2.5 s after the dial. The tile still held the last picture of an encoder that had hung just before it. A further test found that a node which stopped during the wait forgot the redial (`IngestRole.ARedialThatADrainEndsIsStillOneAtTheNextNode`).
+- **Failed:** judging 2.5 s after the dial. The tile still held the last picture of an encoder that had hung just before it. A further test found that a node which stopped during the wait forgot the redial (`IngestRole.ARedialThatADrainEndsIsStillOneAtTheNextNode`, which fails with that fix undone).
 
 ## A race in the fix
 

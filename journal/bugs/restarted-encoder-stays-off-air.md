@@ -6,3 +6,4 @@
 - **Fix:** a desk also tells the node that announces it.
 - **Test:** `tests/bugs/hosts/restarted-encoder-stays-off-air.py`.
 - **Cost:** none.
+- **Regression:** the node then also heard for all 30 s of a twin, a later encoder with the same token, protocol and IP address. A further test paused the node for 1.5 s, so that such a notice passed for a new dial, and the real redial took the seat. With a twin, only the first 3 s of notices count again (`tests/bugs/hosts/pause-forgets-a-left-twin.py`). So by reading, the first bug remains for twins.

@@ -257,7 +257,8 @@ class Ingest::Parts : public Part {
       spdlog::info("host {} is disconnected: {}", sender.grant().host, why->message);
       if (why->code == Code::malformed || why->code == Code::unsupported || why->code == Code::too_large)
         ++failed_;
-      if (why->code != Code::ended && was_left(sender)) left_encoders_.add(sender.encoder_key());
+      if (why->code != Code::ended && was_left(sender))
+        left_encoders_.add(sender.encoder_key(), has_twin(sender));
       return sweep_.set_soon();
     }
     keep_highest_rank(sender);
@@ -278,7 +279,7 @@ class Ingest::Parts : public Part {
   // A notice makes its sender look newer by its time on the way. The lead keeps two from ending each other,
   // and leaves a closer race to the battle's shard.
   void on_rival(seats::Key key, Time rank) {
-    left_encoders_.note_dial(key, rank);
+    left_encoders_.note_dial_elsewhere(key, rank);
     for (const auto& sender : senders_) {
       if (sender->encoder_key() == key && sender->connected() < rank) sender->twin_heard = node_.now();
       if (host_key(sender->grant()) == key && sender->rank() < rank - kClearLead &&
