@@ -221,6 +221,11 @@ TEST_F(Backlog, AViewersVoteThatFoundNoRoomIsCastThoughOthersKeepItsEdgeNearlyFu
 }
 
 TEST_F(Backlog, AViewersVoteThatIsDroppedHoldsTheCloseForGood) {
+  shed_viewers_votes(ShedVotes::kMost + 1);
+  rig.sim.run_for(1s);
+  EXPECT_EQ(rig.router().progress(rig.ballot).oldest, kLongAgo);
+
+  // So it stays once all the others are decided, which the router would take long to show.
   ShedVotes shed;
   for (const Vote& vote : many_votes(0, ShedVotes::kMost + 1)) shed.add(rig.ballot, vote, rig.sim.now());
   size_t cast = 0;
