@@ -56,6 +56,7 @@ class Recorder {
   // It copies each file, which can take longer than pictures are kept. So no file is finished sooner.
   void finish() {
     for (size_t place = 0; place < files_.size(); ++place) {
+      if (files_[place].is_gone()) continue;
       files_[place].finish();
       say(fmt::format("Wrote {:.1f} s to {}", to_seconds(files_[place].length()), path_of(place).string()));
     }
@@ -202,6 +203,7 @@ class Recorder {
       if (static_cast<size_t>(track.kind) < fragments.size())
         fragments[static_cast<size_t>(track.kind)] = track.data.view();
     }
+    for (tools::Recording& file : files_) file.let_go_if_deleted();
     files_.back().add(fragments, media, segment.header.index);
     last_cut_ms_ = segment.header.cut_ms;
   }

@@ -163,6 +163,11 @@ void Recording::end() {
   if (const File file = std::move(file_)) close(*file);
 }
 
+void Recording::let_go_if_deleted() {
+  std::error_code unknown;
+  if (!file_ && held_ && hard_link_count(link_to(*held_), unknown) == 0) held_.reset();
+}
+
 void Recording::finish() {
   end();
   const std::filesystem::path link = link_to(*held_);

@@ -26,8 +26,11 @@ class Recording {
   void add(const Tracks& fragments, const Media& media, Index index);
   // Writes the last fragment. Nothing can be added after that.
   void end();
+  // Gives the room of an ended file back if somebody has deleted it, or moved it to another disk.
+  void let_go_if_deleted();
+  bool is_gone() const { return !held_; }
   // Ends it, and makes it a plain MP4, whose start has its length and an index. If that fails, it warns and
-  // keeps the fragments.
+  // keeps the fragments. The file must not be gone.
   void finish();
 
  private:

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-"""A recording has gone on in a second file, and the operator deletes the first to make room. The command should let go of it.
+"""A recording has gone on in a second file, and the operator deletes the first to make room. The command must let go of it.
 CONTROL=1: the file stays."""
-# KNOWN BUG: holds the deleted file
 import os, subprocess
 from rig import CONTROL, main, need, sh, wait
 
