@@ -2,35 +2,56 @@
 
 Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the code, unless it says *seen*. None has a test.
 
+## Votes
+
+- *Seen in 6 of 40 runs:* with no fault, a first vote, a new `sub` and a spectator's token within 0.1 s leave a voter unheard.
+- *Seen in 2 of 150 battles:* the JavaScript client of 0.9.0 got more points than answered votes when its `sub` changed under a limit. That is probably the resend that today's client no longer makes.
+- A bulk socket keeps its mark after its edge is no longer full. At the next fullness, viewers' sockets may then take 48 extra places and shut out the platform's.
+- Many small battles of a dead tally cell may fill all of an edge's room for votes, so that other cells' votes are shed.
+
 ## The close
 
+- *Seen in 5 battles:* behind a proxy, four to six viewers who call `close()` together while a vote is open make a calm close `forced`. They probably send no Leave.
+- *Seen once:* banned voters with `jti` tokens who vanish at a lost edge hold the close.
+- *Seen in the simulator:* an edge with at most 60% of the CPU that it needs makes a close up to 6.7 s late, which the checker allows as a spell.
 - *Seen twice:* a close came 1.6 and 2.9 s late with no fault near it, in the checker's `spill` with `MATCHES=1` (seeds 25386 and 1). Five reruns of those seeds and one of another held, though four had only one core, where the checker excuses more. A spill in the grace delayed none of 19 simulated closes. A vote that is handed back, or an edge that is short of CPU, would fit both delays, and the checker allows for neither.
 
 ## Load
 
-- *Seen:* the checker's `doors` is late back to live with seeds 67 and 8108, as in 0.9.0.
+- *Seen:* the checker's `doors` is late back to live with seeds 67, 8108, 22001 and 26003, as in 0.9.0.
 - *Seen twice on busy cores:* `blackout.toml` at 0.001 closed a battle up to 30 ms too late.
 - In a storm of switches, a slow edge can send all its viewers to a neighbour with little room.
 
 ## The stage and the operator's tools
 
 - *Seen once:* `GET battles` is 503 between adding a stage cell and founding it. That cell looks like an old one whose mounts have failed, so leaving it out could give a wrong list.
+- *Seen once:* `finalize` fails if every member's disk is full, and `status` says that the fleet can still go back. Edges on other machines may have taken format 10 by then.
+- *Seen once on busy cores:* `--carry-folders` refused a cell as not caught up, a second after `status` had passed.
+- A release on a full disk may bar 0.9.0 from the folder until 0.10.0 has started on it.
+- A battle from before `finalize` takes only 1,000 bans, so it may refuse those of a newer battle that names it as `next`.
 - `Edge::mint` can wait twice for a silent region. By a second reading, it waits only once for each cell's first news.
 - A `next` that is replaced stays reserved for 48 hours.
 - Behind a CDN, a page's files can still come from two releases, since the recipes go by the client's address.
 
 ## Hosts, players and clients
 
+- *Seen twice:* a transcoder that runs only 50 ms in every 2.5 s is disconnected as hung. Real competition for the CPU did not cause that.
+- *Seen once:* behind nginx, 2 of 300 voters who reset their connection right after Leave were unheard.
+- *Seen:* a change from AAC to MP3 over RTMP is silent with no error, and a file of one frame a second with B-frames had gaps in its sound.
+- A rotation that is stated in mid-stream is missed, since `Posture` learns from the first frame alone.
+- An edge whose URL has over 80 characters is never named in a refusal.
 - Four left encoders of one host at one node may [evict each other](bugs/two-left-encoders-go-on-air.md) until one goes on air.
 - With a twin, an encoder that she starts again [may still stay off the air](bugs/restarted-encoder-stays-off-air.md) for a start within 30 s.
 - Once a left encoder's redial is on air, it may give the seat back to the later device when that returns.
 
 ## Not tried
 
-A full rotation of token keys, `--accept-loss` on a stage cell, the systemd unit, disks that hang during a runbook, going back after `finalize`, and rosters of over 65,536 names.
+Real systemd and apt, clients' TLS or a proxy during an upgrade, a rotation of the nodes' secret, a carry with zones, TLS or failing disks, real Firefox after the last fixes, and rosters of over 65,536 names.
 
 ## Tried and held
 
+- A full rotation of token and platform keys, `--accept-loss` on stage cells, full or frozen disks during an upgrade, going back after `finalize`, and 63 partial restores.
+- Under the unit's list of system calls, the sandbox started although that lacked `seccomp`, apparently through `prctl`. The list now has it.
 - A vote that was tapped at zero under a lapsed token counted if the `token` listener failed up to three times in a row. After four, the app had given no valid token by the close: the vote was `closed`, and its voter was unheard.
 - A stage that is restored after a taken-down battle has retired shows it as voting, without the take-down. It ends `lost` at its close, which was an hour away in the run that saw no final. `docs/storage.md` now says so.
 - A guest who is seated after the final is missing from a post that came before. She has no points, and the winners stay. `docs/integration.md` now says so.

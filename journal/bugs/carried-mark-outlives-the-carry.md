@@ -7,3 +7,10 @@
 - **Rejected:** a note that the folder began empty, or one without the epoch. Both would survive a copy of 0.9.0's unreleased folder over it. A block copy under the same name passes for the original, so that cannot void the mark either.
 - **Tests:** `Moves.ADiskThatBeganEmptyIsNoCopyHalfwayThroughTheLog` and `tests/bugs/operator/carried-address-returns.py`, which both failed before.
 - **Cost:** one small file in each carried folder.
+
+## Still open
+
+A further model-made test found two refusals, and neither loses data. No fix was tried.
+
+- A disk that is replaced while its machine has another address gets no note `arrived`, so it passes for a copy once the address is changed back. `tests/bugs/operator/carried-address-returns-to-a-new-disk.py` is expected to fail.
+- A backup from before the carry is refused on the new machine. It has the same bytes as an unreleased copy, so the manual now says to use an empty folder.
