@@ -1,5 +1,22 @@
 # The releases' figures
 
+## Release 0.10.0
+
+608fd728 (0.9.0) and a0145b33 each played `duelcast load scenarios/peak.toml --local --scale 0.01` with its own generator. They ran in turn on a 32-core EPYC VM with no other work, three times each, and every run passed. Waits are p99, in seconds.
+
+| Figure | 0.9.0 | 0.10.0 |
+|---|---|---|
+| Tap to display | 0.553 in all | 0.553, 0.553, 0.549 |
+| Camera to screen | 1.012, 1.032, 1.028 | 1.036, 1.044, 1.032 |
+| Join | 0.281, 0.283, 0.283 | 0.283, 0.285, 0.285 |
+| A vote's answer | 0.184 in all | 0.185, 0.186, 0.185 |
+| Close to final | 0.88, 0.78, 0.91 | 0.86, 0.97, 1.01 |
+| Viewers a core | 8,607, 8,714, 8,522 | 8,519, 7,988, 8,293 |
+
+So the fixes together cost about 4% of the viewers a core, and no time in a switch. We did not trace which fix that is.
+
+An earlier series, with eb892ad3, ran on a VM whose host kept its cores waiting. With 126 to 846 CPU seconds of such waits in a run, 0.9.0 failed or timed out three times of three, and eb892ad3 timed out once. Its two runs with under 17 s passed. That series says nothing about the difference.
+
 ## Release 0.9.0
 
 a92c71be (0.8.0) and 12bca831 ran in turn on a 32-core EPYC VM with no other work, three times each, each with its own generator. Thin runs had all cores. Smaller runs went side by side, on cores of their own.
