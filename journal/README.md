@@ -135,7 +135,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [A simulated network that can fill](simulated-network.md)
 - [Checking faults from outside](fault-checks.md)
 - [The checker with matches, regions and 250 ms segments](checker-at-250-ms.md)
-- [The closing check of 0.9.0](closing-check.md)
+- The closing checks of [0.9.0](closing-check.md) and [0.10.0](closing-check-0.10.0.md)
 - [The load generator](load-generator.md)
 - [The rig is neither the fault nor the excuse](load-rig.md)
 - [Playing regions on one machine](region-rig.md)

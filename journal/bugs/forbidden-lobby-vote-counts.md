@@ -8,3 +8,5 @@
 - **Fix:** a kept vote is cast only if it came after the start. The countdown proves that without a wall clock. Where it cannot, and the edge had not seen the lobby, wall clocks decide. A vote for a host whom the edge's copy lacks is not kept.
 - **Test:** `AKeptVote.FromTheLobbyDoesNotCountAfterTheStart` and `AKeptVote.ForAGuestDoesNotCountOnceSheIsSeated`.
 - **Cost:** a vote for a guest of whom a cut-off edge has not heard counts only if its client sends it again.
+
+**Open until `finalize`.** Members of 0.9.0 cannot store a refusal, so battles from before then keep the bug. `ALobbyVoteInAnUpgrade.KeepsItsRefusalToo` is expected to fail.

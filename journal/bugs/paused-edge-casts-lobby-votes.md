@@ -8,5 +8,5 @@
 - **Fix:** an edge notices its own stalls, and dates what it reads in the next 0.75 s from their beginning. A viewer's vote that may so predate the start, or did so while it waited for its battle, is told to retry and is not cast.
 - **Not taken:** the links' notice of a stall, whose timer rests while no link is open.
 - **What is left:** a copy that the network holds up looks like a new vote, and a stall of under half a second can pass unnoticed. Only a word in the vote, such as the index on its viewer's screen, or refusals that the lanes store would tell. Neither was built.
-- **Tests:** `AKeptVote.ThatLayUnreadAtAPausedEdgeDoesNotCountAfterTheStart` was seen to fail. `Door.ALobbyVoteThatWasRefusedDoesNotCountByACopyThatItsLinkHeldUp` is expected to fail.
+- **Tests:** `AKeptVote.ThatLayUnreadAtAPausedEdgeDoesNotCountAfterTheStart` was seen to fail. `ALobbyVoteThatWasRefused.DoesNotCountByACopyThatItsLinkHeldUp` is expected to fail.
 - **Cost:** a timer at four ticks a second. After a stall across the start, timely votes need one more try too. If a voter has gone by then, its vote is missing and it is counted as unheard.

@@ -22,7 +22,7 @@
 - **What an edge still refuses by itself:** a spectator's vote, one under a token for another battle, one for a host who can never be seated, and one without a `sub` under a limit. No copy under that token and for that host can count.
   [`unknown_battle`](vote-before-the-creation-counts.md) is the exception.
 - **Kept:** an edge that is cut off or has stood still asks the stage for bans before it casts. Otherwise a banned viewer whose repeats reach no other edge could vote on through the whole cut.
-- **Tests:** these were marked as failing: `AKeptVote.FromTheFirstMomentOfACutIsNotBothRefusedAndCounted`, `AKeptVote.ThatHasCountedIsNotRefusedAfterABan`, `OwnWord.ClearsNoVoterWhoseLastVoteIsThenHandedBack` and `Door.ALobbyVoteThatWasRefusedDoesNotCountByACopyThatItsLinkHeldUp`.
+- **Tests:** these were marked as failing: `AKeptVote.FromTheFirstMomentOfACutIsNotBothRefusedAndCounted`, `AKeptVote.ThatHasCountedIsNotRefusedAfterABan`, `OwnWord.ClearsNoVoterWhoseLastVoteIsThenHandedBack` and `ALobbyVoteThatWasRefused.DoesNotCountByACopyThatItsLinkHeldUp`.
   New are `AFirstVote.ForAGuestCountsThoughTheBattleChangesAgain`, `AKeptVote.ThatCameJustAfterTheStartToAPausedEdgeCountsWithoutARetry`, `LaneState.TheFirstCopy*` and `LaneState.AFloodOfRefusedVotes*`.
 - **A bug of this fix,** found by a model-made test of it: an edge took `rate_limited` from its look-up of a battle for the stage's last word, and dropped that battle's kept votes. One viewer who named unknown battles could cause that. No transient error drops them now (`AFirstVote.IsKeptThoughItsRoomNamesTooManyUnknownBattles`), and [each token has its own limit](room-shares-its-guesses.md).
 - **Cost:** format 10, in batches, lanes' logs and snapshots. A battle that was created before `finalize` refuses as 0.9.0 did. A refusal needs the tally, so in its outage the answer is `retry`.

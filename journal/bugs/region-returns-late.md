@@ -8,3 +8,5 @@
 - **Test:** `tests/bugs/regions/region-returns-late.mjs`, which held in 15 runs of 15. It keeps its mark, since single cuts still miss the limit.
 - **Also:** the picture and the bridges asked again on timers of their own, so bridges could cross up to 0.3 s later. `Regions.AfterAnIsolationBridgesCross*` failed in 9 of 30 reshuffles. Streams from another region now ask again together. The runs above were made before that.
 - **Left:** TCP's slow start. Cuts of other lengths, a loss of power and new viewers were not run again.
+
+[The closing check](../closing-check-0.10.0.md) isolated a region for 45 s. In two runs of two, 3 to 5 viewers were live too late, and joins about 4 s after the return took up to 4.9 s. That was not traced.

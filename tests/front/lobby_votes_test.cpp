@@ -8,17 +8,36 @@ namespace duelcast::test {
 namespace {
 
 // Nothing in a vote says when it was tapped.
-TEST_F(Door, ALobbyVoteThatWasRefusedDoesNotCountByACopyThatItsLinkHeldUp) {
-  const std::string battle = create(R"("start": "manual")");
-  const std::string viewer = token({id_of(battle)});
-  const std::string vote = fmt::format(R"({{"id": "{}", "host": "bo"}})", to_string(VoteId{1, 1}));
-  const std::string request = request_text("POST", battle + "/votes", viewer, vote);
-  Peer slow(loop, door->endpoint());
-  slow.send(request.substr(0, 10));
-  EXPECT_EQ(call("POST", battle + "/votes", viewer, vote).result_int(), 403);
-  ok("POST", battle + "/start");
-  sim.run_for(1s);
-  EXPECT_THAT(slow.call(request.substr(10)).body(), testing::HasSubstr("forbidden"));
+class ALobbyVoteThatWasRefused : public Door {
+ protected:
+  explicit ALobbyVoteThatWasRefused(Format format = kFormat) : Door({}, format) {}
+
+  std::string answer_to_a_held_up_copy() {
+    const std::string battle = create(R"("start": "manual")");
+    const std::string viewer = token({id_of(battle)});
+    const std::string vote = fmt::format(R"({{"id": "{}", "host": "bo"}})", to_string(VoteId{1, 1}));
+    const std::string request = request_text("POST", battle + "/votes", viewer, vote);
+    Peer slow(loop, door->endpoint());
+    slow.send(request.substr(0, 10));
+    EXPECT_EQ(call("POST", battle + "/votes", viewer, vote).result_int(), 403);
+    ok("POST", battle + "/start");
+    sim.run_for(1s);
+    return slow.call(request.substr(10)).body();
+  }
+};
+
+TEST_F(ALobbyVoteThatWasRefused, DoesNotCountByACopyThatItsLinkHeldUp) {
+  EXPECT_THAT(answer_to_a_held_up_copy(), testing::HasSubstr("forbidden"));
+}
+
+class ALobbyVoteInAnUpgrade : public ALobbyVoteThatWasRefused {
+ protected:
+  ALobbyVoteInAnUpgrade() : ALobbyVoteThatWasRefused(kOldestFormat) {}
+};
+
+TEST_F(ALobbyVoteInAnUpgrade, KeepsItsRefusalToo) {
+  const std::string answer = answer_to_a_held_up_copy();
+  EXPECT_KNOWN_BUG(EXPECT_THAT(answer, testing::HasSubstr("forbidden")), "counted");
 }
 
 TEST_F(Door, ALobbysFreeVoteThatMustBeRetriedIsNotToldToWaitForTheStart) {
