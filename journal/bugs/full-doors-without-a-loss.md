@@ -16,7 +16,7 @@
 
 | Undone | What failed in `AFullEdge` |
 |---|---|
-| The door reads requests past its limit | Seven: all but `RefusesTheWatching` and the one that is expected to fail |
+| The door reads requests past its limit | Seven: all but `RefusesTheWatching` and one that was then expected to fail |
 | It refuses other calls, the player's files, or spectators | `RefusesTheWatching`, for each |
 | A voter's socket may not watch | `TakesTheVotesBehindAJoinThatItRefuses` |
 | That socket is sent on after 1.5 s | `SendsAVoterOnThoughADrainIsUndoneMeanwhile` |
@@ -34,11 +34,8 @@ We had reasoned that nobody could hold a close this way, and that regions made n
 
 ## What is left
 
-A door still leaves a connection unread if it [rations them for lack of CPU](../overload.md), or if all 64 places hold requests that are under way. It refuses a viewer's socket while 32 others have a place.
+A door still leaves a connection unread if it [rations them for lack of CPU](../overload.md), or if all 64 places hold requests that are under way. It refuses a viewer's socket while [32 other tokens](one-token-shuts-voters-out.md) have a place.
 Each try of a voter then gets in only by chance. No door can read all, since reading costs time and clients can dial without bound.
 An unread connection looks the same for a gift and for another battle's spectator, so a close that waits for the first can be forced by the second. Nor may it count the second as unheard.
-
-One token's sockets can be all of those 32, since each lingers for 2 s after its end. A limit for each token would shut out viewers who share one.
-`AFullEdge.KeepsAPlaceForAVoterBesideOneTokensSockets` is expected to fail. A vote over HTTP still gets in there.
 
 `Close.HasAFirstVoteThatMeetsFullDoorsWithoutALoss` is expected to fail, and `Close.IsNotHeldUpByFullDoorsWithoutALoss` is its twin.

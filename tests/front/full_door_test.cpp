@@ -6,7 +6,6 @@
 #include "contracts/protocol/messages.h"
 #include "front/door.h"
 #include "support/fleet_draft.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -89,9 +88,30 @@ TEST_F(AFullEdge, KeepsAPlaceForAVoterBesideThePlatformsSockets) {
 }
 
 TEST_F(AFullEdge, KeepsAPlaceForAVoterBesideOneTokensSockets) {
+  const auto tick = std::exchange(loop.tick, [this] { sim.run_for(1us); });
+  const std::string shared = token({.room = "ana"});
+  // Viewers who share a token may have all the places while no other wants one.
+  while (peers.size() < kExtraPlaces / 2) ASSERT_EQ(handshake("/v1/watch", shared), 101);
+  ASSERT_EQ(handshake("/v1/watch", own), 101);
+  Peer& voter = peers.back();
+  for (size_t dials = 0; dials < kExtraPlaces; ++dials) handshake("/v1/watch", shared);
+  loop.tick = tick;
+  voter.send(client_frame(protocol::encode(protocol::CastVote{1, id_of(battle), {1, 1}, 1})));
+  EXPECT_EQ(next<protocol::VoteAnswers>(voter).items.at(0).answer.verdict, Verdict::counted);
+}
+
+TEST_F(AFullEdge, SharesItsPlacesAmongTokensAndEvictsNoTokensOnlySocket) {
   loop.tick = [this] { sim.run_for(1us); };
-  while (peers.size() < kExtraPlaces / 2) handshake("/v1/watch", token({.room = "ana"}));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(handshake("/v1/watch", own), 101), "503");
+  std::vector<std::string> tokens;
+  while (tokens.size() <= kExtraPlaces / 2) tokens.push_back(token({.room = std::to_string(tokens.size())}));
+  const auto dial = [&](size_t number) { return handshake("/v1/watch", tokens[number]); };
+  // None has so many sockets that its oldest is superseded.
+  constexpr size_t kGreedy = 4;
+  while (peers.size() < kExtraPlaces / 2) ASSERT_EQ(dial(peers.size() % kGreedy), 101);
+  for (size_t number = kGreedy; number < kExtraPlaces / 2; ++number) ASSERT_EQ(dial(number), 101) << number;
+  EXPECT_EQ(next<protocol::Goodbye>(peers.front()).code, Code::overloaded);
+  EXPECT_EQ(dial(kExtraPlaces / 2), 503);
+  EXPECT_EQ(handshake("/v1/votes", kKey), 101);
 }
 
 TEST_F(AFullEdge, KeepsPlacesForThePlatformAndForRequests) {

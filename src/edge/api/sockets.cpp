@@ -21,29 +21,34 @@ class Marked final : public WrappedSession {
   std::shared_ptr<void> mark_;
 };
 
-void need_place_for_socket(const Call& call) {
+bool has_place_for_socket(const Call& call) {
   const size_t held = kExtraPlaces - call.request.extra_places.value_or(kExtraPlaces);
   const size_t by_platform = std::min(held, call.limits.extra_bulk_sockets());
   const size_t by_its_kind = call.from_platform() ? by_platform : held - by_platform;
-  call.request.need_room(by_its_kind < kMostOfAKind ? kKeptForRequests : kExtraPlaces);
+  return by_its_kind < kMostOfAKind && held < kExtraPlaces - kKeptForRequests;
 }
 
-void upgrade(const Call& call, http::Pings pings, http::OpenSession open_session) {
-  call.respond(upgrade_to_web_socket(call.request, call.files, std::move(open_session), pings));
+void upgrade(const Call& call, http::Pings pings, http::OpenSession open_session,
+             std::shared_ptr<http::Place> place = nullptr) {
+  call.respond(
+      upgrade_to_web_socket(call.request, call.files, std::move(open_session), pings, std::move(place)));
 }
 
 void watch(const Call& call) {
   const Grant grant = call.claims->as_viewer();
-  grant.only_watches ? call.request.need_room() : need_place_for_socket(call);
+  if (grant.only_watches || !(has_place_for_socket(call) || call.limits.free_place_for(grant.token)))
+    call.request.need_room();
   const auto stay = call.request.extra_places ? Edge::Stay::to_vote : Edge::Stay::to_watch;
-  upgrade(call, http::Pings::no,
-          [&edge = call.edge, &limits = call.limits, &keys = call.keyring, grant, stay](Socket& socket) {
-            const auto recount = [&limits, &socket](uint64_t present, uint64_t watching) {
-              limits.recount(socket, {present, watching});
-            };
-            return limits.count_socket(grant.token, socket,
-                                       edge.open_viewer(socket, grant, &keys, recount, stay));
-          });
+  upgrade(
+      call, http::Pings::no,
+      [&edge = call.edge, &limits = call.limits, &keys = call.keyring, grant, stay](Socket& socket) {
+        const auto recount = [&limits, &socket](uint64_t present, uint64_t watching) {
+          limits.recount(socket, {present, watching});
+        };
+        return limits.count_socket(grant.token, socket,
+                                   edge.open_viewer(socket, grant, &keys, recount, stay));
+      },
+      call.request.extra_places ? call.limits.take_place(grant.token) : nullptr);
 }
 
 void feed(const Call& call) {
@@ -56,7 +61,7 @@ void feed(const Call& call) {
 }
 
 void bulk(const Call& call) {
-  need_place_for_socket(call);
+  if (!has_place_for_socket(call)) call.request.need_room();
   const auto mark = call.request.extra_places ? call.limits.extra_bulk_mark() : nullptr;
   upgrade(
       call, http::Pings::yes,

@@ -36,6 +36,32 @@ void TokenLimits::recount(Socket& socket, const Tokens& tokens) {
   for (const uint64_t token : tokens) add(token, socket);
 }
 
+std::shared_ptr<http::Place> TokenLimits::take_place(uint64_t token) {
+  forget_left_places();
+  auto place = std::make_shared<http::Place>();
+  placed_.push_back({token, place});
+  return place;
+}
+
+bool TokenLimits::free_place_for(uint64_t token) {
+  forget_left_places();
+  absl::flat_hash_map<uint64_t, size_t> held;
+  for (const Placed& each : placed_) ++held[each.token];
+  const size_t own = held[token];
+  const auto oldest =
+      std::ranges::max_element(placed_, {}, [&held](const Placed& each) { return held.at(each.token); });
+  if (oldest == placed_.end() || held.at(oldest->token) < own + 2) return false;
+  const auto place = oldest->place.lock();
+  if (!place->evict) return false;
+  placed_.erase(oldest);
+  place->evict({Code::overloaded, "this node needs the place for another token"});
+  return true;
+}
+
+void TokenLimits::forget_left_places() {
+  std::erase_if(placed_, [](const Placed& each) { return each.place.expired(); });
+}
+
 void TokenLimits::remove(uint64_t token, Socket& socket) {
   auto& sockets = sockets_[token];
   sockets.erase(std::ranges::remove(sockets, &socket).begin(), sockets.end());

@@ -2,7 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "runtime/http/session.h"
+#include "runtime/http/web_socket.h"
 #include "runtime/node/node.h"
 
 namespace duelcast::api {
@@ -20,12 +20,23 @@ class TokenLimits {
   // From now on the socket counts against these tokens and no others.
   void recount(Socket& socket, const Tokens& tokens);
 
+  // Each viewer's socket that came past the limit of connections holds one.
+  std::shared_ptr<http::Place> take_place(uint64_t token);
+  // Evicts the oldest such socket of the token that has most, if that has at least two more than `token`.
+  bool free_place_for(uint64_t token);
+
   // Each of the platform's sockets that came past the limit of connections holds one.
   std::shared_ptr<void> extra_bulk_mark() const { return extra_bulk_; }
   size_t extra_bulk_sockets() const { return extra_bulk_.use_count() - 1; }
 
  private:
   class Counted;
+  struct Placed {
+    uint64_t token;
+    std::weak_ptr<http::Place> place;
+  };
+
+  void forget_left_places();
 
   void add(uint64_t token, Socket& socket);
   void remove(uint64_t token, Socket& socket);
@@ -34,6 +45,8 @@ class TokenLimits {
   absl::flat_hash_map<Socket*, Tokens> tokens_;
   // The oldest first.
   absl::flat_hash_map<uint64_t, absl::InlinedVector<Socket*, 2>> sockets_;
+  // The oldest first.
+  std::vector<Placed> placed_;
   std::shared_ptr<bool> extra_bulk_ = std::make_shared<bool>();
   uint64_t& superseded_;
 };

@@ -47,9 +47,8 @@ boost::beast::http::verb HttpRequest::method() const {
   return message.method() == verb::head ? verb::get : message.method();
 }
 
-void HttpRequest::need_room(size_t kept) const {
-  if (extra_places && *extra_places <= kept)
-    throw Refusal(Code::overloaded, "this node has no room for more connections");
+void HttpRequest::need_room() const {
+  if (extra_places) throw Refusal(Code::overloaded, "this node has no room for more connections");
 }
 
 std::optional<std::string> HttpRequest::query(std::string_view name) const {

@@ -32,8 +32,8 @@ struct HttpRequest {
   std::string path() const { return url.path(); }
   std::optional<std::string> query(std::string_view name) const;
   std::string_view header(std::string_view name) const { return message[name]; }
-  // Throws Refusal if it came past the limit, unless over `kept` of the extra places are left.
-  void need_room(size_t kept = kExtraPlaces) const;
+  // Throws Refusal if it came past the limit.
+  void need_room() const;
 
   const Message& message;
   boost::urls::url_view url;
