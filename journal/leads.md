@@ -65,3 +65,4 @@ Real systemd and apt, clients' TLS or a proxy during an upgrade, a rotation of t
 - In one reshuffle of an earlier tree, 2% lost their picture again after the blackout of `Recovery.*/For3sBehindAQueue`. 330 reshuffles of b60e3672 passed, 80 of them at 250 ms. The cause is unknown.
 - A sender with only sound is disconnected when its token expires.
 - `StageReach` counts full nodes as ways to the stage, and should, by reading: it asks only three nodes, and a fourth may have room.
+- A script that counted 17 to 19 sockets for one host's token had given each socket only 2 ms to show its end. In ten runs the edge and the kernel always had 16. In the one where the script counted 19, the three others had their Goodbye, and were closed at a second read.

@@ -16,6 +16,7 @@
 | 22001312, at commit b60e367 | The same relay woke to find that a watcher had restarted, and dated that by its waking too | Fixed (`SeedFinds.ARelayThatWakesAndFinds*`) by the same rule. Edges report sooner once no screen shows time, so they have then moved within 2.25 s |
 | 22004772, at the same | The stage could not hear the tally's leader when the battle was created, and so began with a stopped clock. The followers spoke for it, and votes counted | Fixed (`SeedFinds.ABattleWhoseStage*`): a follower's word will do, as it does later in a battle |
 | 23002586 and 24000807, at commit eb892ad | Lags of 150 and 98 ms lay across the close, and made votes take about 0.85 to 1 s. The clock never stopped, and the leader awaited only the edges' last votes. They closed 1.11 and 1.08 s late | Open. It is the cause of `SlowVotes.*` above |
+| 25003047, 25003168 and 25000378, at commit feeef38 | Lags of 81, 96 and 243 ms lay across the deadline, on links with a policer. The last lasted only 0.24 s. Votes then took 0.8 to 1 s. The clock never stopped, and the leader awaited only the edges' last votes. They closed 1.04, 1.04 and 1.19 s late | Open. It is the cause of `SlowVotes.*` above |
 | 22002066, at commit b60e367 | Four viewers of five stopped reading for 23 to 34 s, so the close waited by its rule | Open. It is [a majority that falls silent](../visits.md#what-no-rule-can-tell-apart) |
 
 The countdown may not fall faster than the indexes rise, so it cannot make up for a missed cut. Two attempts failed:

@@ -25,6 +25,9 @@ B and C could first commit that A has no seat, after which C would have every en
 
 `Roll.ARunningMajorityGoesOnAfterOneOfItHasCrashed` is expected to fail.
 
+The simulator's seed 25004656 meets this wait, at commit feeef38. One stage member of three loses power and restarts, while a second is split from the cell and then paused. The restarted one has no vote, and the cell no leader, until that pause ends 4.8 s later.
+The check counts two running members as a majority, so it finds a viewer back to live 358 ms late.
+
 The two waits after clean stops have the same proof. Let B stop cleanly and leave its seat with A, which is now silent. In the other history A handed the seat to B's next process, they committed an entry, and B has since been restored from a backup of that stop.
 B and C again hold the same bytes, whether or not C has restarted too. A second keeper would only hand the seat out twice. `DeathMeanwhile.TheCellGoesOnThoughItsKeeperHasDied` is expected to fail.
 
