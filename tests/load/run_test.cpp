@@ -349,6 +349,9 @@ TEST_F(FleetRun, TheSlowestMachineSitsOutAndTheRestFinishOnceNoViewerTravels) {
 
 // The generator seats them all on the home of so small a battle, which has room for 2,800.
 TEST_F(FleetRun, ViewersWhomTheirMachineTurnsAwayLeaveIt) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "these viewers fill a sanitized edge's core before its places. The next test has fewer";
+#endif
   if (geteuid() != 0) GTEST_SKIP() << "namespaces with links need root";
   std::ofstream(folder_ / "test.toml") << R"(
     duration_s = 5
@@ -364,6 +367,20 @@ TEST_F(FleetRun, ViewersWhomTheirMachineTurnsAwayLeaveIt) {
       R"(zcat m*-out/seconds.jsonl.gz | tr , '\n' | awk -F: '/ link /{seen = 1} /client syn/{sum += $NF} )"
       R"(END {print seen ? sum + 0 : -1}')");
   EXPECT_THAT(std::stoi(dials.output), testing::AllOf(testing::Ge(0), testing::Lt(700)));
+}
+
+// The home's two edges have the bitrate for about 190 of them.
+TEST_F(FleetRun, ViewersWhomTheirMachineTurnsAwayGetNoPictureAcrossTheNetwork) {
+  if (geteuid() != 0) GTEST_SKIP() << "namespaces with links need root";
+  std::ofstream(folder_ / "test.toml") << R"(
+    duration_s = 5
+    battles = {count = 1, top_hosts = 2, timed_share = 0}
+    viewers = {count = 20, switches_per_s = 10}
+    votes = {per_s = 50}
+    event = [{kind = "join", at_s = 0, count = 300, over_s = 3}])";
+  const json::value report = rehearse("--machines 5 --edges 2 --set edge_mbit_per_s=2");
+  EXPECT_GT(report.at("incidents").at(kWelcomes).to_number<int>(), 80);
+  EXPECT_EQ(report.at("across_network_share").to_number<double>(), 0);
 }
 
 // Each new dial is one journey at most. Going back for the older attempt would make 4,000.
