@@ -155,9 +155,10 @@ class Recorder {
   // from that one's, so this machine's bounds the time since.
   Index first_index(const CutHeader& newest, Duration period) const {
     if (last_cut_ms_ == 0) return newest.index;
-    const Duration here = age_of(last_cut_ms_) - least_age_;
-    const Duration since = std::clamp<Duration>(static_cast<int64_t>(newest.cut_ms - last_cut_ms_ - 1) * 1ms,
-                                                std::max(here - 2 * period, 0us), here + period);
+    const Time now = client::steady_now();
+    const Duration since =
+        std::clamp<Duration>(static_cast<int64_t>(newest.cut_ms - last_cut_ms_ - 1) * 1ms,
+                             std::max(now - last_cut_by_ - 2 * period, 0us), now - last_cut_from_ + period);
     return newest.index - std::min<Index>(newest.index, since / period);
   }
 
@@ -190,9 +191,12 @@ class Recorder {
       name_gap(unwritten, index);
       write(segment, media);
       unwritten = index + 1;
-      if (segment.header.has(CutHeader::kLast)) return unwritten;
       const Duration age = age_of(segment.header.cut_ms);
-      least_age_ = least_age = std::min(least_age, age);
+      least_age = std::min(least_age, age);
+      last_cut_by_ = Time(static_cast<int64_t>(last_cut_ms_) * 1ms + least_age);
+      // No cut of a battle that was already over arrives fresh, so it may have ended much earlier.
+      last_cut_from_ = newest->has(CutHeader::kLast) ? std::min(last_cut_from_, last_cut_by_) : last_cut_by_;
+      if (segment.header.has(CutHeader::kLast)) return unwritten;
       behind = (age - least_age) / media.segment();
     }
   }
@@ -217,8 +221,9 @@ class Recorder {
   // The last is being written.
   std::deque<tools::Recording> files_;
   WallMs last_cut_ms_ = 0;
-  // The least `age_of` a cut of that battle as it arrived.
-  Duration least_age_{};
+  // That cut was made between these times of this machine.
+  Time last_cut_from_;
+  Time last_cut_by_;
 };
 
 void record(const RecordOptions& options) {
