@@ -3,9 +3,30 @@
 #include "common/battles/rules.h"
 
 namespace duelcast::stage {
+namespace {
 
+WallMs median_change(const absl::btree_map<BattleId, EarlyBans::Entry>& battles) {
+  std::vector<WallMs> times;
+  for (const auto& [id, entry] : battles) times.push_back(entry.changed_ms);
+  const auto middle = times.begin() + std::ssize(times) / 2;
+  std::ranges::nth_element(times, middle);
+  return *middle;
+}
+
+}  // namespace
+
+// `now` is one leader's clock, which may be days off. So an entry lapses only to make room, and where room is
+// getting short, a new one is never among the older half.
 void EarlyBans::add(const BattleId& battle, std::span<const uint64_t> people, WallMs now, Format format) {
-  absl::erase_if(battles, [now](const auto& entry) { return entry.second.changed_ms + kKept / 1ms < now; });
+  if (format >= 10 && battles.size() > kMostBattles / 2) now = std::max(now, median_change(battles));
+  const auto is_old = [now](const auto& entry) { return entry.second.changed_ms + kKept / 1ms < now; };
+  if (format < 10) {
+    absl::erase_if(battles, is_old);
+  } else if (battles.size() >= kMostBattles && !battles.contains(battle)) {
+    const auto oldest =
+        std::ranges::min_element(battles, {}, [](const auto& entry) { return entry.second.changed_ms; });
+    if (is_old(*oldest)) battles.erase(oldest);
+  }
   if (battles.size() >= kMostBattles && !battles.contains(battle))
     throw Refusal(Code::overloaded, "its shard holds the bans of too many battles that were never created");
   Entry& entry = battles[battle];

@@ -8,7 +8,7 @@ namespace duelcast::stage {
 
 // The bans of battles that have been named as the next, and not created yet.
 struct EarlyBans {
-  // Longer than any battle, whose next is mostly created at its end.
+  // At least this long, which is longer than any battle, whose next is mostly created at its end.
   static constexpr Duration kKept = 48h;
   static constexpr size_t kMostBattles = 4096;
 
