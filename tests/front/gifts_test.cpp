@@ -133,6 +133,17 @@ TEST_F(Door, AGiftForAMistypedHostIsRefusedBeforeTheClose) {
       "503 unavailable");
 }
 
+TEST_F(Door, ASignOffNeedNotWaitForAGiftWhoseHostIsNeverSeated) {
+  const std::string battle = create(R"("voting_s": 2, "await_sign_off": true)");
+  sim.run_for(2s);
+  EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift_for("anna")), testing::StartsWith("503"));
+  ok("POST", battle + "/sign-off", kKey, "{}");
+  sim.run_for(10s);
+  EXPECT_EQ(ok("GET", battle).at("outcome"), "exact");
+  EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift_for("anna")),
+              testing::StartsWith("404 unknown_host"));
+}
+
 TEST_F(Door, AGiftThatCountedOnceItsHostWasCorrectedIsNotRefusedAfterTheClose) {
   const std::string corrected = create();
   const std::string uncorrected = create();
