@@ -23,7 +23,6 @@ std::string trouble_with(const Result<HttpAnswer>& answer) {
 
 WebhookSender::WebhookSender(boost::asio::io_context& io, Node& node)
     : io_(io),
-      node_(node),
       delivered_(node.metrics().counter("webhook_posts_total{outcome=\"delivered\"}", "Webhook attempts")),
       failed_(node.metrics().counter("webhook_posts_total{outcome=\"failed\"}", "Webhook attempts")) {
   node.metrics().gauge("webhook_posts_open", "Webhook attempts that wait for an answer",
@@ -35,7 +34,7 @@ void WebhookSender::configure(std::optional<Webhook> webhook, TlsContext tls) {
   tls_ = std::move(tls);
 }
 
-void WebhookSender::post(const Battle& battle, std::function<void(bool)> done) {
+void WebhookSender::post(const Battle& battle, WallMs now, std::function<void(bool)> done) {
   const std::string url = !webhook_                            ? ""
                           : battle.outcome == Outcome::pending ? webhook_->feeds_url
                                                                : webhook_->url;
@@ -45,7 +44,7 @@ void WebhookSender::post(const Battle& battle, std::function<void(bool)> done) {
     return;
   }
   const std::string body = json_text(battle_to_json(battle));
-  const std::string time = std::to_string(node_.world().wall_ms() / 1000);
+  const std::string time = std::to_string(now / 1000);
   const std::string signature = absl::BytesToHexString(hmac_sha256(webhook_->secret, time + "." + body));
   HttpCall call{url,
                 body,

@@ -15,15 +15,14 @@ class WebhookSender {
 
   // Without a webhook, every post fails. `tls` is needed for an https address.
   void configure(std::optional<Webhook> webhook, TlsContext tls);
-  // `done` is called later. The stage bounds the open posts.
-  void post(const Battle& battle, std::function<void(bool delivered)> done);
+  // `now` is the post's timestamp. `done` is called later. The stage bounds the open posts.
+  void post(const Battle& battle, WallMs now, std::function<void(bool delivered)> done);
 
  private:
   // Counts and logs an attempt. It was delivered if there was no trouble.
   bool note(const std::string& trouble);
 
   boost::asio::io_context& io_;
-  Node& node_;
   std::optional<Webhook> webhook_;
   TlsContext tls_;
   size_t open_ = 0;

@@ -21,6 +21,8 @@ class Stage {
   Replica& replica();
   // Those in which its battles count, and those that have yet to hear of a next that was named here.
   std::set<CellNumber> needed_cells() const;
+  // The time on which most members' wall clocks agree, or else this one's.
+  WallMs wall_ms() const;
   // Whether the notifier has an address for finals, as is assumed at first, and one for battles that are
   // still voting, which it gets when the hosts who are feeding change.
   void announce(bool finals, bool feeds);

@@ -95,7 +95,7 @@ TEST(WebhookSender, WithoutAnAddressNothingCountsAsDelivered) {
   std::optional<bool> delivered;
   sim.start(node_id("stage0"), [&](Node& node) {
     const auto sender = std::make_shared<WebhookSender>(io, node);
-    sender->post({.outcome = Outcome::exact}, [&](bool taken) { delivered = taken; });
+    sender->post({.outcome = Outcome::exact}, 0, [&](bool taken) { delivered = taken; });
     return sender;
   });
   io.run();

@@ -1,4 +1,5 @@
 #include "stage/rig.h"
+#include "support/known_bug.h"
 #include "tally/tally.h"
 
 namespace duelcast::test {
@@ -102,6 +103,56 @@ TEST_F(Finals, TheWebhookIsRetriedWithBackoffAcrossAFailoverAndThenNeverAgain) {
   kill_leader(id);
   sim.run_for(10s);
   EXPECT_EQ(calls.size(), failed + 1);
+}
+
+// The leader of one battle's shard has a way of its own to the platform.
+class OnePoster : public StageTest {
+ protected:
+  void expect_the_final_taken(const std::function<bool(const Stage&)>& takes_its_post) {
+    for (const NodeId member : sim.fleet().with_role(Role::stage)) {
+      sim.crash(member);
+      const Notifier notifier = [=, this](const Battle& /*battle*/, const std::function<void(bool)>& done) {
+        const bool takes = member != odd || takes_its_post(*stages.at(member));
+        taken = taken || takes;
+        done(takes);
+      };
+      stages[member] = &sim.start<Stage>(member, disks[member], stores[member], notifier);
+      wait_for([&] { return settled(sim, kStageCell); });
+      sim.run_for(3s);
+    }
+    const BattleId id = create();
+    odd = leader(id);
+    sim.step_wall_clock(odd, step);
+    sim.run_for(3s);
+    ASSERT_EQ(leader(id), odd);
+    must(id, command::End{});
+    wait_for_final(id);
+    sim.run_for(90s);
+    EXPECT_TRUE(taken) << "the final still waits";
+  }
+  bool is_recent(const Stage& stage) const {
+    return std::max(stage.wall_ms(), sim.wall_ms()) - std::min(stage.wall_ms(), sim.wall_ms()) < 5000;
+  }
+
+  std::map<NodeId, const Stage*> stages;
+  NodeId odd = NodeId::none;
+  std::chrono::milliseconds step{};
+  bool taken = false;
+};
+
+TEST_F(OnePoster, WhoseClockIsSlowPostsWithTheOthersTime) {
+  step = -10min;
+  expect_the_final_taken([this](const Stage& stage) { return is_recent(stage); });
+}
+
+TEST_F(OnePoster, WhoseClockIsFastDoesSoToo) {
+  step = 10min;
+  expect_the_final_taken([this](const Stage& stage) { return is_recent(stage); });
+}
+
+TEST_F(OnePoster, ThatCannotReachThePlatformLeavesItsFinalsToAnother) {
+  EXPECT_KNOWN_BUG(expect_the_final_taken([](const Stage& /*stage*/) { return false; }),
+                   "the final still waits");
 }
 
 TEST_F(Finals, ATallyCellThatLostItsDisksGivesNoNumber) {

@@ -80,11 +80,43 @@ void Gateway::attempt(client::HttpRequest request, Reply<std::string> reply, Tim
     ++failures_;
     // Requests that fail together pass over their edge only once.
     if (turn == turn_) pass_over_edge();
+    if (tries + 1 >= edges_->size()) turn_to_a_spare();
     auto pause = std::make_shared<boost::asio::steady_timer>(io_, kRetryPause);
     pause->async_wait([this, pause, request, reply, deadline, queued, tries](auto) {
       attempt(request, reply, deadline, queued, tries + 1);
     });
   });
+}
+
+// It asks all at once, since a dead region's are silent. Only the first to answer is taken.
+void Gateway::turn_to_a_spare() {
+  if (open_probes_ > 0) return;
+  std::vector<client::EdgeNumber> spares = spares_;
+  if (abroad_) spares.insert(spares.end(), abroad_->begin(), abroad_->end());
+  for (const client::EdgeNumber spare : spares) {
+    if (std::ranges::count(*edges_, spare) > 0) continue;
+    ++open_probes_;
+    probe(spare, [this, spare, known = edges_->size()](bool is_up) {
+      --open_probes_;
+      if (!is_up || edges_->size() != known) return;
+      add_edge(spare);
+      stand_ins_.push_back(spare);
+      turn_ = (turn_ / edges_->size() + 1) * edges_->size() + known;
+    });
+  }
+}
+
+// An edge refuses the request for good.
+void Gateway::probe(client::EdgeNumber edge, std::function<void(bool)> done) {
+  http_.send(edge, {.target = "/v1/"}, [done = std::move(done)](const Result<client::HttpAnswer>& answer) {
+    done(answer || !is_transient(answer.error().code));
+  });
+}
+
+void Gateway::add_edge(client::EdgeNumber edge) {
+  std::vector<client::EdgeNumber> known = *edges_;
+  if (std::ranges::count(known, edge) == 0) known.push_back(edge);
+  edges_ = std::make_shared<const std::vector<client::EdgeNumber>>(std::move(known));
 }
 
 boost::json::value Gateway::call(client::HttpRequest request) {
@@ -111,6 +143,7 @@ client::Edges Gateway::take_edges(const boost::json::value& answer) {
     if (std::ranges::count(known, named.back()) == 0) known.push_back(named.back());
   }
   for (const client::EdgeNumber given : *edges_) {
+    if (std::ranges::count(stand_ins_, given) > 0) continue;
     if (named.size() < kMostEdges && std::ranges::count(named, given) == 0) named.push_back(given);
   }
   spares_.clear();
@@ -126,16 +159,13 @@ client::Edges Gateway::take_edges(const boost::json::value& answer) {
   return std::make_shared<const std::vector<client::EdgeNumber>>(std::move(named));
 }
 
-// An edge refuses the request for good.
 void Gateway::try_spare(std::function<void(client::EdgeNumber)> if_up) {
   if (spares_.empty()) return;
   std::ranges::rotate(spares_, spares_.begin() + 1);
   const client::EdgeNumber spare = spares_.back();
-  http_.send(spare, {.target = "/v1/"}, [=, this](const Result<client::HttpAnswer>& answer) {
-    if (!answer && is_transient(answer.error().code)) return;
-    std::vector<client::EdgeNumber> known = *edges_;
-    if (std::ranges::count(known, spare) == 0) known.push_back(spare);
-    edges_ = std::make_shared<const std::vector<client::EdgeNumber>>(std::move(known));
+  probe(spare, [this, spare, if_up = std::move(if_up)](bool is_up) {
+    if (!is_up) return;
+    add_edge(spare);
     if_up(spare);
   });
 }

@@ -40,7 +40,8 @@ class Gateway {
   // Runs it for that long, also after an interrupt.
   void linger(Duration span) { io_.run_for(span); }
 
-  // After a transient error it tries the next edge, for some seconds and until each has had its turn.
+  // After a transient error it tries the next edge, for some seconds and until each has had its turn. Once
+  // all have failed, it also tries a spare that answers.
   void send(client::HttpRequest request, Reply<boost::json::value> reply);
   // The same for a body that is not JSON. Each attempt has `queued` more time, for requests that share its
   // link.
@@ -65,6 +66,9 @@ class Gateway {
  private:
   void attempt(client::HttpRequest request, Reply<std::string> reply, Time deadline, Duration queued,
                size_t tries);
+  void turn_to_a_spare();
+  void probe(client::EdgeNumber edge, std::function<void(bool is_up)> done);
+  void add_edge(client::EdgeNumber edge);
 
   boost::asio::io_context io_;
   boost::asio::signal_set signals_;
@@ -73,6 +77,9 @@ class Gateway {
   client::Edges edges_;
   std::vector<client::EdgeNumber> spares_;
   client::Edges abroad_;
+  // The spares that calls have turned to. Sockets have their own rules for leaving a region.
+  std::vector<client::EdgeNumber> stand_ins_;
+  size_t open_probes_ = 0;
   size_t failures_ = 0;
   // Picks the edge that the next attempt goes to.
   size_t turn_ = 0;

@@ -1,0 +1,25 @@
+# One stage member kept its shards' results from the webhook
+
+- **Found by** two model-made tests of the clients and connectors.
+- **Showed:** in a cell of three, a third of the results had not been taken after 90 s, and `duelcast status` exited 0. Either one machine's clock was 10 minutes slow, so the receiver refused its timestamps, or only that machine could not reach the receiver. No result was lost.
+
+## The wrong clock: fixed
+
+- **Cause:** a post was stamped with its sender's own wall clock.
+- **Fix:** it is stamped with the time on which most members' clocks agree, and with the sender's only if there is none. Members of 0.9.0 already tell their clocks.
+- **Not taken:** the latest of the clocks. The example's receiver also refuses timestamps that are ahead, so one fast clock would have held up every result.
+- **Test:** `OnePoster.WhoseClockIsSlowPostsWithTheOthersTime` and `OnePoster.WhoseClockIsFastDoesSoToo`.
+- **Cost:** if most of a cell's clocks are wrong by the same amount, the member with the right one now follows them. Its results then wait too.
+
+## The member without a way to the platform: open
+
+- **Cause:** a member tells the others whether its fleet file has a webhook, but not whether its posts are taken. So failed posts move no shard.
+- **Test:** `OnePoster.ThatCannotReachThePlatformLeavesItsFinalsToAnother` is expected to fail.
+
+Three fixes were weighed, and none was built:
+
+| Fix | Why not |
+|---|---|
+| A member whose posts fail reports that it has no webhook | In an outage of the platform all would. A cell without a webhook marks no final for posting, so results would never be sent |
+| A leader whose posts keep failing hands on its shard | It cannot tell its own fault from the platform's, so each outage of the platform would keep moving running battles |
+| Members tell each other when a post was last taken | This is the sound one. It needs a new message, and so a change of the format |
