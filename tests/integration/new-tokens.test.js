@@ -263,3 +263,11 @@ test("a vote beyond the limit is forbidden after a renewal too, and its voter is
   await until("the close", async () => (await read()).voters !== null);
   assert.equal((await read()).unheard_voters, 0);
 });
+
+test("a vote behind a token that the edge refuses is not judged by the spectator's before it", LIMIT, async (t) => {
+  battle = await cluster.create(["Ana", "Bo"]);
+  const token = () => sleep(1000).then(() => tokenFor({ sub: "a" }));
+  const viewer = await watching(t, tokenFor({ role: "spectator" }), { token });
+  viewer.setToken(tokenFor({ sub: "a", exp: 1 }));
+  assert.equal((await viewer.vote(battle, 0)).verdict, "counted");
+});
