@@ -6,3 +6,9 @@
 - **Fix:** while the edge has called the newest token `unauthorized`, `forbidden` is no verdict. The vote waits for the `token` listener, as the manual says.
 - **Test:** "a vote behind a token that the edge refuses..." in `tests/integration/new-tokens.test.js`, which got `forbidden` without the fix.
 - **Cost:** without a `token` listener, such a vote stays open until `setToken` or `close`.
+
+## With good tokens too
+
+The same tester got `forbidden` for a counted vote in 89 of 90 battles. A spectator on a thin rung switched far over its limit, signed in and voted. The edge put the token off, and its refusal of the spectator's vote waited behind the bitrate cap. A second later the client sent both again, and took that old answer for the new one's.
+
+Votes now get new tags whenever a token is shown again, as they did when it was replaced. The test is "a late refusal of a spectator..." in the same file, which failed 3 of 3 runs without that.

@@ -271,3 +271,19 @@ test("a vote behind a token that the edge refuses is not judged by the spectator
   viewer.setToken(tokenFor({ sub: "a", exp: 1 }));
   assert.equal((await viewer.vote(battle, 0)).verdict, "counted");
 });
+
+test("a late refusal of a spectator is not taken for the verdict under a token that was put off", LIMIT, async (t) => {
+  battle = await cluster.create(["Ana", "Bo"], { media: { fps: 4, rungs_kbit: [20, 40, 80, 160] } });
+  const viewer = await watching(t, tokenFor({ role: "spectator" }));
+  await sleep(1000);
+  // So many that the edge puts off the token, and their answers hold up the vote's.
+  const tap = () => {
+    for (let taps = 0; taps < 100; taps++) viewer.switchTo({ focus: taps % 3, size: 0 });
+  };
+  tap();
+  viewer.setToken(tokenFor({ sub: "a" }));
+  const answer = viewer.vote(battle, 0);
+  await sleep(990);
+  tap();
+  assert.match((await answer).verdict, /counted/);
+});
