@@ -54,6 +54,7 @@ class Leader {
   }
 
   void take(const CallPost::Address& from, const calls::Mark& mark) { cutter_.take(from, mark); }
+  void take(const roster::StampTold& told) { cutter_.take(told); }
   void inquire(const BattleId& id) { watchers_.inquire(id); }
   void forget(NodeId peer) {
     watchers_.forget(peer);

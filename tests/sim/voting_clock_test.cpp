@@ -111,6 +111,50 @@ TEST(VotingClock, HasRunOutAfterStageAndTallyWereDownForThatLong) {
   EXPECT_NE(read(cluster, battle)->phase, Phase::voting);
 }
 
+// Stage and tally are down for so long, and come back with clocks that are so far ahead.
+void restart_beside_a_viewer(Cluster& cluster, const BattleId& battle, Duration outage,
+                             std::chrono::minutes ahead, bool tally_returns) {
+  cluster.join(battle);
+  cluster.run_for(3s);
+  std::vector<NodeId> members = cluster.with_role(Role::stage);
+  const size_t stages = members.size();
+  std::ranges::copy(cluster.with_role(Role::tally), std::back_inserter(members));
+  for (const NodeId id : members) cluster.crash(id);
+  cluster.run_for(outage);
+  if (!tally_returns) members.resize(stages);
+  for (const NodeId id : members) cluster.sim().step_wall_clock(id, ahead);
+  for (const NodeId id : members) cluster.restart(id);
+}
+
+TEST(VotingClock, RunsOnByTheClockOfAViewersEdgeIfNoLaneKnowsTheGap) {
+  for (const bool tally_returns : {true, false}) {
+    SCOPED_TRACE(tally_returns ? "the tally restarts" : "the tally is silent");
+    Cluster cluster;
+    const BattleId battle = cluster.create(thin_battle(2, kLength));
+    restart_beside_a_viewer(cluster, battle, 5s, 10min, tally_returns);
+    cluster.run_for(15s);
+    const BattlePtr running = read(cluster, battle);
+    EXPECT_EQ(running->phase, Phase::voting);
+    EXPECT_GT(running->on_air.countdown, 0);
+  }
+}
+
+TEST(VotingClock, RunsOutAsSoonAsAViewersEdgeConfirmsTheGapOrFailsToAnswer) {
+  for (const bool edges_restart : {false, true}) {
+    SCOPED_TRACE(edges_restart ? "the edges restart" : "the edges run on");
+    Cluster cluster;
+    const BattleId battle = cluster.create(thin_battle(2, kLength, 3600s));
+    restart_beside_a_viewer(cluster, battle, 120s, 0min, true);
+    for (const NodeId id : edges_restart ? cluster.with_role(Role::edge) : std::vector<NodeId>()) {
+      cluster.crash(id);
+      cluster.restart(id);
+    }
+    cluster.await("a leader", [&] { return cluster.stage_leader(battle) != NodeId::none; });
+    cluster.run_for(1s);
+    EXPECT_NE(read(cluster, battle)->phase, Phase::voting);
+  }
+}
+
 TEST(VotingClock, OneClockThatIsAheadAfterARestartUsesUpNoTimeForWaiting) {
   for (size_t wrong = 0; wrong < 3; ++wrong) {
     for (const size_t restarted : {2, 3}) {

@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "base/wire.h"
+#include "contracts/messages/basics.h"
 #include "contracts/model/ids.h"
 #include "contracts/placement/fleet.h"
 
@@ -185,6 +186,22 @@ struct Reported {
   uint64_t number = 0;
   uint8_t halvings = 0;
   std::vector<NodeId> way{};
+};
+
+// From a leader that doubts its cell's wall clocks, to the edge of a life in the battle's roster.
+struct AskStamp {
+  static constexpr uint16_t kType = 244 | kNotice;
+  static constexpr Format kSince = 10;
+  BattleId battle;
+  uint64_t life = 0;
+};
+// There is none if that life is over.
+struct StampTold {
+  static constexpr uint16_t kType = 245 | kReply;
+  static constexpr Format kSince = 10;
+  BattleId battle;
+  uint64_t life = 0;
+  When now;
 };
 
 void send_back(auto& outbox, auto reported) {

@@ -17,6 +17,7 @@ class RosterReporter {
 
   RosterReporter(Node& node, Battles& battles, const BattleId& battle, Summarize summarize);
 
+  uint64_t life() const { return life_; }
   roster::Stamp stamp_of(Time time) const { return roster::stamp_of(time - began_); }
   // Whether the roster keeps that name, as far as is known here.
   bool keeps(roster::Name name) const { return roster::is_kept(name, halvings_); }

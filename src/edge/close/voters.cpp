@@ -20,6 +20,12 @@ Voters::Voters(Node& node, Battles& battles, Voting& voting)
       if (Crowd* crowd = find(reported.battle)) crowd->reporter.take(reported);
     }
   });
+  node.on<roster::AskStamp>([this](NodeId from, const roster::AskStamp& ask) {
+    const Crowd* crowd = find(ask.battle);
+    if (crowd == nullptr || crowd->reporter.life() != ask.life) return;
+    node_.send(from,
+               roster::StampTold{ask.battle, ask.life, {crowd->reporter.stamp_of(node_.now()).count()}});
+  });
 }
 
 const Battle* Voters::open(const BattleId& id) {

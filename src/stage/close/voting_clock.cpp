@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kBreak = 1s;
 constexpr Duration kLateCut = 80ms;
-constexpr Duration kTallyAnswers = 250ms;
+constexpr Duration kOthersAnswer = 250ms;
 // A lesser correction of the clocks is not worth a write.
 constexpr WallMs kClockErrorMs = 750;
 
@@ -100,9 +100,9 @@ void VotingClock::date() {
   if (by_agreement) {
     const std::optional<Duration> gap = archive.time().since(cut_ms);
     if (gap) {
-      const std::optional<Duration> checked = checked_by_tally(*gap, age);
-      if (!checked) return;
-      created_ = std::min(created_, now - *checked - age);
+      const std::optional<Duration> believed = checked(*gap, age);
+      if (!believed) return;
+      created_ = std::min(created_, now - *believed - age);
     }
     if (!gap && !archive.time().has_heard_all()) return;
     if (gap || archive.time().agreed()) return undated_.reset();
@@ -116,15 +116,38 @@ void VotingClock::date() {
 }
 
 // Most clocks may have jumped ahead. So a gap that takes time off the countdown is no longer than a lane that
-// has kept running has lacked the shard.
-std::optional<Duration> VotingClock::checked_by_tally(Duration gap, Duration age) const {
+// has kept running has lacked the shard. Without such a lane, an edge that has kept running can limit it.
+std::optional<Duration> VotingClock::checked(Duration gap, Duration age) {
   const Duration left = staged_.voting_left();
   if (left <= deadline::kGrace || age + gap + left <= staged_.scheduled_close() + deadline::kLongestStop)
     return gap;
   const Time now = term_.node.now();
   const std::optional<Time> led = uses_.lanes.last_led(term_.shard);
-  if (!led && now < term_.began + kTallyAnswers) return std::nullopt;
-  return led && *led != kLongAgo ? std::min(gap, now - *led) : gap;
+  if (led && *led != kLongAgo) return std::min(gap, now - *led);
+  if (!inquiry_) ask_edges(age);
+  const auto& [asked, lives, earliest] = *inquiry_;
+  if (!led && now < term_.began + kOthersAnswer) return std::nullopt;
+  if (earliest) return std::min(gap, now - *earliest - age);
+  return lives.empty() || now >= asked + kOthersAnswer ? std::optional(gap) : std::nullopt;
+}
+
+// A life that was first reported after the gap tells nothing, since its age then lacked the gap.
+void VotingClock::ask_edges(Duration age) {
+  Node& node = term_.node;
+  inquiry_ = Inquiry{node.now()};
+  if (node.format() < roster::AskStamp::kSince) return;
+  for (const auto& [number, life] : staged_.roster.lives) {
+    if (*life.since >= age || life.lapses() < age || node.fleet().find(life.edge) == nullptr) continue;
+    inquiry_->lives.emplace(number, *life.since);
+    node.send(life.edge, roster::AskStamp{staged_.battle.id, number});
+  }
+}
+
+// It counts from the question, so an answer that was held up cannot make the battle younger.
+void VotingClock::take(const roster::StampTold& told) {
+  if (!inquiry_ || !inquiry_->lives.contains(told.life)) return;
+  const Time created = inquiry_->began - inquiry_->lives.at(told.life) - *told.now;
+  inquiry_->earliest = std::max(inquiry_->earliest.value_or(created), created);
 }
 
 void VotingClock::on_cut(Time next_slot) {

@@ -57,6 +57,10 @@ void Cutter::take(const roster::Report& report) {
   clock != nullptr ? clock->take(report) : term_.propose_later(step::NoteRoster{report, {0}});
 }
 
+void Cutter::take(const roster::StampTold& told) {
+  if (VotingClock* clock = voting_clock(told.battle)) clock->take(told);
+}
+
 void Cutter::on_reported(const roster::Reported& reported) {
   send_back(uses_.rosters, reported);
   if (VotingClock* clock = voting_clock(reported.battle)) clock->on_report();
