@@ -75,6 +75,21 @@ TEST_F(ARecording, ThatWasMovedLeavesItsSuccessorAlone) {
   remove(moved);
 }
 
+// A move to another disk deletes it too.
+TEST_F(ARecording, ThatWasDeletedBeforeItsEndIsSavedUnderANewName) {
+  remove(path_);
+  replace_file(path_, "another");
+  add(fragment(0, 100, 7));
+  recording_.end();
+  recording_.let_go_if_deleted();
+  ASSERT_FALSE(recording_.is_gone());
+  const std::filesystem::path saved = recording_.finish();
+
+  EXPECT_EQ(read_whole_file(path_), "another");
+  EXPECT_EQ(ingest::Demuxer(saved.string()).format().streams[0]->nb_frames, 7);
+  remove(saved);
+}
+
 TEST_F(ARecording, RefusesASegmentThatIsCutShort) {
   const std::string whole = fragment(0, 100);
   for (const size_t missing : {1, 100, 350})

@@ -55,10 +55,11 @@ class Recorder {
 
   // It copies each file, which can take longer than pictures are kept. So no file is finished sooner.
   void finish() {
-    for (size_t place = 0; place < files_.size(); ++place) {
-      if (files_[place].is_gone()) continue;
-      files_[place].finish();
-      say(fmt::format("Wrote {:.1f} s to {}", to_seconds(files_[place].length()), path_of(place).string()));
+    for (tools::Recording& file : files_) {
+      file.let_go_if_deleted();
+      if (file.is_gone()) continue;
+      const std::filesystem::path path = file.finish();
+      say(fmt::format("Wrote {:.1f} s to {}", to_seconds(file.length()), path.string()));
     }
   }
 
@@ -169,8 +170,11 @@ class Recorder {
 
   // Returns the first index that it has neither written nor named as gone.
   Index copy(const Media& media) {
+    const Time asked = client::steady_now();
     const std::optional<CutHeader> newest = newest_header();
     if (!newest) return 0;
+    // The answer may have waited, and every later one with it.
+    const Duration age_when_asked = asked.time_since_epoch() - static_cast<int64_t>(newest->cut_ms) * 1ms;
     Index unwritten = first_index(*newest, media.segment());
     Duration least_age = age_of(newest->cut_ms);
     size_t behind = newest->index - unwritten;
@@ -195,7 +199,9 @@ class Recorder {
       least_age = std::min(least_age, age);
       last_cut_by_ = Time(static_cast<int64_t>(last_cut_ms_) * 1ms + least_age);
       // No cut of a battle that was already over arrives fresh, so it may have ended much earlier.
-      last_cut_from_ = newest->has(CutHeader::kLast) ? std::min(last_cut_from_, last_cut_by_) : last_cut_by_;
+      last_cut_from_ = newest->has(CutHeader::kLast)
+                           ? std::min(last_cut_from_, last_cut_by_)
+                           : last_cut_by_ - std::max(least_age - age_when_asked, 0us);
       if (segment.header.has(CutHeader::kLast)) return unwritten;
       behind = (age - least_age) / media.segment();
     }

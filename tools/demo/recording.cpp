@@ -69,6 +69,19 @@ std::filesystem::path link_to(const OpenFile& file) {
   return fmt::format("/proc/self/fd/{}", file.descriptor());
 }
 
+bool is_deleted(const OpenFile& file) {
+  std::error_code unknown;
+  return hard_link_count(link_to(file), unknown) == 0;
+}
+
+std::filesystem::path unused_name_beside(const std::filesystem::path& path) {
+  for (int number = 1;; ++number) {
+    std::filesystem::path name = path;
+    name.replace_extension(fmt::format("saved-{}{}", number, path.extension().string()));
+    if (!exists(name)) return name;
+  }
+}
+
 }  // namespace
 
 void Recording::Close::operator()(AVFormatContext* file) const {
@@ -77,7 +90,7 @@ void Recording::Close::operator()(AVFormatContext* file) const {
 }
 
 Recording::Recording(const std::filesystem::path& path, Tracks inits)
-    : writing_("write " + path.string()), inits_(std::move(inits)) {
+    : path_(path), writing_("write " + path.string()), inits_(std::move(inits)) {
   av::silence_log();
   if (exists(path)) throw Refusal(Code::malformed, path.string() + " exists already");
   file_ = create(path, "frag_keyframe+empty_moov+default_base_moof");
@@ -160,26 +173,31 @@ void Recording::copy_to(const std::filesystem::path& path) const {
 }
 
 void Recording::end() {
-  if (const File file = std::move(file_)) close(*file);
+  const File file = std::move(file_);
+  if (!file) return;
+  close(*file);
+  is_only_copy_ = is_deleted(*held_);
 }
 
 void Recording::let_go_if_deleted() {
-  std::error_code unknown;
-  if (!file_ && held_ && hard_link_count(link_to(*held_), unknown) == 0) held_.reset();
+  if (!file_ && held_ && !is_only_copy_ && is_deleted(*held_)) held_.reset();
 }
 
-void Recording::finish() {
+std::filesystem::path Recording::finish() {
   end();
   const std::filesystem::path link = link_to(*held_);
   const std::filesystem::path plain = fmt::format("{}.{}.part", read_symlink(link).string(), getpid());
   try {
     copy_to(plain);
-    rename(plain, canonical(link));
+    if (is_only_copy_) path_ = unused_name_beside(path_);
+    rename(plain, is_only_copy_ ? path_ : canonical(link));
   } catch (const std::exception& error) {
     std::error_code ignored;
     remove(plain, ignored);
+    if (is_only_copy_) throw;
     spdlog::warn("the recording has no index: {}", error.what());
   }
+  return path_;
 }
 
 }  // namespace duelcast::tools

@@ -31,7 +31,9 @@ class Recording {
   bool is_gone() const { return !held_; }
   // Ends it, and makes it a plain MP4, whose start has its length and an index. If that fails, it warns and
   // keeps the fragments. The file must not be gone.
-  void finish();
+  // If it was deleted or moved to another disk before its end, it is saved under a new name, or this throws.
+  // Returns that name, or else the first.
+  std::filesystem::path finish();
 
  private:
   struct Close {
@@ -47,6 +49,9 @@ class Recording {
 
   // It finds the file again if that is moved meanwhile.
   std::unique_ptr<OpenFile> held_;
+  // It was deleted before its end, so no file has all of it.
+  bool is_only_copy_ = false;
+  std::filesystem::path path_;
   std::string writing_;
   Tracks inits_;
   File file_;

@@ -1,5 +1,43 @@
-"""A recorder whose next battle is on a stage with another clock."""
-import subprocess, time
+"""Recorders that follow one battle into the next."""
+import re, signal, subprocess, time
+from rig import need
+
+
+def start_recorder(fleet, battle):
+    words = ["record", "--fleet", fleet.file, battle, f"{fleet.folder}/a.mp4", "--layout", "grid.portrait0"]
+    recorder = subprocess.Popen([fleet.program, *words], stdout=subprocess.PIPE, text=True)
+    recorder.stdout.readline()
+    time.sleep(2)
+    return recorder
+
+
+def end(fleet, battle, **rest):
+    fleet.insist("POST", f"battles/{battle}/end", rest)
+    need(lambda: fleet.insist("GET", f"battles/{battle}")["phase"] == "ended", "the battle has ended")
+
+
+def seconds_of(fleet, battle):
+    copy = fleet.insist("GET", f"battles/{battle}")
+    return (copy["newest_index"] or 0) * copy["media"]["segment_ms"] / 1000
+
+
+def check_hand_over(fleet, recorder, short, last, in_the_pause):
+    """The recorder is paused, and `short` hands over to `last`. The file must be as long as the audience has seen those two."""
+    time.sleep(1)
+    if in_the_pause:
+        end(fleet, short, next=last)
+        began = seconds_of(fleet, last)
+    time.sleep(7)
+    recorder.send_signal(signal.SIGCONT)
+    if not in_the_pause:
+        end(fleet, short, next=last)
+        began = seconds_of(fleet, last)
+    next(line for line in recorder.stdout if last in line)
+    time.sleep(1)
+    seen = seconds_of(fleet, last) - began + seconds_of(fleet, short)
+    end(fleet, last)
+    wrote = float(re.search(r"Wrote ([\d.]+) s", recorder.stdout.read())[1])
+    return wrote >= seen, f"the audience saw {seen} s after the first battle, and the whole file has {wrote} s"
 
 
 def record_on_two_stages(fleet, seconds_ahead):
@@ -12,8 +50,4 @@ def record_on_two_stages(fleet, seconds_ahead):
         id = fleet.battle(media={"codec": "h264", "fps": 4}, start="manual", result_s=1)
         by_cell[id[:8]] = id
     second, first = sorted(by_cell.values(), key=lambda id: fleet.insist("GET", f"battles/{id}")["created_ms"])
-    words = ["record", "--fleet", fleet.file, first, f"{fleet.folder}/a.mp4", "--layout", "grid.portrait0"]
-    recorder = subprocess.Popen([fleet.program, *words], stdout=subprocess.PIPE, text=True)
-    recorder.stdout.readline()
-    time.sleep(2)
-    return recorder, first, second
+    return start_recorder(fleet, first), first, second
