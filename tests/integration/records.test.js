@@ -105,7 +105,7 @@ test("a recording has every frame through an edge's death, and follows to the ne
     "--layout",
     "grid.portrait0",
   ]);
-  const exited = once(recorder, "exit");
+  const exited = once(recorder, "close");
   let said = "";
   recorder.stdout.on("data", (text) => {
     said += text;
@@ -194,7 +194,7 @@ test("a recorder goes on in a second file without waiting for the first one's co
   const file = join(cluster.folder, "rates.mp4");
   const words = ["record", "--fleet", cluster.fleetPath, battle, file, "--layout", "grid.portrait0"];
   const recorder = cluster.spawn(binary, words);
-  const exited = once(recorder, "exit");
+  const exited = once(recorder, "close");
   let said = "";
   recorder.stdout.on("data", (text) => {
     said += text;
