@@ -25,11 +25,12 @@ class SlowPlatform : public Door {
     const std::string time = std::to_string(sim.wall_ms() / 1000 - 600);
     ASSERT_EQ(client->call(stamped(request_text("GET", battle + "/edges", kKey), time)).result_int(), 200);
   }
-  unsigned status_with(int64_t exp, const std::string& iat = "null") {
+  unsigned status_with(int64_t exp, const std::string& iat = "null", int64_t nbf = 0) {
     const std::string signed_part =
         absl::WebSafeBase64Escape(fmt::format(R"({{"alg":"HS256","kid":"{}"}})", kTokenKey.id)) + "." +
-        absl::WebSafeBase64Escape(fmt::format(R"({{"role":"viewer","battle":"{}","exp":{},"iat":{}}})",
-                                              to_string(id_of(battle)), exp, iat));
+        absl::WebSafeBase64Escape(
+            fmt::format(R"({{"role":"viewer","battle":"{}","exp":{},"iat":{},"nbf":{}}})",
+                        to_string(id_of(battle)), exp, iat, nbf));
     const std::string signature = absl::WebSafeBase64Escape(hmac_sha256(kTokenKey.secret, signed_part));
     return call("GET", battle + "/edges", signed_part + "." + signature).result_int();
   }
@@ -86,6 +87,46 @@ TEST_F(Door, OnlyThePlatformsTimestampCorrectsAClockThatIsAhead) {
   EXPECT_EQ(call("GET", battle + "/edges", viewer).result_int(), 200);
   sim.run_for(610s);
   EXPECT_EQ(call("GET", battle + "/edges", viewer).result_int(), 401);
+}
+
+using ASlowEdgeClock = SlowPlatform;
+
+TEST_F(ASlowEdgeClock, PutsNoFreshTokenInTheFuture) {
+  for (const bool by_time_servers : {false, true}) {
+    battle = create();
+    const int64_t now = now_s();
+    sim.step_wall_clock(node_id("edge0"), -10min);
+    if (by_time_servers) sim.synchronized = {node_id("stage0")};
+    sim.run_for(3s);
+    EXPECT_EQ(status_with(now + 3600, "null", now), 200) << by_time_servers;
+    EXPECT_EQ(status_with(now + 3600, "null", now + 120), 401) << by_time_servers;
+  }
+}
+
+TEST_F(ASlowEdgeClock, IsCorrectedByThePlatformIfItIsAlone) {
+  isolate();
+  const int64_t now = now_s();
+  sim.step_wall_clock(node_id("edge0"), -10min);
+  client->call(stamped(request_text("GET", battle + "/edges", kKey), std::to_string(now)));
+  EXPECT_EQ(status_with(now + 3600, "null", now), 200);
+  EXPECT_EQ(status_with(now + 3600, "null", now + 120), 401);
+}
+
+using ANewEdge = SlowPlatform;
+
+TEST_F(ANewEdge, CallsNoTokenExpiredUntilItHasAskedOtherMachinesTheTime) {
+  isolate();
+  client.reset();
+  door.reset();
+  sim.crash(node_id("edge0"));
+  Edge& edge = sim.start<Edge>(node_id("edge0"));
+  door.emplace(loop.io, sim.node(node_id("edge0")), edge, FrontDoorOptions{.keys = {{kKey}, {kTokenKey}}});
+  client.emplace(loop, door->endpoint());
+  EXPECT_EQ(status_with(now_s() - 10), 503);
+  EXPECT_EQ(call("GET", battle + "/edges", token({.battle = id_of(battle)}, {"one", "forged"})).result_int(),
+            401);
+  sim.run_for(5s);
+  EXPECT_EQ(status_with(now_s() - 10), 401);
 }
 
 using ALoneFastClock = SlowPlatform;

@@ -33,6 +33,25 @@ TEST(TokenClock, TheStagesMachinesOutvoteAnEdgeThatHasFewNeighbours) {
   }
 }
 
+TEST(TokenClock, AnEdgeThatStartsAheadWaitsToBeOutvotedAndStaysSoWhenAMachineDies) {
+  Cluster cluster({.edges = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  const NodeId edge = node_id("edge0");
+  const auto lead = [&] {
+    return static_cast<double>(cluster.edge(edge)->edge.token_clock()) -
+           static_cast<double>(cluster.sim().wall_ms());
+  };
+  cluster.sim().step_wall_clock(edge, 2h);
+  cluster.crash(edge);
+  cluster.restart(edge);
+  ASSERT_GT(lead(), 1h / 1ms);
+  cluster.await(
+      "other clocks", [&] { return !cluster.edge(edge)->edge.awaits_clocks(); }, 2s);
+  EXPECT_NEAR(lead(), 0, 100);
+  for (const char* member : {"stage0", "stage1"}) cluster.crash(node_id(member));
+  cluster.run_for(10s);
+  EXPECT_NEAR(lead(), 0, 100);
+}
+
 TEST_P(Clocks, ASlewOfTwoSecondsCostsNoPicture) {
   start();
   vote_gap = 500ms;

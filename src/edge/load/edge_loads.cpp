@@ -204,12 +204,18 @@ bool EdgeLoads::others_closed() const {
          std::ranges::all_of(peers_, [this](NodeId peer) { return of(peer) == kClosed; });
 }
 
-WallMs EdgeLoads::token_clock() const {
+WallMs EdgeLoads::token_clock() const { return std::min(node_.world().wall_ms(), most_clocks()); }
+
+WallMs EdgeLoads::latest_token_clock() const {
+  return std::max({node_.world().wall_ms(), most_clocks(), platform_.now().value_or(0)});
+}
+
+WallMs EdgeLoads::most_clocks() const {
   const WallMs own = node_.world().wall_ms();
   std::vector<WallMs> clocks = times_by(synchronized_, node_.now());
   if (const std::optional<WallMs> here = node_.world().synchronized_ms()) clocks.push_back(*here);
   // These state whole seconds.
-  if (!clocks.empty()) return std::min(own, upper_median(std::move(clocks)) + 1000);
+  if (!clocks.empty()) return upper_median(std::move(clocks)) + 1000;
   clocks = times_by(clocks_, node_.now());
   clocks.push_back(own);
   if (const std::optional<WallMs> platform = platform_.now()) {
@@ -217,7 +223,7 @@ WallMs EdgeLoads::token_clock() const {
     clocks.insert(clocks.end(), clocks.size() == 1 ? 2 : 1, agrees ? own : *platform);
   }
   if (clocks.size() == 2) clocks.push_back(time_by(agreed_, node_.now()));
-  return std::min(own, upper_median(std::move(clocks)));
+  return upper_median(std::move(clocks));
 }
 
 void EdgeLoads::take_clock(NodeId from, WallMs wall_ms) {
@@ -225,7 +231,21 @@ void EdgeLoads::take_clock(NodeId from, WallMs wall_ms) {
   if (node_.fleet().find(from) == nullptr || homes.machine_of(from) == homes.machine_of(node_.id())) return;
   clocks_[homes.machine_of(from)] = {wall_ms, node_.now()};
   const WallMs own = node_.world().wall_ms();
-  if (1ms * (std::max(own, wall_ms) - std::min(own, wall_ms)) < kClockKept) agreed_ = {own, node_.now()};
+  std::vector<WallMs> clocks = times_by(clocks_, node_.now());
+  clocks.push_back(own);
+  if (clocks.size() > 2) {
+    agreed_ = {upper_median(std::move(clocks)), node_.now()};
+  } else if (1ms * (std::max(own, wall_ms) - std::min(own, wall_ms)) < kClockKept) {
+    agreed_ = {own, node_.now()};
+  } else {
+    return;
+  }
+  clock_checked_ = true;
+}
+
+bool EdgeLoads::awaits_clocks() const {
+  return !clock_checked_ && node_.now() < started_ + kClockKept &&
+         node_.fleet().homes().machines().size() > 1 && !node_.world().synchronized_ms();
 }
 
 // It takes two other machines to outvote this one.

@@ -49,6 +49,10 @@ class EdgeLoads : public Part {
   // any step that the other has not made. If time servers keep any of these machines in step, only those
   // count.
   WallMs token_clock() const;
+  // The latest of that median, this machine's clock and the platform's. A token's `nbf` comes by it.
+  WallMs latest_token_clock() const;
+  // The edge has just started, and too few other machines have told it the time.
+  bool awaits_clocks() const;
   PlatformClock& platform_clock() { return platform_; }
   // Sends each of the other machines a packet.
   void knock();
@@ -65,6 +69,7 @@ class EdgeLoads : public Part {
   void blame(Duration another_way);
   bool shares_the_link(NodeId peer) const;
   void judge_link(NodeId poster, bool blamed);
+  WallMs most_clocks() const;
   void take_clock(NodeId from, WallMs wall_ms);
   void ask_clocks();
 
@@ -77,8 +82,10 @@ class EdgeLoads : public Part {
   absl::btree_map<MachineNumber, std::pair<WallMs, Time>> clocks_;
   // The same for those that time servers keep in step.
   absl::btree_map<MachineNumber, std::pair<WallMs, Time>> synchronized_;
-  // What this machine's wall clock read at the start, or when it last agreed with another's, and when.
+  // The time on which most clocks last agreed, and when. At first it is this machine's.
   std::pair<WallMs, Time> agreed_{node_.world().wall_ms(), node_.now()};
+  bool clock_checked_ = false;
+  Time started_ = node_.now();
   PlatformClock platform_{node_};
   // When each last posted, if it then was open, its links held and it did not stall.
   absl::btree_map<NodeId, Time> firm_;

@@ -285,6 +285,7 @@ void Viewer::take_token(const std::string& token) {
     retake_seats();
     ++new_tokens_;
   } catch (const Refusal& refusal) {
+    token_put_off_ = is_transient(refusal.code());
     outlet_.queue(protocol::TokenAnswer{refusal.code()});
   }
 }

@@ -1,0 +1,15 @@
+# One wrong clock of three refused valid voters
+
+- **Found by** a model-made test of the core. No machine had time servers.
+- **Showed** in three ways:
+  1. A machine that was 2 minutes slow answered fresh tokens with `nbf` 401. Six timely votes missed an `exact` result, and the other host won.
+  2. A machine that was 3 hours fast answered valid tokens 401 for 0.4 to 1 s after each of 30 restarts.
+  3. It refused them all from 5 s after one of the other two machines had died.
+- **Causes:**
+  1. An edge took the others' opinion only if it was earlier than its own.
+  2. A new edge went by its own clock until its neighbours' posts came, and gave a lasting answer meanwhile.
+  3. Between two clocks, the last agreed time decides. That began as the edge's own, and stayed so when it was outvoted.
+- **Fix:** `nbf` goes by the latest of the edge's clock, most clocks and the platform's. Until a new edge has heard other machines' clocks, a token that fails only by its dates is `unavailable`. The agreed time follows the majority.
+- **Tried and undone:** a new edge asked its neighbours at once, which cut that wait to a round trip. Six simulator tests then failed, among them `Taps.AreAnsweredBeforeTheirViewerIsHandedOn` and `FullLinks.ComeToRestAfterAHiccup`. On an earlier commit `StolenCores.CostNoPicture/250` did, with 755 bytes where the cap allowed 740. Any new packet reshuffles the simulator, so these tests may hold only by chance. None is traced.
+- **Tests:** `ASlowEdgeClock.*` and `ANewEdge.*` in `tests/front`, and `TokenClock.AnEdgeThatStartsAheadWaitsToBeOutvotedAndStaysSoWhenAMachineDies`.
+- **Cost:** expired tokens get 503 in an edge's first second, and for 5 s if no other machine agrees or answers.
