@@ -7,7 +7,6 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - *Seen in 6 of 40 runs:* with no fault, a first vote, a new `sub` and a spectator's token within 0.1 s leave a voter unheard.
 - *Seen in 2 of 150 battles:* the JavaScript client of 0.9.0 got more points than answered votes when its `sub` changed under a limit. That is probably the resend that today's client no longer makes.
 - A bulk socket keeps its mark after its edge is no longer full. At the next fullness, viewers' sockets may then take 48 extra places and shut out the platform's.
-- Many small battles of a dead tally cell may fill all of an edge's room for votes, so that other cells' votes are shed.
 
 ## The close
 

@@ -44,6 +44,7 @@ HeldVotes::Ticket HeldVotes::open(std::span<const Stretch> stretches, std::span<
   }
   votes_ += votes.size();
   bytes_ += bytes_of(votes.size());
+  if (votes.size() != 1) bulk_bytes_ += bytes_of(votes.size());
   if (!index_timer_.pending()) index_timer_.set_in(kIndexAfter);
   if (votes.empty()) {
     settled_.push_back(number);
@@ -143,6 +144,7 @@ void HeldVotes::answer() {
     free_.push_back(number);
     votes_ -= cast.votes.size();
     bytes_ -= bytes_of(cast.votes.size());
+    if (cast.votes.size() != 1) bulk_bytes_ -= bytes_of(cast.votes.size());
     if (cast.answered) cast.answered(cast.answers);
   }
 }

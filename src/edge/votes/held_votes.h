@@ -59,6 +59,8 @@ class HeldVotes {
   size_t casts() const { return casts_.size() - free_.size(); }
   size_t votes() const { return votes_; }
   size_t bytes() const { return bytes_; }
+  // The part that is not in votes that were cast alone.
+  size_t bulk_bytes() const { return bulk_bytes_; }
 
  private:
   struct Run {
@@ -103,6 +105,7 @@ class HeldVotes {
   absl::flat_hash_map<Key, Indexed> index_;
   size_t votes_ = 0;
   size_t bytes_ = 0;
+  size_t bulk_bytes_ = 0;
   Timer answer_timer_{node_, [this] { answer(); }};
   Timer index_timer_{node_, [this] { index_old_casts(); }};
 };

@@ -192,9 +192,18 @@ void VoteLine::hand_back_queued(absl::FunctionRef<bool(uint64_t serial, Ticket)>
 }
 
 size_t VoteLine::queued(uint64_t serial) const {
-  size_t votes = 0;
+  const auto paused = paused_.find(serial);
+  size_t votes = paused != paused_.end() ? paused->second.tickets.size() : 0;
   for (auto at = queues_.lower_bound({serial, false}); at != queues_.end() && at->first.first == serial; ++at)
     votes += at->second.size();
+  return votes;
+}
+
+size_t VoteLine::votes() const {
+  size_t votes = open_.tickets.size();
+  for (const Flight& flight : std::views::values(flights_)) votes += flight.batch.tickets.size();
+  for (const auto& queue : std::views::values(queues_)) votes += queue.size();
+  for (const Paused& paused : std::views::values(paused_)) votes += paused.tickets.size();
   return votes;
 }
 

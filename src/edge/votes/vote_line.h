@@ -48,7 +48,10 @@ class VoteLine {
   void requeue(uint64_t serial, std::vector<Ticket> tickets);
 
   bool stalled() const { return stalled_; }
+  // The paused ones count too.
   size_t queued(uint64_t serial) const;
+  // Those of all battles that are under way, queued or paused.
+  size_t votes() const;
   // When the battle's oldest vote here arrived, or kNever.
   Time oldest(uint64_t serial) const;
   bool empty() const {

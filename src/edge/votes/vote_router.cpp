@@ -41,10 +41,13 @@ void VoteRouter::cast(const Ballot& ballot, std::span<const Vote> votes, Answere
 
 void VoteRouter::cast(std::span<const Stretch> stretches, std::span<const Vote> votes, Answered answered,
                       Asker asker) {
-  const bool room = has_room(stretches, votes.size());
+  const Used used = used_for(votes.size());
+  size_t taken = 0;
   Ticket next = held_.open(stretches, votes, asker, std::move(answered));
   for (const auto& [ballot, count] : stretches) {
     if (count == 0) continue;
+    const bool room = has_room(*ballot, used);
+    if (room) taken += count;
     if (room && !ballot->first_lanes().empty()) {
       add(*ballot, votes.subspan(next.place, count), next, votes.size() == 1);
     } else if (asker == Asker::other || !held_.join(next, ballot->poll)) {
@@ -55,21 +58,28 @@ void VoteRouter::cast(std::span<const Stretch> stretches, std::span<const Vote> 
     }
     next.place += count;
   }
-  if (room) window_.added(votes.size());
+  if (taken > 0) window_.added(taken);
   if (!check_timer_.pending()) check_timer_.set_in(kCheckEvery);
 }
 
-bool VoteRouter::has_room(std::span<const Stretch> stretches, size_t votes) const {
-  const size_t most = votes == 1 ? kMostBytes : kMostBulkBytes;
-  const size_t used = held_.bytes() + reserved_;
-  if (used < most / 4 * 3) return true;
-  return used < most && std::ranges::none_of(stretches, [this](const Stretch& stretch) {
-           const Poll& poll = stretch.ballot->poll;
-           return std::ranges::any_of(stretch.ballot->first_lanes(), [&](const LogId& lane) {
-             const auto line = lines_.find(line_of(*stretch.ballot, lane));
-             return line != lines_.end() && line->second.queued(poll.serial) > kBacklogVotes;
-           });
+VoteRouter::Used VoteRouter::used_for(size_t votes) const {
+  return {.all = held_.bytes() + reserved_, .bulk = votes == 1 ? 0 : held_.bulk_bytes() + reserved_};
+}
+
+bool VoteRouter::has_room(const Ballot& ballot, Used used) const {
+  if (used.all < kMostBytes / 4 * 3 && used.bulk < kMostBulkBytes / 4 * 3) return true;
+  if (used.all >= kMostBytes || used.bulk >= kMostBulkBytes || has_backlog(ballot)) return false;
+  return used.all < kMostBytes / 8 * 7 || std::ranges::all_of(ballot.first_lanes(), [&](const LogId& lane) {
+           const auto cell = cell_bytes_.find(lane.cell);
+           return cell == cell_bytes_.end() || cell->second < kMostBytes - used.all;
          });
+}
+
+bool VoteRouter::has_backlog(const Ballot& ballot) const {
+  return std::ranges::any_of(ballot.first_lanes(), [&](const LogId& lane) {
+    const auto line = lines_.find(line_of(ballot, lane));
+    return line != lines_.end() && line->second.queued(ballot.poll.serial) > kBacklogVotes;
+  });
 }
 
 // They get half of the room at most, so that a stage that does not answer shuts out no known battle.
@@ -164,7 +174,7 @@ void VoteRouter::cast_shed_votes() {
   shed_votes_.cast_again(
       kShedVotesCast, node_.now(),
       [this](const Ballot& ballot, const Vote& vote) {
-        if (!has_room(std::array{Stretch{&ballot, 1}}, 1)) return false;
+        if (!has_room(ballot, used_for(1))) return false;
         cast(
             ballot, {&vote, 1}, [](auto /*answers*/) {}, kNobody);
         return true;
@@ -178,9 +188,11 @@ void VoteRouter::check_lines() {
   std::erase_if(lines_, [&](const auto& entry) {
     return entry.second.empty() && entry.second.heard() < now - kKeepLine && !window_.has(entry.first);
   });
+  cell_bytes_.clear();
   for (auto& [key, line] : lines_) {
     resume(key.pair, line);
     line.check_for_stall();
+    cell_bytes_[key.pair.lane.cell] += line.votes() * HeldVotes::bytes_of(1);
   }
   absl::erase_if(returned_, [&](const auto& entry) { return entry.second < now - deadline::kLatestClose; });
   if (!lines_.empty() || !returned_.empty() || !shed_votes_.empty()) check_timer_.set_in(kCheckEvery);

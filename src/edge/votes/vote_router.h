@@ -14,8 +14,9 @@ class VoteRouter : public Part {
   using Stretch = HeldVotes::Stretch;
 
   // As HeldVotes::bytes_of counts them. The last quarter of each is kept for battles that have no backlog.
+  // Of the last eighth, a tally cell gets only as much as it leaves free, so dead cells shut out no other.
   static constexpr size_t kMostBytes = 160U << 20U;
-  // The rest is kept for votes that are cast alone.
+  // Batches get this much of it. The rest is kept for votes that are cast alone.
   static constexpr size_t kMostBulkBytes = 64U << 20U;
 
   // How a battle's votes fare at this edge.
@@ -65,7 +66,15 @@ class VoteRouter : public Part {
  private:
   using Ticket = HeldVotes::Ticket;
 
-  bool has_room(std::span<const Stretch> stretches, size_t votes) const;
+  // The bytes that a cast finds in use, under each limit that it has.
+  struct Used {
+    size_t all;
+    size_t bulk;
+  };
+
+  Used used_for(size_t votes) const;
+  bool has_room(const Ballot& ballot, Used used) const;
+  bool has_backlog(const Ballot& ballot) const;
   void add(const Ballot& ballot, std::span<const Vote> votes, Ticket ticket, bool alone);
   void shed(const Poll& poll, size_t votes, Ticket ticket);
   VoteLine& line_for(const tally::Line& key);
@@ -85,6 +94,8 @@ class VoteRouter : public Part {
   // Of kept battles.
   ShedVotes shed_votes_;
   size_t reserved_ = 0;
+  // As of the last check, and as if each vote had been cast alone.
+  absl::flat_hash_map<CellNumber, size_t> cell_bytes_;
   std::vector<NodeId> relays_ = node_.fleet().own_relays(node_.id());
   Timer check_timer_{node_, [this] { check_lines(); }};
   uint64_t& shed_;
