@@ -4,6 +4,7 @@
 #include "contracts/messages/roster.h"
 #include "contracts/protocol/messages.h"
 #include "front/door.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -84,6 +85,43 @@ TEST_F(DoorsVoters, OfOneTokenAreFewHoweverManyVisitsItDraws) {
   for (int visit = 0; visit < 100; ++visit) sign_off(R"({"leaves": true})", visit);
   EXPECT_THAT(count(), testing::Pair(roster::Entry::kMostVisits + 1, 1));
 }
+
+// It sends what the player's page sends: no Leave while the vote waits, and a new visit after the reload.
+class AReloadedPage : public DoorsVoters {
+ protected:
+  AReloadedPage() {
+    Peer page = open_socket("/v1/watch", token_for(3));
+    EXPECT_EQ(vote(page, 1, kFirstVisit), Verdict::counted);
+    sim.run_for(4s);
+    EXPECT_EQ(vote(page, 2, kFirstVisit), Verdict::retry);
+  }
+
+  std::string token_for(int64_t life_s) const {
+    const auto expires = static_cast<int64_t>(sim.wall_ms() / 1000) + life_s;
+    return sign_token(kTokenKey, {TokenRole::viewer, {.battle = id_of(battle), .host = "al"}, expires});
+  }
+  Verdict vote(Peer& page, uint16_t id, protocol::Visit visit) {
+    const protocol::CastVotes votes{.votes = {{id, id_of(battle), {id, 0}, 0}}, .visit = visit};
+    page.send(client_frame(protocol::encode(votes)));
+    return next<protocol::VoteAnswers>(page).items.at(0).answer.verdict;
+  }
+  int64_t unheard_after_resending(protocol::Visit visit) {
+    Peer page = open_socket("/v1/watch", token_for(600));
+    EXPECT_EQ(vote(page, 2, visit), Verdict::counted);
+    page.send(client_frame(protocol::encode(protocol::Leave{protocol::Leave::Votes::answered})));
+    ok("GET", battle);
+    return count().second;
+  }
+
+  static constexpr protocol::Visit kFirstVisit = 7;
+};
+
+TEST_F(AReloadedPage, IsHeardThoughAVoteWaitedForItsToken) {
+  const int64_t unheard = unheard_after_resending(kFirstVisit + 1);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(unheard, 0), "unheard");
+}
+
+TEST_F(AReloadedPage, IsHeardIfItKeepsItsVisit) { EXPECT_EQ(unheard_after_resending(kFirstVisit), 0); }
 
 }  // namespace
 }  // namespace duelcast::test

@@ -78,6 +78,37 @@ TEST_F(OwnWord, OfAClientWithoutAVisitIsNotAGatewaysPong) {
   EXPECT_EQ(final()->points.at(0).total(), 6);
 }
 
+// Each edge has room for one viewer, and has it. A further one gets in only for its vote.
+class TurnedAway : public OwnWord {
+ protected:
+  TurnedAway() {
+    cluster.sim().change_fleet(
+        edited(cluster.sim().fleet(), [](Draft& draft) { draft.settings.edge_viewers = 1; }));
+    for (client::EdgeNumber edge = 0; edge < kSmallCluster.edges; ++edge) cluster.join(battle, {}, edge);
+    voter.join(battle, {});
+    const VoteId vote = voter.vote(0);
+    cluster.await("its answer", [&] { return voter.answers.contains(vote); });
+    EXPECT_TRUE(voter.segments.empty());
+  }
+
+  SimViewer& voter = cluster.add_viewer();
+};
+
+TEST_F(TurnedAway, AVoterWhoThenLeavesIsHeard) {
+  voter.close();
+  EXPECT_EQ(final()->points.at(0).total(), 1);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(final()->voter_count.value().unheard, 0), "unheard");
+}
+
+// Its edge sees the same as above.
+TEST_F(TurnedAway, AVoterWhoseNextVoteReachesNoEdgeIsUnheard) {
+  cluster.run_for(10ms);
+  voter.go_offline(true);
+  voter.vote(0);
+  EXPECT_EQ(final()->points.at(0).total(), 1);
+  EXPECT_EQ(final()->voter_count.value().unheard, 1);
+}
+
 class BehindAProxy : public OwnWord {
  protected:
   BehindAProxy() {
