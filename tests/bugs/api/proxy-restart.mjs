@@ -12,6 +12,8 @@ const NAME = "http://127.5.0.1:8000";
 const VIEWERS = 100;
 const VOTING_S = 10;
 const RECIPE_CORES = 4;
+// The CPU time of `haproxy -c` on a busy machine of the kind behind the manual's figures.
+const USUAL_CHECK_MS = 55;
 const folder = tmpdir();
 
 async function startFleet(fleet) {
@@ -32,18 +34,29 @@ async function startFleet(fleet) {
   await run(program, ["found", "--fleet", fleet]);
 }
 
-/** Scales the recipe as the manual says, for so many cores and clients without TLS. */
-async function startProxy(cores) {
+/** Scales the recipe as the manual says, for so many cores and clients without TLS. Slower cores give more of their time. */
+async function startProxy(cores, slowness = 1) {
   const recipe = haproxyRecipe({ edges: ["https://10.0.0.1:7000", "https://10.0.0.2:7000"] }, `${folder}/fleet-ca.crt`)
     .replace(/bind .*/, `bind ${new URL(NAME).host}`)
     .replace(/(?<=(maxsessrate|backlog) )\d+/g, (n) => Math.round((2 * n * cores) / RECIPE_CORES));
   fs.writeFileSync(`${folder}/haproxy.cfg`, `global\n  maxconn 2000\n  nbthread 1\n${recipe}`);
   const [command, ...args] = ["/usr/sbin/haproxy", "-db", "-f", `${folder}/haproxy.cfg`];
   const proxy =
-    cores < 1 ? start("python3", ["tests/bugs/api/ration.py", cores, command, ...args]) : start(command, args);
+    cores < 1
+      ? start("python3", ["tests/bugs/api/ration.py", cores * slowness, command, ...args])
+      : start(command, args);
   const listens = () => fs.readFileSync("/proc/net/tcp", "utf8").includes("0100057F:1F40 00000000:0000");
   if (!(await until(listens, 10000, 10))) throw new Error(`HAProxy does not listen: ${proxy.lastLine()}`);
   return proxy;
+}
+
+/** How many times as long as usual HAProxy's work takes on these cores, and 1 at least. */
+async function measureSlowness() {
+  const checks = 10;
+  const script = `TIMEFORMAT='%U %S'; time for _ in {1..${checks}}; do /usr/sbin/haproxy -c -q -f haproxy.cfg 2>&1; done`;
+  const { stderr } = await run("bash", ["--norc", "-c", script], { cwd: folder, env: { LC_ALL: "C" } });
+  const [, user, system] = stderr.match(/([.\d]+) ([.\d]+)\n$/).map(Number);
+  return Math.max(1, (1000 * (user + system)) / checks / USUAL_CHECK_MS);
 }
 
 async function restart(cores) {
@@ -51,6 +64,7 @@ async function restart(cores) {
   const fleet = `${folder}/fleet.toml`;
   await startFleet(fleet);
   const first = await startProxy(RECIPE_CORES);
+  const slowness = await measureSlowness();
   const token = (await run(program, ["token", "platform", "--fleet", fleet])).stdout.trim();
   const [, secret] = fs.readFileSync(fleet, "utf8").match(/token_keys.*?secret = "(\w+)"/s);
   const { id } = await insist([NAME], "POST", "battle-ids", { token });
@@ -74,7 +88,7 @@ async function restart(cores) {
     await first.done;
   }
   for (const viewer of viewers) viewer.vote(id, 0);
-  if (!control) await startProxy(cores);
+  if (!control) await startProxy(cores, slowness);
   const restarted = now();
   pictured.clear();
   if (!(await until(() => pictured.size === VIEWERS, 12000)))
