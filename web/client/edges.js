@@ -64,6 +64,8 @@ export class Edges {
     this.#given = urls;
     this.#token = token.trim();
     this.#renew = renew;
+    /** Whether the app can give a token in place of a refused one. */
+    this.renewsTokens = renew !== undefined;
     this.urls = tidy(urls);
     /** The edge that last took a connection, or else the best one. */
     this.current = this.urls[0];
@@ -223,9 +225,10 @@ export class Edges {
   /**
    * @param {string} edge
    * @param {string} path Below /v1/.
+   * @param {string} [token] One to use without waiting for a renewal.
    */
-  async socketUrl(edge, path) {
-    return `${edge.replace(/^http/, "ws")}/v1/${path}?token=${await this.token()}`;
+  async socketUrl(edge, path, token) {
+    return `${edge.replace(/^http/, "ws")}/v1/${path}?token=${token ?? (await this.token())}`;
   }
 
   /**
