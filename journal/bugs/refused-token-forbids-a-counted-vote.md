@@ -12,3 +12,13 @@
 The same tester got `forbidden` for a counted vote in 89 of 90 battles. A spectator on a thin rung switched far over its limit, signed in and voted. The edge put the token off, and its refusal of the spectator's vote waited behind the bitrate cap. A second later the client sent both again, and took that old answer for the new one's.
 
 Votes now get new tags whenever a token is shown again, as they did when it was replaced. The test is "a late refusal of a spectator..." in the same file, which failed 3 of 3 runs without that.
+
+## The first fix held back `forbidden` for good
+
+A model-made test of clocks had an edge refuse a valid token for a moment. The app gave the same token again, so no NewToken was sent and no yes came. Five later votes beyond the limit were still open after 15 s.
+A viewer that has shown no NewToken now takes `forbidden` as it comes, since its edge can go by no older token. The test is "a passing refusal..." in `tests/web/dead-tokens.test.js`.
+
+## What is left
+
+The same test set three tokens within 20 ms, the last one expired, and voted. The vote was `forbidden` in 2 to 4 of 10 battles. By the code, the edge holds a yes until the roster has the seat but refuses at once, so an older token's yes can come last.
+No fix was run. Waiting for a yes to every token would hold back `forbidden` for good, since a refused token gets none. The edge would have to answer in order. "A late yes..." in the same file is expected to fail.

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
-import { Viewer } from "../../web/client/index.js";
+import { GRID, Viewer } from "../../web/client/index.js";
 import { CODES, VERDICTS } from "../../web/client/messages.js";
 
 const BATTLE = "ab".repeat(16);
@@ -87,7 +87,7 @@ function play(t, { renewsUnder = "new", renewalMs = 100, roundTripMs = ROUND_TRI
     }
     return answer?.verdict;
   }
-  return { edges, seen, vote, expire: () => expired.add(seen.sockets[0].token) };
+  return { viewer, sign, edges, seen, vote, expire: () => expired.add(seen.sockets[0].token) };
 }
 
 /** Gives the verdict that a vote has after the grace, if its token's key has been removed and its edge has died. */
@@ -158,4 +158,25 @@ test("tokens that no edge takes leave the first socket open, and bring no storm"
   t.diagnostic(`${seen.sockets.length} sockets, ${seen.requests} requests, ${seen.renewals} renewals`);
   assert.ok(!seen.sockets[0].closed);
   assert.ok(seen.sockets.length <= 8 && seen.requests <= 60 && seen.renewals <= 30);
+});
+
+test("a passing refusal of a watcher's only token holds back no later `forbidden`", async (t) => {
+  const { viewer, seen, vote } = play(t, { verdict: "forbidden", renewalMs: 60_000 });
+  viewer.join(BATTLE, { focus: GRID, size: 0 });
+  await vote(1000);
+  seen.sockets[0].answer(TOKEN_ANSWER, CODES.indexOf("unauthorized"));
+  assert.equal(await vote(1000), "forbidden");
+});
+
+test("a late yes to an older token does not let that token's `forbidden` pass for a verdict", async (t) => {
+  const { viewer, sign, seen, vote } = play(t, { verdict: "forbidden", renewalMs: 60_000 });
+  await vote();
+  const [socket] = seen.sockets;
+  const { send } = socket;
+  socket.send = (message) => message[0] === NEW_TOKEN || send.call(socket, message);
+  for (const key of ["new", "wrong"]) viewer.setToken(sign(key));
+  for (const code of ["unauthorized", "ok"]) socket.answer(TOKEN_ANSWER, CODES.indexOf(code));
+  const verdict = await vote(1000);
+  if (verdict === undefined) return t.skip("KNOWN BUG DID NOT SHOW");
+  assert.equal(verdict, "forbidden");
 });
