@@ -9,7 +9,17 @@
   1. An edge took the others' opinion only if it was earlier than its own.
   2. A new edge went by its own clock until its neighbours' posts came, and gave a lasting answer meanwhile.
   3. Between two clocks, the last agreed time decides. That began as the edge's own, and stayed so when it was outvoted.
-- **Fix:** `nbf` goes by the latest of the edge's clock, most clocks and the platform's. Until a new edge has heard other machines' clocks, a token that fails only by its dates is `unavailable`. The agreed time follows the majority.
+- **Fix:** a token is also valid if it is in date by the later of most clocks and the platform's. Until a new edge has heard other machines' clocks, a token that fails only by its dates is `unavailable`. The agreed time follows the majority.
 - **Tried and undone:** a new edge asked its neighbours at once, which cut that wait to a round trip. Six simulator tests then failed, among them `Taps.AreAnsweredBeforeTheirViewerIsHandedOn` and `FullLinks.ComeToRestAfterAHiccup`. On an earlier commit `StolenCores.CostNoPicture/250` did, with 755 bytes where the cap allowed 740. Any new packet reshuffles the simulator, so these tests may hold only by chance. None is traced.
 - **Tests:** `ASlowEdgeClock.*` and `ANewEdge.*` in `tests/front`, and `TokenClock.AnEdgeThatStartsAheadWaitsToBeOutvotedAndStaysSoWhenAMachineDies`.
 - **Cost:** expired tokens get 503 in an edge's first second, and for 5 s if no other machine agrees or answers.
+
+## What the fix's own test found
+
+Another model-made test broke the first version in three ways, and each is mended with a test that failed without it.
+
+- It judged `nbf` by the latest clock and `exp` by the earliest, so a slow edge newly took tokens that were in date by none. One clock now judges both (`ASlowEdgeClock.TakesNoTokenThatIsOutOfDateByEveryClock`).
+- An outvoted clock counted again whenever the edge had no other reading: for 0.8 s after each change of the fleet file, and in a long cut. The edge now keeps to the agreed time (the last step of the `TokenClock` test).
+- A slow ingest node still refused hosts' fresh tokens. It now takes its edges' time in both directions (`EdgeClocks.CorrectAClockThatIsClearlyAheadOrBehind`).
+
+**Still open:** an edge whose own clock is slow takes tokens that have expired by the others, as in 0.9.0 (`ASlowEdgeClock.RevivesNoTokenThatHasExpiredByTheOthers`). Going by most clocks there too was weighed, and not built: the one right edge among fast ones would then lose votes that it now takes.

@@ -112,6 +112,22 @@ TEST_F(ASlowEdgeClock, IsCorrectedByThePlatformIfItIsAlone) {
   EXPECT_EQ(status_with(now + 3600, "null", now + 120), 401);
 }
 
+TEST_F(ASlowEdgeClock, TakesNoTokenThatIsOutOfDateByEveryClock) {
+  battle = create();
+  const int64_t now = now_s();
+  sim.step_wall_clock(node_id("edge0"), -2h);
+  sim.run_for(3s);
+  EXPECT_EQ(status_with(now - 1800, "null", now - 3600), 401);
+}
+
+TEST_F(ASlowEdgeClock, RevivesNoTokenThatHasExpiredByTheOthers) {
+  battle = create();
+  sim.synchronized = {node_id("stage0")};
+  sim.step_wall_clock(node_id("edge0"), -2h);
+  sim.run_for(3s);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(status_with(now_s() - 1800), 401), "200");
+}
+
 using ANewEdge = SlowPlatform;
 
 TEST_F(ANewEdge, CallsNoTokenExpiredUntilItHasAskedOtherMachinesTheTime) {

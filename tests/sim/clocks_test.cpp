@@ -50,6 +50,9 @@ TEST(TokenClock, AnEdgeThatStartsAheadWaitsToBeOutvotedAndStaysSoWhenAMachineDie
   for (const char* member : {"stage0", "stage1"}) cluster.crash(node_id(member));
   cluster.run_for(10s);
   EXPECT_NEAR(lead(), 0, 100);
+  cluster.cut(edge);
+  cluster.run_for(10s);
+  EXPECT_NEAR(lead(), 0, 100);
 }
 
 TEST_P(Clocks, ASlewOfTwoSecondsCostsNoPicture) {

@@ -88,12 +88,13 @@ bool is_for_us(const boost::json::value* audience) {
   return audience->is_array() ? std::ranges::count(audience->get_array(), us) > 0 : *audience == us;
 }
 
-Claims read_claims(const JsonReader& reader, double earliest_s, double latest_s) {
+Claims read_claims(const JsonReader& reader, std::optional<WallMs> now) {
   const JsonReader expiry = reader.at("exp");
-  if (expiry.number() <= earliest_s) expiry.refuse("has passed, so it has expired");
+  const double now_s = static_cast<double>(now.value_or(0)) / 1000;
+  if (now && expiry.number() <= now_s) expiry.refuse("has passed, so it has expired");
   if (expiry.number() >= kLatestExpiryS) expiry.refuse("must be in seconds, not milliseconds");
   // The platform's clock may be a little ahead of this one.
-  if (const auto start = reader.find("nbf"); start && start->number() > latest_s + 60)
+  if (const auto start = reader.find("nbf"); now && start && start->number() > now_s + 60)
     start->refuse("has not come");
   Claims claims{.expires_s = static_cast<int64_t>(expiry.number())};
   claims.grant.expires = static_cast<WallMs>(expiry.number() * 1000);
@@ -142,17 +143,12 @@ std::string sign_token(const TokenKey& key, const Claims& claims) {
   return signed_part + "." + signature_of(key, signed_part);
 }
 
-Claims check_token(const Keys& keys, std::string_view token, WallMs now) {
-  return check_token(keys, token, now, now);
-}
-
-Claims check_token(const Keys& keys, std::string_view token, WallMs earliest, WallMs latest) {
+Claims check_token(const Keys& keys, std::string_view token, std::optional<WallMs> now) {
   const auto [body, key] = verify(keys, std::string(token));
   demand(is_for_us(body.get_object().if_contains("aud")),
          "the token's aud must be \"duelcast\", list it, or be left out");
   try {
-    Claims claims = read_claims(JsonReader(body), static_cast<double>(earliest) / 1000,
-                                static_cast<double>(latest) / 1000);
+    Claims claims = read_claims(JsonReader(body), now);
     claims.grant.key = key;
     // An odd one is passed over, as nothing requires it.
     if (const auto* iat = body.get_object().if_contains("iat"); iat != nullptr && iat->is_number()) {

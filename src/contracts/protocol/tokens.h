@@ -38,10 +38,8 @@ struct Claims {
 
 // A JWT, signed with HS256.
 std::string sign_token(const TokenKey& key, const Claims& claims);
-// Throws Refusal(unauthorized).
-Claims check_token(const Keys& keys, std::string_view token, WallMs now);
-// Where the time is in doubt: its `exp` must be after `earliest`, and its `nbf` have come by `latest`.
-Claims check_token(const Keys& keys, std::string_view token, WallMs earliest, WallMs latest);
+// Throws Refusal(unauthorized). Without `now`, it checks all but the token's dates.
+Claims check_token(const Keys& keys, std::string_view token, std::optional<WallMs> now);
 bool is_platform_key(const Keys& keys, std::string_view credential);
 // Tells one key from another. It never leaves the process.
 uint64_t fingerprint(std::string_view platform_key);

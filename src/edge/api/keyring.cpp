@@ -42,27 +42,26 @@ std::unique_ptr<Session> Keyring::tie(uint64_t key, Socket& socket, std::unique_
   return tied;
 }
 
-// A token is refused for its dates only if this machine's clock and the others' agree on that.
+// A token must be in date by this machine's clock, or by the others'.
 Claims Keyring::check(std::string_view token) const {
   const WallMs own = node_.world().wall_ms();
-  const auto check_between = [&](WallMs earliest, WallMs latest) {
-    Claims claims = check_token(keys_, token, earliest, latest);
+  const auto check_at = [&](WallMs now) {
+    Claims claims = check_token(keys_, token, now);
     if (claims.issued != 0) edge_.platform_clock().has_reached(claims.issued);
     return claims;
   };
   try {
-    return check_between(own, own);
+    return check_at(own);
   } catch (const Refusal&) {
     if (edge_.awaits_clocks()) {
-      check_token(keys_, token, 0, UINT64_MAX);
+      check_token(keys_, token, std::nullopt);
       throw Refusal(Code::unavailable, "this edge has just started, and is not sure of the time yet");
     }
-    const WallMs earliest = edge_.token_clock();
-    const WallMs latest = edge_.latest_token_clock();
-    if (earliest >= own && latest <= own) throw;
+    const WallMs agreed = edge_.token_clock();
+    if (agreed >= own) return check_at(edge_.latest_token_clock());
     // Its own date may show that the platform is further on.
-    check_between(earliest, latest);
-    return check_between(edge_.token_clock(), latest);
+    check_at(agreed);
+    return check_at(edge_.token_clock());
   }
 }
 

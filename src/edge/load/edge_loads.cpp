@@ -120,7 +120,6 @@ void EdgeLoads::on_fleet_change() {
   machines.push_back(own);
   peers_.clear();
   clocks_.clear();
-  synchronized_.clear();
   for (const MachineNumber machine : machines)
     std::ranges::remove_copy(homes.machines()[machine].with_role(Role::edge), std::back_inserter(peers_),
                              node_.id());
@@ -222,6 +221,7 @@ WallMs EdgeLoads::most_clocks() const {
     const bool agrees = *platform + PlatformClock::kSlack / 1ms > own;
     clocks.insert(clocks.end(), clocks.size() == 1 ? 2 : 1, agrees ? own : *platform);
   }
+  if (clocks.size() == 1 && outvoted_) return time_by(agreed_, node_.now());
   if (clocks.size() == 2) clocks.push_back(time_by(agreed_, node_.now()));
   return upper_median(std::move(clocks));
 }
@@ -233,13 +233,12 @@ void EdgeLoads::take_clock(NodeId from, WallMs wall_ms) {
   const WallMs own = node_.world().wall_ms();
   std::vector<WallMs> clocks = times_by(clocks_, node_.now());
   clocks.push_back(own);
-  if (clocks.size() > 2) {
-    agreed_ = {upper_median(std::move(clocks)), node_.now()};
-  } else if (1ms * (std::max(own, wall_ms) - std::min(own, wall_ms)) < kClockKept) {
-    agreed_ = {own, node_.now()};
-  } else {
-    return;
-  }
+  const auto is_near = [own](WallMs other) {
+    return 1ms * (std::max(own, other) - std::min(own, other)) < kClockKept;
+  };
+  if (clocks.size() <= 2 && !is_near(wall_ms)) return;
+  agreed_ = {clocks.size() > 2 ? upper_median(std::move(clocks)) : own, node_.now()};
+  outvoted_ = !is_near(agreed_.first);
   clock_checked_ = true;
 }
 

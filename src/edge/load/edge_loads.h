@@ -49,7 +49,8 @@ class EdgeLoads : public Part {
   // any step that the other has not made. If time servers keep any of these machines in step, only those
   // count.
   WallMs token_clock() const;
-  // The latest of that median, this machine's clock and the platform's. A token's `nbf` comes by it.
+  // The latest of that median, this machine's clock and the platform's. A token that is in date by it is
+  // valid too.
   WallMs latest_token_clock() const;
   // The edge has just started, and too few other machines have told it the time.
   bool awaits_clocks() const;
@@ -84,6 +85,8 @@ class EdgeLoads : public Part {
   absl::btree_map<MachineNumber, std::pair<WallMs, Time>> synchronized_;
   // The time on which most clocks last agreed, and when. At first it is this machine's.
   std::pair<WallMs, Time> agreed_{node_.world().wall_ms(), node_.now()};
+  // This machine's clock was then not among them, so it does not count by itself.
+  bool outvoted_ = false;
   bool clock_checked_ = false;
   Time started_ = node_.now();
   PlatformClock platform_{node_};

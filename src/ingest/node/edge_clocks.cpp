@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kReadingKept = 5s;
 // An answer that was slow on its way lengthens no token.
-constexpr Duration kClearlyAhead = 5s;
+constexpr Duration kClearlyOff = 5s;
 
 }  // namespace
 
@@ -32,7 +32,9 @@ std::optional<WallMs> EdgeClocks::correction() const {
     times.push_back(reading.wall_ms + (node_.now() - reading.came) / 1ms);
   std::ranges::sort(times);
   const WallMs middle = times[times.size() / 2];
-  return middle + kClearlyAhead / 1ms < node_.world().wall_ms() ? std::optional(middle) : std::nullopt;
+  const WallMs own = node_.world().wall_ms();
+  const Duration off = 1ms * (std::max(own, middle) - std::min(own, middle));
+  return off > kClearlyOff ? std::optional(middle) : std::nullopt;
 }
 
 }  // namespace duelcast::ingest

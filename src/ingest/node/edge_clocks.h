@@ -14,7 +14,7 @@ class EdgeClocks {
 
   // Call it about once a second.
   void ask();
-  // The middle one of their times, if this machine's clock is clearly ahead of it.
+  // The middle one of their times, if this machine's clock is clearly ahead of it or behind.
   std::optional<WallMs> correction() const;
 
  private:

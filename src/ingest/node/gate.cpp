@@ -43,7 +43,7 @@ Grant Gate::admit(std::string_view token, WallMs now) const {
 
 bool Gate::has_expired(const Grant& grant, WallMs now) const {
   const std::scoped_lock lock(mutex_);
-  return grant.expires <= state_.edges_time.value_or(now);
+  return grant.expires <= std::min(now, state_.edges_time.value_or(now));
 }
 
 std::string Gate::missing_signature(std::string_view stream_id, WallMs now) const {
