@@ -23,7 +23,7 @@ Claims Gate::check(std::string_view token, WallMs now) const {
     return check_token(state_.keys, token, now);
   } catch (const Refusal&) {
     if (!state_.edges_time) throw;
-    return check_token(state_.keys, token, *state_.edges_time);
+    return check_token(state_.keys, token, state_.edges_time);
   }
 }
 
