@@ -11,3 +11,7 @@
 - **Not taken:** refusing room to stalled lines. A line stalls only after seconds, and never while its lane answers `retry`.
 - **Tests:** the three of `DeadCell.*` in `tests/tally` were seen to fail.
 - **Cost:** the battles of one tally cell can hold 140 MB at an edge, where they could hold 160 MB. No format changes.
+
+## A regression, and its fix
+
+A model-made test of this fix sent batches of 10,000 gifts for one battle of a sick cell, and one for another. That one was taken, and kept its whole batch in memory, so 44 of 80 batches for a healthy cell got `retry`. A cell now takes all of its part of a batch, or none. `DeadCell.ItsBacklogCostsTheSameCellsOtherPartsOfABatchToo` failed without that. By reading, batches that mix two sick cells can still fill the room.

@@ -55,5 +55,18 @@ TEST_F(DeadCell, ItsBacklogCostsOnlyItsOwnPartOfABatch) {
                                    Field(&VoteAnswer::verdict, Verdict::counted)));
 }
 
+// That part would keep the whole batch in memory for as long as the cell is down.
+TEST_F(DeadCell, ItsBacklogCostsTheSameCellsOtherPartsOfABatchToo) {
+  tap(5000);
+  Ballot quiet = dead;
+  ++quiet.poll.serial;
+  rig.router().keep(quiet);
+  ASSERT_TRUE(rig.router().reserve(VoteRouter::kMostBulkBytes * 3 / 4 / 128));
+  rig.router().cast(std::array{VoteRouter::Stretch{&dead, 100}, VoteRouter::Stretch{&quiet, 1}},
+                    many_votes(10'000, 101), [](auto /*answers*/) {});
+  rig.sim.run_for(10ms);
+  EXPECT_EQ(rig.metric(nth(Role::edge, 0), "edge_waiting_votes"), 5000);
+}
+
 }  // namespace
 }  // namespace duelcast::test

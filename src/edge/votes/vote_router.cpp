@@ -1,5 +1,7 @@
 #include "edge/votes/vote_router.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <ranges>
 
 #include "contracts/model/deadlines.h"
@@ -42,11 +44,18 @@ void VoteRouter::cast(const Ballot& ballot, std::span<const Vote> votes, Answere
 void VoteRouter::cast(std::span<const Stretch> stretches, std::span<const Vote> votes, Answered answered,
                       Asker asker) {
   const Used used = used_for(votes.size());
+  // One vote that waits keeps its whole cast in memory. So a cell takes all of its part, or none.
+  absl::flat_hash_set<CellNumber> crowded;
+  for (const auto& [ballot, count] : stretches) {
+    if (count == 0 || has_room(*ballot, used)) continue;
+    for (const LogId& lane : ballot->first_lanes()) crowded.insert(lane.cell);
+  }
+  const auto is_crowded = [&crowded](const LogId& lane) { return crowded.contains(lane.cell); };
   size_t taken = 0;
   Ticket next = held_.open(stretches, votes, asker, std::move(answered));
   for (const auto& [ballot, count] : stretches) {
     if (count == 0) continue;
-    const bool room = has_room(*ballot, used);
+    const bool room = has_room(*ballot, used) && std::ranges::none_of(ballot->first_lanes(), is_crowded);
     if (room) taken += count;
     if (room && !ballot->first_lanes().empty()) {
       add(*ballot, votes.subspan(next.place, count), next, votes.size() == 1);
