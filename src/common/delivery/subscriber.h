@@ -12,7 +12,6 @@ class Subscriber : public Part {
   explicit Subscriber(Node& node);
 
   Streams& streams() { return streams_; }
-  Upstreams& upstreams() { return upstreams_; }
   const Upstreams& upstreams() const { return upstreams_; }
 
   void on_peer_reset(NodeId peer) override;

@@ -25,8 +25,6 @@ Upstreams::Upstreams(Node& node)
     for (const LogId& shard : pong.coming) contact.lateness[shard].promised = node_.now();
     if (!contact.questions.empty()) want_ping(from);
     const Time pinged = std::exchange(contact.pinged, kNever);
-    if (pinged != kNever) contact.proved = pinged;
-    on_pong();
     const Time recent = node_.now() - deadline::kLateUpstream - node_.hearing().distance(from);
     // A pong that waited out a stall is likely to be followed by the late segments.
     if (pinged <= recent) contact.slow_until = node_.now() + kSettle;
@@ -39,19 +37,6 @@ bool Upstreams::answers(NodeId peer) {
   const Contact& contact = contacts_[peer];
   if (node_.now() - contact.answered >= kLook / 2 && contact.pinged == kNever) want_ping(peer);
   return answered(peer);
-}
-
-bool Upstreams::prove_way_out(Time since) {
-  const Homes& homes = node_.fleet().homes();
-  std::vector<NodeId> relays = node_.fleet().own_relays(node_.id());
-  std::erase_if(relays, [&](NodeId relay) {
-    return !node_.healthy(relay) || homes.machine_of(relay) == homes.machine_of(node_.id());
-  });
-  if (std::ranges::any_of(relays, [&](NodeId relay) { return contacts_[relay].proved > since; })) return true;
-  for (const NodeId relay : relays) {
-    if (contacts_[relay].pinged == kNever) want_ping(relay);
-  }
-  return relays.empty();
 }
 
 bool Upstreams::slow(NodeId peer) const {

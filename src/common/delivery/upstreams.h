@@ -33,10 +33,6 @@ class Upstreams : public Part {
   bool answers(NodeId peer);
   // The same, with no further ping.
   bool answered(NodeId peer) const;
-  // Whether one of this edge's relays on other machines has answered a ping from after that time, or none is
-  // in reach. Otherwise they are pinged, and `on_pong` tells when to ask again.
-  bool prove_way_out(Time since);
-  std::function<void()> on_pong = [] {};
   // Whether it has of late answered a ping, but not promptly.
   bool slow(NodeId peer) const;
   // It has had a whole look to answer the last ping.
@@ -88,8 +84,6 @@ class Upstreams : public Part {
     // Of the ping that is out.
     Time pinged = kNever;
     Time last_ping = kLongAgo;
-    // Of the last one that it has answered, however late.
-    Time proved = kLongAgo;
     // For the next, by shard.
     std::map<LogId, std::pair<Rendition, Index>> questions;
     Time answered;

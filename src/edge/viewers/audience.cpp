@@ -36,9 +36,6 @@ constexpr double kSmallAudience = 200;
 constexpr int64_t kLeastProbesPerS = 5;
 constexpr int64_t kRunsForProbePerS = 100;
 constexpr Duration kWelcomeEvery = 50ms;
-// An edge that is cut off may still hear the others. Its proof of a way out is shorter than any silence that
-// makes a viewer move.
-constexpr Duration kProofKept = 200ms;
 
 }  // namespace
 
@@ -69,9 +66,6 @@ Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Subsc
       upstreams_(subscriber.upstreams()),
       directions_(directions),
       draining_(node.self().draining) {
-  upstreams_.on_pong = [this] {
-    if (!unwelcomed_.empty()) welcome_.set_soon();
-  };
   directions.loads().on_choked = [this] { carry(0, 0); };
   node.metrics().gauge("viewers", "Viewers with a run, unless they seem gone", [this] { return runs_; });
   node.metrics().gauge("edge_lateness_seconds",
@@ -97,7 +91,7 @@ void Audience::remove(uint32_t number) {
 }
 
 void Audience::welcome(uint32_t number) {
-  unwelcomed_.emplace(number, node_.now());
+  unwelcomed_.insert(number);
   if (!welcome_.pending()) welcome_waiting();
 }
 
@@ -118,9 +112,8 @@ bool Audience::is_worth_moving_to() const {
 
 void Audience::welcome_waiting() {
   while (!unwelcomed_.empty() && supplied() && is_worth_moving_to() && !draining_ &&
-         has_room(1, 0, Newcomer::resuming) &&
-         upstreams_.prove_way_out(unwelcomed_.begin()->second - kProofKept)) {
-    find(unwelcomed_.extract(unwelcomed_.begin()).key())->say_ready();
+         has_room(1, 0, Newcomer::resuming)) {
+    find(unwelcomed_.extract(unwelcomed_.begin()).value())->say_ready();
   }
   if (!unwelcomed_.empty()) welcome_.set_in(kWelcomeEvery);
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "common/delivery/subscriber.h"
 #include "edge/close/voters.h"
@@ -125,9 +125,8 @@ class Audience : public Part {
   int64_t connections_ = 0;
   double connection_share_ = 0;
   double handshake_share_ = 0;
-  delivery::Upstreams& upstreams_;
-  // Each with the time at which it came.
-  absl::btree_map<uint32_t, Time> unwelcomed_;
+  const delivery::Upstreams& upstreams_;
+  absl::btree_set<uint32_t> unwelcomed_;
   Timer welcome_{node_, [this] { welcome_waiting(); }};
   Turnstile turnstile_;
   Shedding shedding_;
