@@ -12,8 +12,8 @@ const NAME = "http://127.5.0.1:8000";
 const VIEWERS = 100;
 const VOTING_S = 10;
 const RECIPE_CORES = 4;
-// The CPU time of `haproxy -c` on a busy machine of the kind behind the manual's figures.
-const USUAL_CHECK_MS = 55;
+// The CPU time of `haproxy -c` on an idle core of the kind behind the manual's figures.
+const USUAL_CHECK_MS = 42;
 const folder = tmpdir();
 
 async function startFleet(fleet) {
@@ -79,7 +79,11 @@ async function restart(cores) {
     const pass = sign({ id: "key1", secret }, { role: "viewer", battle: id, sub: `v${n}` });
     return new Viewer(edges, pass, { segment: ({ bridge }) => bridge || pictured.add(n) });
   });
-  for (const viewer of viewers) viewer.join(id, { focus: 0, size: 0 });
+  // All at once they can swamp the first proxy too, if its core is slow.
+  for (const viewer of viewers) {
+    viewer.join(id, { focus: 0, size: 0 });
+    await sleep(10);
+  }
   if (!(await until(() => pictured.size === VIEWERS, zero - now()))) throw new Error("not all viewers had a picture");
   await sleep(zero - 8000 - now());
 
