@@ -44,3 +44,25 @@ In both, one process plays hundreds of viewers. In the first it needs 80% of a c
 
 `LoadRun.RealVideoKeepsThePromises` failed once under the sanitizers, with its processes short of CPU. It had booked 2.1 cores and needed 4.7. Most such tests needed about twice their booking, probably since mixers start decoders.
 The bookings now follow those measurements, which makes CI longer. On five or six cores of its own, that test passed 12 of 12.
+
+## On slower cores
+
+CI's machine uses 30 to 60% more CPU time for each job than ours. Crowding does not show what that does, so a real-time thread took a third of each of 7 cores, and for three minutes a half.
+There were about 600 runs of 254 cases, each at least once. The first 190 had whole cores, with 11 booked, so some cases never met the slower ones. Other work often shared the cores.
+
+| Case | Failed before | Cause | Fix | After |
+|---|---|---|---|---|
+| `record/renewed-behind-a-dark-door.mjs` | 1 of 4 at a third, and 3 of 3 at a half | One thread played 420 viewers. Once it fell behind, their dials timed out, and the new ones kept it full | Each battle's viewers have a thread, as in `renewed-beside-a-live-edge.mjs` now | 11 of 11 held at a third, and 12 of 12 of the other |
+| `pages/old-chunk-stops-host.mjs` | 1 of 1 at a half | By a profile at a third, the page's thread was 80% busy, mostly with drawing 720p without a GPU | It films 12 frames a second | 11 of 11 held at a third |
+| `api/proxy-restart-under-a-crowd.mjs` | 2 of 4 with 1.3 and 1.6 times less CPU time for the proxy | Its tenth of a core is near the proxy's limit, and buys less work on a slower core | The share grows with the CPU time of `haproxy -c`. The viewers join one by one, as they once swamped the first proxy | 32 of 32 held, in 4.8 to 8.4 s of 12 |
+
+Each still fails without its fix. The first ended `forced` once strangers stood for nobody and a tie counted as an outage. It held without only the first of those rules, and on 0.9.0, which has its fix.
+The second had four chunks refused when the page kept the waiting one. With the earlier recipe for HAProxy, the third failed 5 of 5, and 13 of 14 before its joins were spread.
+
+These were tried and dropped:
+
+- **Gauging the cores by a loop of arithmetic,** or by one start of HAProxy. Both gave the proxy so much that the earlier recipe mostly passed. With a busy core as the norm, the case still failed 1 of 31.
+- **Threads for `large-audience-hides-a-lost-edge.mjs` and `full-link-loses-votes.mjs`.** Each then failed 1 of 3 on full cores. As they are, they held in every run, at a half too.
+  In the first's failure, links fell silent 8 s before zero, and the close did not wait for the twelve. That is untraced. A pause of all nodes or of the crowd's edge at that time did not repeat it, nor did resets in the crowd.
+
+`record/two-edges-movers-force-close.mjs` failed 1 of 10, with only 191 of its 600 viewers served, when the cores had about three times CI's bookings. It is unchanged. Like `rolling-restarts-force-close.mjs`, it plays them all in one thread, which needs nearly half a core.
