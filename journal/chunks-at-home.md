@@ -52,7 +52,7 @@ The first copy would need every codec to write behind a header of unknown size, 
 
 - In an older fleet, a home's cell is no longer its stretch's. Its votes then went to tally cells that counted as far, and the growth test saw a relay's links grow 1.58 times. A home's tally cell now follows its stage cell.
 - The new placement exposed an old weakness. A relay deep in a tree heard only relays, took their loss for its own network's, and held its edges up for 10 s. One viewer lost timely votes, and was counted as unheard. Such relays now keep a link to their stage cell.
-- `Calls.AFarEdgeWithABacklogOrTheRelaysAboveIt/Flaps` failed once on the way: a backlog of 10 s took 35 s on a slow disk. It passed after the relays' change, which probably only shifted its timing. The cause was not traced.
+- `Calls.AFarEdgeWithABacklogOrTheRelaysAboveIt/Flaps` failed once on the way: a backlog of 10 s took 35 s on a slow disk. It passed after the relays' change, which probably only shifted its timing. The cause was [traced later](bugs/copies-slow-a-backlog.md).
 
 ## How far from the hardware
 

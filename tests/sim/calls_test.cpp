@@ -127,6 +127,15 @@ TEST(Close, WaitsForABacklogAndNoLonger) {
   EXPECT_EQ(contest.stopped_cuts(), 0);
 }
 
+// From 16 edges on, small batches go through relays. With six, this close comes after 12.5 s.
+TEST(Close, WaitsNoLongerForABacklogThatGoesThroughRelays) {
+  Contest contest(1, 0s, {.edges = 16, .relays = 4, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  contest.run_to(1s);
+  start_backlog(contest, *contest.viewers[1], 10s);
+  const Duration closed = contest.judge();
+  EXPECT_KNOWN_BUG(EXPECT_LT(closed, 14s), "closed");
+}
+
 TEST(Close, WaitsForAnEdgeThatDiedWithTheStagesLeader) {
   for (const Duration when : {kVoting + 2s, kVoting + 3900ms}) {
     Contest contest(1, 4s, kSixEdges);

@@ -148,6 +148,18 @@ TEST_F(HardPaths, ASteadyLagMakesNoLinkSeemToKeepFailing) {
     EXPECT_EQ(cluster.sim().node(edge).hearing().footing(cluster.now()), Hearing::Footing::firm);
 }
 
+TEST_F(HardPaths, ALastingLagMakesNoLinkSeemToKeepFailingEither) {
+  cluster.join(cluster.create());
+  cluster.lag(250ms);
+  cluster.run_for(15s);
+  int doubts = 0;
+  for (int second = 0; second < 30; ++second, cluster.run_for(1s)) {
+    for (const NodeId edge : cluster.with_role(Role::edge))
+      doubts += cluster.sim().node(edge).hearing().footing(cluster.now()) != Hearing::Footing::firm ? 1 : 0;
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(doubts, 0), "doubts");
+}
+
 // The tap waits behind a vote that TCP has yet to resend, and no mixer can serve it.
 TEST_F(HardPaths, ATapJustAfterAnOutageIsRefusedByItsEdgeInTime) {
   const BattleId battle = cluster.create(thin_battle(2, 1000s));
