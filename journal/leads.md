@@ -7,6 +7,12 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - *Seen in 6 of 40 runs:* with no fault, a first vote, a new `sub` and a spectator's token within 0.1 s leave a voter unheard.
 - *Seen in 2 of 150 battles:* the JavaScript client of 0.9.0 got more points than answered votes when its `sub` changed under a limit. That is probably the resend that today's client no longer makes.
 - A bulk socket keeps its mark after its edge is no longer full. At the next fullness, viewers' sockets may then take 48 extra places and shut out the platform's.
+- *Seen 3 times, after a whole cell's restore:* a gift that was `counted` is `unknown_host` when it is sent again, since the restore forgot its host's seating or the gift.
+- *Seen once:* a socket's vote had no answer until its resend got `forbidden` 6.5 s later (the checker's `cell-out`, seed 312135).
+- *Seen once:* a vote that counted was `forbidden` after a viewer's token without `sub` gave way to one with, under a limit. That was before the client's last fixes.
+- A dead stage cell may fill an edge's room for votes, as [a dead tally cell](bugs/dead-tally-shuts-out-other-gifts.md) did.
+- An edge with an old fleet file answers a new platform key 401, which a back end does not retry.
+- A plain GET of `/v1/watch` at a full edge evicts a socket, though it takes no place itself.
 
 ## The close
 
@@ -14,6 +20,9 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - *Seen once:* banned voters with `jti` tokens who vanish at a lost edge hold the close.
 - *Seen in the simulator:* an edge with at most 60% of the CPU that it needs makes a close up to 6.7 s late, which the checker allows as a spell.
 - *Seen twice:* a close came 1.6 and 2.9 s late with no fault near it, in the checker's `spill` with `MATCHES=1` (seeds 25386 and 1). Five reruns of those seeds and one of another held, though four had only one core, where the checker excuses more. A spill in the grace delayed none of 19 simulated closes. A vote that is handed back, or an edge that is short of CPU, would fit both delays, and the checker allows for neither.
+- *Seen once on overloaded cores:* a variant of `record/large-audience-hides-a-lost-edge.mjs` with threads closed without waiting for the lost edge's twelve voters. Three tries did not repeat it.
+- *Seen once:* after 60 s of stops, the countdown ran 9, 9, 7, 7 with no sign of a stop (the checker's `no-tally`, seed 300972).
+- After a host has left a lobby and returned, even a plain `close` waits for the tally.
 
 ## Load
 
@@ -31,6 +40,8 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - `Edge::mint` can wait twice for a silent region. By a second reading, it waits only once for each cell's first news.
 - A `next` that is replaced stays reserved for 48 hours.
 - Behind a CDN, a page's files can still come from two releases, since the recipes go by the client's address.
+- A ban on an ended battle answers `ended` if its chain passes through a removed cell, though a later battle runs.
+- `end` without a next, and then `PUT next` while the final waits, still ends at once and not after `result_s`.
 
 ## Hosts, players and clients
 
@@ -42,13 +53,18 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - Four left encoders of one host at one node may [evict each other](bugs/two-left-encoders-go-on-air.md) until one goes on air.
 - With a twin, an encoder that she starts again [may still stay off the air](bugs/restarted-encoder-stays-off-air.md) for a start within 30 s.
 - Once a left encoder's redial is on air, it may give the seat back to the later device when that returns.
+- *Seen:* without a terminal, `duelcast watch` often prints a battle's last index twice.
+- A host's page with a dead token makes six blind dials before it asks why.
+- The copy at a recording's end resets the file's mode, and breaks hard links.
+- *Seen:* under libfaketime an idle ingest node spins two threads, unless `FAKETIME_FORCE_MONOTONIC_FIX=0` is set. Only tests use that library.
 
 ## Not tried
 
-Real systemd and apt, clients' TLS or a proxy during an upgrade, a rotation of the nodes' secret, a carry with zones, TLS or failing disks, real Firefox after the last fixes, and rosters of over 65,536 names.
+Real systemd and apt, clients' TLS or a proxy during an upgrade, a carry with zones, TLS or failing disks, real Firefox after the last fixes, and rosters of over 65,536 names.
 
 ## Tried and held
 
+- Rotations of the nodes' secret, and 27 disks that were emptied as fast as `status` allowed, under 2.3 million gifts.
 - A full rotation of token and platform keys, `--accept-loss` on stage cells, full or frozen disks during an upgrade, going back after `finalize`, and 63 partial restores.
 - Under the unit's list of system calls, the sandbox started although that lacked `seccomp`, apparently through `prctl`. The list now has it.
 - A vote that was tapped at zero under a lapsed token counted if the `token` listener failed up to three times in a row. After four, the app had given no valid token by the close: the vote was `closed`, and its voter was unheard.

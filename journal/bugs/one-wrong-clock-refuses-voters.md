@@ -22,6 +22,8 @@ Another model-made test broke the first version in three ways, and each is mende
 - An outvoted clock counted again whenever the edge had no other reading: for 0.8 s after each change of the fleet file, and in a long cut. The edge now keeps to the agreed time (the last step of the `TokenClock` test).
 - A slow ingest node still refused hosts' fresh tokens. It now takes its edges' time in both directions (`EdgeClocks.CorrectAClockThatIsClearlyAheadOrBehind`).
 
+The mended version had a hole of its own: it skipped the platform's clock if most clocks were even 1 ms behind the edge's. All three are now tried in turn (`ASlowEdgeClock.IsCorrectedByThePlatformThoughTheOthersAreSlowerStill`).
+
 **Still open:** an edge whose own clock is slow takes tokens that have expired by the others, as in 0.9.0 (`ASlowEdgeClock.RevivesNoTokenThatHasExpiredByTheOthers`). Going by most clocks there too was weighed, and not built: the one right edge among fast ones would then lose votes that it now takes.
 
 ## The six tests

@@ -6,4 +6,5 @@
 - **Failed attempt:** a tenth of the viewers and places. A scenario has at least 20 viewers, which are then spread over all edges, so nobody is turned away.
 - **Fix:** the plain build runs the test unchanged, and the sanitized one skips it. Both run a new test, in which the edges run out of bitrate at about 190 viewers. It allows no picture across the network at all, where the old one samples dials.
 - **Test:** `FleetRun.ViewersWhomTheirMachineTurnsAwayGetNoPictureAcrossTheNetwork`.
+- **Review:** a model-made review sent every fourth viewer across the network. The new test then failed in both builds, and the old one passed. Unchanged, the new one passed 20 of 20 sanitized runs and 10 of 10 plain ones, on five cores of which a third was taken away.
 - **Cost:** no sanitized run on real processes has thousands of viewers.

@@ -112,6 +112,16 @@ TEST_F(ASlowEdgeClock, IsCorrectedByThePlatformIfItIsAlone) {
   EXPECT_EQ(status_with(now + 3600, "null", now + 120), 401);
 }
 
+TEST_F(ASlowEdgeClock, IsCorrectedByThePlatformThoughTheOthersAreSlowerStill) {
+  battle = create();
+  const int64_t now = now_s();
+  sim.synchronized = {node_id("stage0")};
+  sim.run_for(3s);
+  sim.step_wall_clock(node_id("edge0"), 3s);
+  client->call(stamped(request_text("GET", battle + "/edges", kKey), std::to_string(now + 600)));
+  EXPECT_EQ(status_with(now + 3600, "null", now + 600), 200);
+}
+
 TEST_F(ASlowEdgeClock, TakesNoTokenThatIsOutOfDateByEveryClock) {
   battle = create();
   const int64_t now = now_s();

@@ -58,7 +58,13 @@ Claims Keyring::check(std::string_view token) const {
       throw Refusal(Code::unavailable, "this edge has just started, and is not sure of the time yet");
     }
     const WallMs agreed = edge_.token_clock();
-    if (agreed >= own) return check_at(edge_.latest_token_clock());
+    const WallMs latest = edge_.latest_token_clock();
+    try {
+      if (latest > own) return check_at(latest);
+    } catch (const Refusal&) {
+      if (agreed >= own) throw;
+    }
+    if (agreed >= own) throw;
     // Its own date may show that the platform is further on.
     check_at(agreed);
     return check_at(edge_.token_clock());
