@@ -1,4 +1,4 @@
-// Voters whose own links work, among edges that still take connections but reach no other node.
+// Edges that still take connections but reach no other node, and the voters and edges that they leave behind.
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -38,6 +38,32 @@ TEST(CutEdges, AVoterFindsTheOneThatWorksWhileACloseWouldWait) {
   for (uint64_t seed = 1; seed <= 20; ++seed)
     longest = std::max({longest, time_to_answer(seed, false), time_to_answer(seed, true)});
   EXPECT_KNOWN_BUG(EXPECT_LT(longest / 1ms, deadline::kQuietAfterLoss / 1ms), "kQuietAfterLoss");
+}
+
+// Whether the last edge is deaf, and so says no Ready, 5 s after the other two edges' machines went silent.
+bool survivor_is_deaf(uint64_t seed) {
+  Cluster cluster({.edges = 3,
+                   .relays = 3,
+                   .mixers = 5,
+                   .stage_cells = 1,
+                   .tally_cells = 1,
+                   .cell_size = 5,
+                   .machines = 5},
+                  seed);
+  cluster.run_for(15s);
+  for (const char* edge : {"edge0", "edge1"}) {
+    for (const NodeId id : cluster.beside(node_id(edge))) cluster.cut(id);
+  }
+  cluster.run_for(5s);
+  return cluster.sim().node(node_id("edge2")).hearing().deaf();
+}
+
+// It awaits only those two machines, and dials no other.
+TEST(CutEdges, AnIdleOneDoesNotStayDeafWhenItsNeighboursDie) {
+  spdlog::set_level(spdlog::level::critical);
+  int deaf_survivors = 0;
+  for (uint64_t seed = 1; seed <= 3; ++seed) deaf_survivors += survivor_is_deaf(seed) ? 1 : 0;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(deaf_survivors, 0), "deaf_survivors");
 }
 
 }  // namespace
