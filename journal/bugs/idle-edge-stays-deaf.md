@@ -19,5 +19,6 @@ A node that has been deaf for over 0.35 s dials the other machines of its region
 | The case on real processes, with a cut of 12 s | The longest gap was 1.0 s in 2 of 2 runs. Without the fix, 1 of 2 was dark throughout |
 | The 64 tests of `*StolenCores*:*Hiccup*:*Partitions*` | None fails. One known bug, a queue after a hiccup, no longer shows |
 | `CutEdges.AVoterFindsTheOneThatWorksWhileACloseWouldWait` | Its known bug no longer shows. We did not trace why |
+| The rest of the simulator's tests | **`Growth.LinksPingsAndPacketsDoNotGrowWithTheFleet` fails,** and passes without the fix. With a stalled network, an edge's links and pings grow with the fleet. The others pass, and one more known bug no longer shows |
 
-It is not in 0.10.0. It adds dials to every node in a blackout or behind a full link, and it came too late for anybody to try to break it.
+So it is not in 0.10.0. In a stall every node is deaf, and each goes round all machines. Dialling only a fixed few, such as one cell's members, might keep that bounded, but was not tried.
