@@ -10,7 +10,7 @@ That is over twice CI's crowding, and compilers often ran on the same cores. The
 | The five that use `clients/breaks.mjs` | 2 of about 17 | The test decoded each segment before it fetched the next, and fell over 15 s behind | It fetches all first | 0 of 15 |
 
 `clients/host-on-a-slow-uplink.mjs` asked for 20 chunks of 30, though there are 60 now. It asks for 40, and gets 58 to 60.
-The nearest to its limit is `clients/lossy-machine-keeps-its-work.mjs`, whose losses have no seed. In over 40 runs the worst that was noted is 0.8% of the pictures, where 1.5% may be missed.
+The nearest to its limit is `clients/lossy-machine-keeps-its-work.mjs`, whose losses have no seed. It [does go over that limit now and then](bugs/lossy-edge-gives-way-late.md).
 
 ## A lag's newest resends
 
@@ -58,6 +58,9 @@ There were about 600 runs of 254 cases, each at least once. The first 190 had wh
 
 Each still fails without its fix. The first ended `forced` once strangers stood for nobody and a tie counted as an outage. It held without only the first of those rules, and on 0.9.0, which has its fix.
 The second had four chunks refused when the page kept the waiting one. With the earlier recipe for HAProxy, the third failed 5 of 5, and 13 of 14 before its joins were spread.
+
+A model-made review accepted all three changes, but found two of them less strict. The page's case has a lighter workload. The proxy's share grew by 1.27 to 1.5 times on busy cores,
+so that case could miss a loss of a third of the proxy's capacity. It still failed with the earlier recipe at three times the share.
 
 These were tried and dropped:
 
