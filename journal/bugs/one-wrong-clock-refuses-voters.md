@@ -38,3 +38,5 @@ Each also fails without the early question, under `DUELCAST_RESHUFFLE`. Those fa
 | `Disks.EveryNodeLosesPowerInAFinaleAndTheSameCutsAndAnExactFinalFollow` | 3 of 300 | The test awaits two more chunks of a host, but the result is shown for only 1 s. She had one saved, and was then rightly told that the battle had ended |
 | `Taps.AreAnsweredBeforeTheirViewerIsHandedOn` | 10 of 40 | The test expects the new picture, which takes about 1.5 s at best in its lag. The edge refused the tap after 1.6 s, in time and before it handed the viewer on. The same shuffles do so without the drain |
 | `FullLinks.ComeToRestAfterAHiccup` | 1 of 176 seeds | The test takes any queue of 0.2 s for a lasting one. That link had come to rest. In the next minute it had two queues of about 0.25 s, 30 s apart, and each was gone within 4 s |
+
+**A regression that stays:** a last model-made test sent one timestamp that was a day ahead, and that edge then took tokens whose `nbf` was a day away (`FastPlatform.MakesNoTokenValidEarly`). Without time servers, the edge cannot tell that from a fleet that is behind the platform, where a refusal loses votes. That was the worse bug, so the fix is kept. Letting time servers refute such a timestamp was not tried.

@@ -138,6 +138,16 @@ TEST_F(ASlowEdgeClock, RevivesNoTokenThatHasExpiredByTheOthers) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(status_with(now_s() - 1800), 401), "200");
 }
 
+using FastPlatform = SlowPlatform;
+
+// The edge gets the same inputs as one whose own clock is a day behind.
+TEST_F(FastPlatform, MakesNoTokenValidEarly) {
+  isolate();
+  const int64_t tomorrow = now_s() + 24h / 1s;
+  client->call(stamped(request_text("GET", battle + "/edges", kKey), std::to_string(tomorrow)));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(status_with(tomorrow + 3600, "null", tomorrow), 401), "200");
+}
+
 using ANewEdge = SlowPlatform;
 
 TEST_F(ANewEdge, CallsNoTokenExpiredUntilItHasAskedOtherMachinesTheTime) {
