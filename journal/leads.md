@@ -10,6 +10,7 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - *Seen 3 times, after a whole cell's restore:* a gift that was `counted` is `unknown_host` when it is sent again, since the restore forgot its host's seating or the gift.
 - *Seen once:* a socket's vote had no answer until its resend got `forbidden` 6.5 s later (the checker's `cell-out`, seed 312135).
 - *Seen once:* a vote that counted was `forbidden` after a viewer's token without `sub` gave way to one with, under a limit. That was before the client's last fixes.
+- *Seen in 1 of 1,140 battles, on overloaded cores:* a web viewer with good tokens got no answer to a vote, which missed an `exact` result. It counted as unheard. Sixty replays held.
 - A dead stage cell may fill an edge's room for votes, as [a dead tally cell](bugs/dead-tally-shuts-out-other-gifts.md) did.
 - An edge with an old fleet file answers a new platform key 401, which a back end does not retry.
 - A plain GET of `/v1/watch` at a full edge evicts a socket, though it takes no place itself.
@@ -28,6 +29,7 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 
 - *Seen:* the checker's `doors` is late back to live with seeds 67, 8108, 22001 and 26003, as in 0.9.0.
 - *Seen twice on busy cores:* `blackout.toml` at 0.001 closed a battle up to 30 ms too late.
+- *Seen once:* three taps timed out outside the allowance for faults, in the checker's `region-isolated` with seed 9583. Two reruns held.
 - In a storm of switches, a slow edge can send all its viewers to a neighbour with little room.
 
 ## The stage and the operator's tools

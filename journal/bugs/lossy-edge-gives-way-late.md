@@ -7,4 +7,5 @@
 - **Cause:** three failures were traced as far as the viewers' gaps. In one, six viewers were still on the lossy edge 10 s after the loss began. In one, newcomers went to that edge 20 s in. In the third, all viewers of the sound edge lacked 0.9 s at once, which may have been the machine.
   An edge [gives way](lossy-machine-keeps-its-work.md) only while its links keep coming back, and that evidence comes by chance. Why it was missing in these runs is not known.
 - **No fix was tried.** Several earlier changes to that rule made other cases worse, and a failure this rare takes hundreds of runs to measure.
-- **Test:** the same case, with the same limit. It is now marked as a known bug for misses under 3%, and any more still fails the checks. So the checks no longer stop a regression that stays between 1.5 and 3%.
+- **Test:** that case, unchanged. It is not marked as a known bug, so it fails the checks when this one shows.
+- **Tried and undone:** marking it as a known bug for misses under 3%. A model-made review found that this eased the check. With one earlier fix removed, 8 of 16 runs then failed in place of 12, and with the other 6 in place of 7.

@@ -1,8 +1,7 @@
 #!/usr/bin/env tests/bugs/clients/in-namespace
 // One machine's links to the other nodes lose 45% of their packets. From 8 s on, viewers may miss 1.5% of the picture, as with
 // any minority's fault. So may those who join later, as a machine that keeps its work gets new work too.
-// CONTROL=1: they lose every packet. A few runs in a hundred show a smaller bug that is still open.
-// KNOWN BUG: missed [0-2]\.[0-9]% of their pictures, and newcomers [0-2]\.[0-9]%
+// CONTROL=1: they lose every packet.
 import { Cluster, client, control, main, run, sleep } from "./lab.mjs";
 
 const WATCHED_S = 20;
