@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(duelcast VERSION 0.10.0 LANGUAGES CXX)
+project(duelcast VERSION 0.11.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
