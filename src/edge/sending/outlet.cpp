@@ -215,6 +215,13 @@ Time Outlet::flush(Time now) {
   return more;
 }
 
+Time Outlet::flush(Time now, absl::FunctionRef<Time()> /*clock*/) { return flush(now); }
+
+void Outlet::say_ready(Time now) {
+  ready_at_ = now;
+  socket_.send(protocol::framed(protocol::Ready{}));
+}
+
 void Outlet::say_goodbye(const protocol::Goodbye& goodbye) {
   socket_.send(protocol::framed(goodbye));
   socket_.close();

@@ -18,7 +18,7 @@ inline bool is_lasting(VoteAnswer answer) {
 class Outlet {
  public:
   Outlet(Socket& socket, Time now, uint32_t votes_per_s)
-      : socket_(socket), pacer_(now, votes_per_s), beat_(socket.address_hash()) {}
+      : socket_(socket), pacer_(now, votes_per_s), beat_(socket.address_hash()), ready_at_(now) {}
 
   Pacer& pacer() { return pacer_; }
   Transit& transit() { return transit_; }
@@ -75,6 +75,15 @@ class Outlet {
   Time follow_up(Time now);
   // Sends the small messages that may go. Returns when more may, or kNever if none are left.
   Time flush(Time now);
+  // The same, for a process that may be stopped between `now` and the write.
+  Time flush(Time now, absl::FunctionRef<Time()> clock);
+  void say_ready(Time now);
+  // When Ready was said, or else when the connection opened.
+  Time ready_at() const { return ready_at_; }
+  // While a Goodbye is expected, writes leave room for it.
+  void expect_goodbye(bool expected) { parting_ = expected; }
+  // A segment or a Hold has just gone, so the viewer has the most time to resume elsewhere.
+  bool may_part(Time now) const { return last_beat_ == now; }
   // Not paced, as it is the last.
   void say_goodbye(const protocol::Goodbye& goodbye);
 
@@ -97,6 +106,8 @@ class Outlet {
   Time last_beat_;
   // Of the last segment.
   Time finish_at_;
+  Time ready_at_;
+  bool parting_ = false;
   uint8_t chasers_ = 0;
   bool trailed_ = false;
   uint8_t segments_ = 0;

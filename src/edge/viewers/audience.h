@@ -53,6 +53,11 @@ class Audience : public Part {
                 [this](uint32_t bits_per_s) { return has_room(1, bits_per_s, Newcomer::staying); }};
 
   Pressure& pressure() { return pressure_; }
+  void count_vote() { pressure_.jams().count_vote(); }
+  // Whether an answer to a vote should wait a moment for others, which saves a write.
+  bool bunches_answers() const { return voting.in_rush() && pressure_.busy_share() > 1.0 / 3; }
+  // A viewer's timer has fired. False if its step has to wait, and is called when its turn comes.
+  bool has_turn(uint32_t /*number*/) { return true; }
   // Where a viewer of this battle can go on, without this edge.
   std::vector<std::string> other_edges(const BattleId& battle) const;
   // For a Join's refusal. If none nearby has any, it is empty, `or_abroad` one of another region.

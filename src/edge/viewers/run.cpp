@@ -516,7 +516,8 @@ Time Run::advance(Time now) {
     end_in(current_.layout(), code);
     return kNever;
   }
-  if (!next_) return current_.stream()->current() && !withheld_ ? try_picture(now, index) : kNever;
+  if (withheld_) return kNever;
+  if (!next_) return current_.stream()->current() ? try_picture(now, index) : kNever;
   const Time too_old = too_old_at(index);
   if (now >= too_old) return try_bridge(now, index);
   return std::min(try_picture(now, index), too_old);

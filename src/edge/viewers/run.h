@@ -69,6 +69,8 @@ class Run {
   Time joined_at() const { return joined_at_; }
   // Whether what is queued can wait for the next segment.
   bool sends_soon(Time now) const;
+  // Whether it does so however long that takes, so that an answer needs no wake-up.
+  bool carries_messages() const { return false; }
   // The longest silence that the viewer expects.
   Duration hold_after() const;
   // Whether this edge has no way to the run's pictures or to the news of its end, which another may have.
