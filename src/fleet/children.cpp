@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "contracts/placement/fleet.h"
@@ -78,6 +79,15 @@ void Children::reap(Child& child, int flags) {
   child.status = WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
 }
 
+void Children::reap_all() {
+  for (siginfo_t ended{}; waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT) == 0 && ended.si_pid != 0;) {
+    const auto node =
+        std::ranges::find(children_, ended.si_pid, [](const auto& each) { return each.second.pid; });
+    Child orphan{ended.si_pid};
+    reap(node != children_.end() ? node->second : orphan, 0);
+  }
+}
+
 void Children::start(const std::string& name) {
   Child& child = children_[name];
   child.wanted = true;
@@ -117,6 +127,7 @@ int Children::wait(const std::string& name) {
 }
 
 void Children::restart_dead() {
+  reap_all();
   for (const auto& [name, child] : children_) {
     if (!child.wanted || pid(name) != 0 || std::chrono::steady_clock::now() - child.started < 1s) continue;
     spdlog::warn("{} ended with status {}, and starts again", name, child.status);

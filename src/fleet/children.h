@@ -40,7 +40,8 @@ class Children {
   void dismiss(const std::string& name, int number);
   // Blocks until the node is down. Gives its exit status, or 128 plus the signal that ended it.
   int wait(const std::string& name);
-  // Each at most once a second.
+  // Each at most once a second. It reaps every child of this process, since a container's first process
+  // inherits the children of each node that dies.
   void restart_dead();
 
   // Those that were started and not dismissed.
@@ -56,6 +57,7 @@ class Children {
   };
 
   static void reap(Child& child, int flags);
+  void reap_all();
   pid_t spawn(const std::string& name) const;
 
   Options options_;

@@ -347,8 +347,11 @@ TEST_F(IngestRole, ASendersMediaIsReadInASandboxWithoutSecretsAndAHangThereEndsH
     return shell(fmt::format("cd /proc/{} && {}", child, command)).output;
   };
   EXPECT_THAT(shown("cat status"), testing::AllOf(HasSubstr("Seccomp:\t2"), HasSubstr("NoNewPrivs:\t1")));
-  EXPECT_EQ(shown("ls fd"), "0\n1\n2\n");
-  EXPECT_EQ(shown("grep -zc ^PATH= environ"), "0\n");
+  // Only root may look into a process that gives no dump.
+  if (geteuid() == 0) {
+    EXPECT_EQ(shown("ls fd"), "0\n1\n2\n");
+    EXPECT_EQ(shown("grep -zc ^PATH= environ"), "0\n");
+  }
 
   kill(child, SIGSTOP);
   EXPECT_THAT(encoder->last_words(30s), HasSubstr("crashed or hung"));

@@ -20,7 +20,6 @@ void EdgeClocks::ask() {
   const auto is_old = [this](const auto& each) { return each.second.came < node_.now() - kReadingKept; };
   // While no edge answers, their last word is still better than this machine's clock.
   if (!std::ranges::all_of(readings_, is_old)) std::erase_if(readings_, is_old);
-  if (node_.format() < 10) return;
   for (const NodeId edge : witnesses(node_, Role::edge)) node_.send(edge, AskClock{});
 }
 

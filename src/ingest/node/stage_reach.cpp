@@ -52,7 +52,6 @@ bool StageReach::cut_off() const {
 
 void StageReach::look() {
   look_.set_in(kLookEvery);
-  if (node_.format() < 10) return;
   const std::set<LogId> wanted = lines_.shards();
   for (const LogId& shard : wanted) missed_.try_emplace(shard);
   // A loss is remembered after its senders have left, or a balancer would send them back.

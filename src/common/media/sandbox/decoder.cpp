@@ -1,7 +1,6 @@
 #include "common/media/sandbox/decoder.h"
 
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -76,8 +75,7 @@ Word run_worker(const Desk& desk) {
 // program's start. So a host whose every chunk crashes one does not starve the mixer's other battles.
 void run_decoder() {
   prctl(PR_SET_NAME, kCommand);
-  const rlimit no_dumps{};
-  setrlimit(RLIMIT_CORE, &no_dumps);
+  forbid_dumps();
   keep_freed_memory();
   const Desk desk(Descriptor(0), Descriptor(1));
   while (true) {

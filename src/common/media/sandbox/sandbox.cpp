@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <seccomp.h>
 #include <spawn.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -67,7 +68,10 @@ std::string made_plain(std::string words) {
   return words.substr(0, kLongest);
 }
 
+void forbid_dumps() { prctl(PR_SET_DUMPABLE, 0); }
+
 void enter_sandbox() {
+  forbid_dumps();
   // With ENOSYS, the C library starts threads by `clone`, whose flags a filter can read, and not by `clone3`.
   const std::unique_ptr<void, void (*)(void*)> filter(seccomp_init(SCMP_ACT_ERRNO(ENOSYS)), seccomp_release);
   const auto allow = [&](const char* call, auto... conditions) {

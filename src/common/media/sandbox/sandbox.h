@@ -14,8 +14,12 @@ std::pair<Descriptor, Descriptor> socket_pair();
 // A child's words, made fit for a log or a client.
 std::string made_plain(std::string words);
 
-// From now on the process can only compute, and use the descriptors that it has. It can open no file or
-// socket, run no program, and neither signal nor inspect another process. Throws Refusal.
+// From now on a crash of the process gives no dump, which would hold hosts' pictures. A limit on the size of
+// dumps would not stop one that goes to a program. A fork keeps this, and a new program does not.
+void forbid_dumps();
+
+// From now on the process gives no dump, and can only compute, and use the descriptors that it has. It can
+// open no file or socket, run no program, and neither signal nor inspect another process. Throws Refusal.
 void enter_sandbox();
 
 }  // namespace duelcast
