@@ -34,7 +34,7 @@ class AdminPort : public Part {
   void found(const HttpRequest& request, const Respond& respond);
   void finalize(const HttpRequest& request);
   void carry(const HttpRequest& request);
-  uint64_t load_of(std::string_view battle) const;
+  uint64_t total_load(std::string_view battle) const;
   boost::json::object all_loads() const;
   boost::json::array loads(const std::string& battles) const;
   std::vector<std::string> waits() const;
