@@ -4,7 +4,7 @@ import { availableParallelism, tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, describe, test } from "node:test";
 import { fileURLToPath } from "node:url";
-import { run } from "./cluster/network.ts";
+import { run } from "../bugs/lab/process.mjs";
 import { DOCTORED } from "./doctored.ts";
 import { History } from "./history.ts";
 import { CHECKS, judge, report } from "./judge.ts";

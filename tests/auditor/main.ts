@@ -3,8 +3,8 @@ import { mkdirSync, mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
+import { isolate } from "../bugs/lab/process.mjs";
 import { DRILLS } from "./cluster/drills.ts";
-import { isPrivate, rerunInPrivate } from "./cluster/network.ts";
 import { judge, report, summarise } from "./judge.ts";
 import { play } from "./play.ts";
 import { type Plan, readRecord } from "./record.ts";
@@ -91,6 +91,11 @@ async function check(path: string) {
   return passed;
 }
 
+function newFolder() {
+  if (options.out) mkdirSync(options.out);
+  return options.out ?? mkdtempSync(join(tmpdir(), "duelcast-audit-"));
+}
+
 async function main() {
   if (options.help) {
     console.log(USAGE);
@@ -123,10 +128,11 @@ async function main() {
     outageSeconds: whole("outage-s", 10, 4, 60),
     fleet: options.fleet,
   };
-  if (!plan.fleet && !isPrivate()) return rerunInPrivate();
+  // It is made outside the namespaces, whose temporary files go with them.
+  process.env.AUDIT_FOLDER ??= newFolder();
+  const folder = process.env.AUDIT_FOLDER;
+  if (!plan.fleet) isolate();
   for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
-  if (options.out) mkdirSync(options.out);
-  const folder = options.out ?? mkdtempSync(join(tmpdir(), "duelcast-audit-"));
   console.log(JSON.stringify(plan));
   const passed = await check(await play(plan, folder));
   if (passed && !options.out) rmSync(folder, { recursive: true });

@@ -1,26 +1,29 @@
 #!/usr/bin/env node
 // node tests/checker/run.mjs CASE [PROGRAM], from a checkout. See README.md.
 import fs from "node:fs";
+import path from "node:path";
 import v8 from "node:v8";
+import { binary, isolate } from "../bugs/lab/process.mjs";
 import { CASES } from "./cases.mjs";
 import { check } from "./check.mjs";
-import { Cluster, isolate, REGIONS_APART_MS } from "./cluster.mjs";
+import { Cluster, REGIONS_APART_MS } from "./cluster.mjs";
 import { dice, now, sleep, until } from "./util.mjs";
 
-const [name, program = "build/duelcast"] = process.argv.slice(2),
+const [name, program = binary] = process.argv.slice(2),
   seed = Number(process.env.SEED ?? 1);
 if (!CASES[name]) {
   console.log(`Usage: node run.mjs CASE [PROGRAM]\nCases: ${Object.keys(CASES).join(" ")}`);
   process.exit(2);
 }
 isolate();
+if (process.env.KEEP) fs.mkdirSync(process.env.KEEP, { recursive: true });
 const { Play } = await import("./play.mjs");
 const plan = {
     ...CASES[name](dice(seed * 7 + 1)),
     ...(process.env.MATCHES && { matches: true }),
     ...(process.env.SEGMENT_MS && { segmentMs: Number(process.env.SEGMENT_MS) }),
   },
-  cluster = new Cluster(program, plan.cluster),
+  cluster = new Cluster(path.resolve(program), plan.cluster),
   seconds = Number(process.env.SECONDS_OF_LOAD ?? plan.seconds ?? 70);
 try {
   await cluster.up();

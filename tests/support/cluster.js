@@ -1,20 +1,23 @@
-// A real local cluster for tests in JavaScript, with the platform's side of it.
+// The cluster of `duelcast up`, with the platform's side of it.
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { createHmac } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
 import { parse, stringify } from "smol-toml";
+import { admin, busiest, sum, valuesIn, writeFleetFile } from "../bugs/lab/node.mjs";
+import { sign } from "../bugs/lab/platform.mjs";
+import { binary } from "../bugs/lab/process.mjs";
 
-export const binary = process.env.DUELCAST ?? fileURLToPath(new URL("../../build/duelcast", import.meta.url));
+export { binary };
+
+const PATIENCE_MS = 30_000;
 
 /** Gives the first truthy value of `look`. */
-export async function until(what, look, limitMs = 30_000) {
+export async function until(what, look, limitMs = PATIENCE_MS) {
   const deadline = Date.now() + limitMs;
   for (;;) {
     const value = await look();
@@ -102,8 +105,7 @@ export class Cluster {
   }
 
   save() {
-    writeFileSync(`${this.fleetPath}.new`, stringify(this.fleet));
-    renameSync(`${this.fleetPath}.new`, this.fleetPath);
+    writeFleetFile(this.fleetPath, stringify(this.fleet));
   }
 
   /** Lets `change` alter the fleet file, and waits until every node has taken it up. */
@@ -117,30 +119,29 @@ export class Cluster {
   }
 
   async admin(node, path) {
-    return (await fetch(`http://${node.address}:${node.admin_port}/${path}`)).text();
+    const { status, data } = await admin(node, `/${path}`, { ms: PATIENCE_MS });
+    assert.ok(status, `${node.name} gave no answer`);
+    return String(data);
   }
 
   /** How many webhook posts had this outcome. */
   async webhookPosts(outcome) {
     const pages = await Promise.all(this.fleet.node.map((node) => this.admin(node, "metrics")));
-    const counts = pages.join("").matchAll(new RegExp(`^duelcast_webhook_posts_total.*"${outcome}". (\\d+)`, "gm"));
-    return [...counts].reduce((sum, [, count]) => sum + Number(count), 0);
+    return sum(valuesIn(pages.join(""), `webhook_posts_total.*"${outcome}"`));
   }
 
-  token(claims, { id, secret } = this.fleet.secrets.token_keys[0]) {
-    const part = (value) => Buffer.from(JSON.stringify(value)).toString("base64url");
-    const exp = Math.floor(Date.now() / 1000) + this.#aheadS + 3600;
-    const signed = `${part({ alg: "HS256", typ: "JWT", kid: id })}.${part({ exp, ...claims })}`;
-    return `${signed}.${createHmac("sha256", secret).update(signed).digest("base64url")}`;
+  token(claims, key = this.fleet.secrets.token_keys[0]) {
+    return sign(key, claims, this.#aheadS + 3600);
   }
 
   /** Kills the node of a role that does most for a battle. `duelcast up` starts it again. */
   async killBusiest(role, battle) {
     const nodes = this.fleet.node.filter((node) => node.role === role);
     const ask = async (node) => JSON.parse(await this.admin(node, `status?battle=${battle}`));
-    const [busiest] = (await Promise.all(nodes.map(ask))).sort((a, b) => b.load - a.load);
-    assert.ok(busiest.load > 0, `no ${role} serves the battle`);
-    process.kill(busiest.pid, "SIGKILL");
-    return busiest.name;
+    const victim = await busiest(nodes, async (node) => (await ask(node)).load);
+    const { name, load, pid } = await ask(victim);
+    assert.ok(load > 0, `no ${role} serves the battle`);
+    process.kill(pid, "SIGKILL");
+    return name;
   }
 }

@@ -79,7 +79,7 @@ export class Operator {
     await fleet.edit("--drain", ...namesOf(leaving), stage[0].entry.cell, tally[0].entry.cell);
     await this.#publish("drain", [...leaving, ...stage, ...tally]);
     await sleep(1000);
-    const got = String((await leaving[0].ask("readyz"))?.status);
+    const got = String((await leaving[0].ask("/readyz")).status);
     session.record.add("probe", { what: "a draining edge's readiness", expected: "503", got });
     const before = this.battles().length;
     await this.#remove(leaving, namesOf(leaving), PATIENCE_MS);

@@ -9,6 +9,7 @@ import { now } from "../record.ts";
 import { type Blow, KEEPS_DISK, majorityOf, NEEDS, strike } from "./faults.ts";
 import { cellsOf, type Fleet } from "./fleet.ts";
 import { MEMBER_DRILLS } from "./member-drills.ts";
+import { cut, makeLossy } from "./network.ts";
 import type { Action, Node } from "./node.ts";
 import { type Drill, LAGS_MS, named, Scene } from "./scene.ts";
 import { ZERO_DRILLS } from "./zero-drills.ts";
@@ -98,12 +99,11 @@ const ownInterruptions =
   (how: "dark" | "lossy" | "stalled"): Drill =>
   (scene) =>
     scene.play({}, async (_, viewers) => {
-      const { session, fleet, random, outageMs } = scene;
-      const fault = how === "dark" ? "cut" : "loss";
+      const { session, random, outageMs } = scene;
       const harmLink = async ({ habits: { address = "" } }: Viewer, ms: number) => {
-        await fleet.network.cut(fault, address);
+        const heal = await (how === "dark" ? cut : makeLossy)(address);
         await sleep(ms);
-        await fleet.network.heal(fault, address);
+        await heal();
       };
       const shortestMs = Math.min(SHORTEST_INTERRUPTION_MS, outageMs);
       await Promise.all(

@@ -4,13 +4,13 @@ import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parse, stringify } from "smol-toml";
+import { run } from "../../bugs/lab/process.mjs";
 import { binary } from "../binary.ts";
 import { until } from "../clients/session.ts";
 import { type NodeEntry, readFleet } from "../fleet-file.ts";
 import { groupBy, keepIdsSeconds, upgrades } from "../history.ts";
 import type { Plan, Recorder, Size } from "../record.ts";
 import { Machine } from "./machine.ts";
-import { Network, run } from "./network.ts";
 import { Node } from "./node.ts";
 
 /** Members by cell. Nodes with no cell make one group. */
@@ -25,7 +25,7 @@ export class Fleet {
 
   /** Writes a fleet file into `folder`, starts its nodes and founds its cells. */
   static async start(folder: string, plan: Plan, webhook: object, record: Recorder) {
-    const fleet = new Fleet(folder, plan.cellSize, await Network.open(), record);
+    const fleet = new Fleet(folder, plan.cellSize, record);
     mkdirSync(join(folder, "copies"));
     const nodes = await (upgrades(plan) ? fleet.#planWholeMachines(plan) : fleet.add(plan));
     const settings = {
@@ -46,7 +46,6 @@ export class Fleet {
   private constructor(
     readonly folder: string,
     readonly cellSize: number,
-    readonly network: Network,
     readonly record: Recorder,
   ) {
     this.path = join(folder, "fleet.toml");
@@ -72,7 +71,7 @@ export class Fleet {
     const before = this.nodes;
     this.nodes = readFleet(this.path).node.map((entry) => {
       const known = before.find(({ name }) => name === entry.name);
-      return Object.assign(known ?? new Node(entry, this.folder, this.network, this.record), { entry });
+      return Object.assign(known ?? new Node(entry, this.folder, this.record), { entry });
     });
     return this.nodes.filter((node) => !before.includes(node));
   }
@@ -89,7 +88,7 @@ export class Fleet {
     const entry = file.node.find(({ name }) => name === member.name) as NodeEntry;
     entry.address = machine.split("=")[1];
     writeFileSync(this.path, stringify(file));
-    const successor = new Node(entry, this.folder, this.network, this.record, `-${this.#machines}`);
+    const successor = new Node(entry, this.folder, this.record, `-${this.#machines}`);
     if (how === "cloned") await member.cloneTo(successor);
     this.nodes[this.nodes.indexOf(member)] = successor;
     member.name += ` that was ${how}`;

@@ -1,8 +1,9 @@
-import { type ChildProcess, spawn } from "node:child_process";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { closeSync, mkdirSync, openSync, rmSync, symlinkSync } from "node:fs";
+import { mkdirSync, rmSync, symlinkSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { type Child, startWithLog } from "../../bugs/lab/process.mjs";
 import { PATIENCE_MS } from "../clients/session.ts";
 import { now, type Recorder } from "../record.ts";
 import type { Node } from "./node.ts";
@@ -15,8 +16,7 @@ export class Machine {
   home;
   /** The installed one, which need not be the one that runs. */
   program;
-  #child!: ChildProcess;
-  #exited!: Promise<string>;
+  #child!: Child;
 
   constructor(
     readonly name: string,
@@ -35,17 +35,14 @@ export class Machine {
   }
 
   start() {
-    const log = openSync(`${this.home}.log`, "a");
     const options = ["machine", this.name, "--fleet", "fleet.toml", "--data", this.home];
-    this.#child = spawn(this.program, options, { cwd: this.folder, stdio: ["ignore", log, log] });
-    closeSync(log);
-    this.#exited = once(this.#child, "exit").then(([status, signal]) => String(signal ?? status));
+    this.#child = startWithLog(`${this.home}.log`, this.program, options, { cwd: this.folder });
   }
 
   async stop() {
     const from = now();
     this.#child.kill("SIGTERM");
-    const cause = await this.#exited;
+    const cause = String(await this.#child.done);
     for (const { name } of this.nodes) this.record.add("stopped", { node: name, from, cause });
   }
 
@@ -53,7 +50,7 @@ export class Machine {
   async kill() {
     for (const { name } of this.nodes) this.record.add("fault", { node: name, action: "kill" });
     this.#child.kill("SIGKILL");
-    await this.#exited;
+    await this.#child.done;
   }
 
   async revive() {

@@ -4,12 +4,12 @@ import { readFileSync } from "node:fs";
 import { cp, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { run } from "../../bugs/lab/process.mjs";
 import { ahead, binary, madeUp } from "../binary.ts";
 import { type Session, until } from "../clients/session.ts";
 import { now } from "../record.ts";
 import type { Fleet } from "./fleet.ts";
 import type { Machine } from "./machine.ts";
-import { run } from "./network.ts";
 
 const PACKAGES = { "./duelcast_OLD_amd64.deb": binary, "./duelcast_NEW_amd64.deb": ahead };
 const NEW_FIELD = ahead === madeUp ? 7 : 0;

@@ -1,20 +1,24 @@
-// How a case waits, starts programs and ends.
-import { execFile, spawn, spawnSync } from "node:child_process";
+// How a case waits and ends.
 import { randomBytes } from "node:crypto";
-import { once } from "node:events";
 import path from "node:path";
 import { setTimeout as pause } from "node:timers/promises";
-import { promisify } from "node:util";
+import { binary, isolate } from "./process.mjs";
 
-export const program = path.resolve(process.argv[2] ?? "build/duelcast");
+export { run, start } from "./process.mjs";
+
+export const program = path.resolve(process.argv[2] ?? binary);
 export const control = process.env.CONTROL === "1";
-export const run = promisify(execFile);
 export const now = () => Math.round(performance.timeOrigin + performance.now());
+/** @param {number} ms @param {unknown} [value] */
 export const sleep = (ms, value) => pause(Math.max(0, ms), value);
+/** @param {number} n */
 export const range = (n) => [...Array(n).keys()];
 export const newId = () => randomBytes(16).toString("hex");
 
-/** Gives the test's first true value, or false after so long. */
+/**
+ * Gives the test's first true value, or false after so long.
+ * @template T @param {() => T} test @param {number} ms
+ */
 export async function until(test, ms, everyMs = 50) {
   for (const end = now() + ms; now() < end; await sleep(everyMs)) {
     const value = await test();
@@ -23,22 +27,13 @@ export async function until(test, ms, everyMs = 50) {
   return false;
 }
 
-/** A process whose output is collected in `text`, and whose exit status is `status` once it has one. */
-export function start(command, args, options = {}) {
-  const child = spawn(command, args, { stdio: ["pipe", "pipe", "pipe"], ...options });
-  child.text = "";
-  for (const stream of [child.stdout, child.stderr]) stream?.on("data", (data) => (child.text += data));
-  child.done = once(child, "close").then(([code, signal]) => (child.status = code ?? signal));
-  child.lastLine = () => child.text.trim().split("\n").at(-1);
-  return child;
-}
-
-/** Runs a story that gives [whether the promise held, what it saw], in namespaces of its own. */
+/**
+ * Runs a story that gives [whether the promise held, what it saw], in namespaces of its own.
+ * @param {() => Promise<[boolean, string]>} story
+ */
 export async function play(story, limitS = 170) {
-  if (process.pid !== 1) {
-    const again = [process.execPath, "--max-old-space-size=8000", ...process.argv.slice(1)];
-    process.exit(spawnSync("tests/bugs/in-namespace", again, { stdio: "inherit" }).status ?? 2);
-  }
+  isolate();
+  /** @param {number} status @param {string} line */
   const finish = (status, line) => {
     console.log(line);
     process.exit(status);
@@ -49,6 +44,6 @@ export async function play(story, limitS = 170) {
     finish(held ? 0 : 1, `${held ? "holds" : "BUG"}: ${saw}`);
   } catch (error) {
     console.error(error);
-    finish(2, `could not be run: ${error.message.split("\n")[0]}`);
+    finish(2, `could not be run: ${/** @type {Error} */ (error).message.split("\n")[0]}`);
   }
 }

@@ -1,12 +1,8 @@
 // Faults of the network and of processes. Each function that starts one gives the function that ends it.
-import { newId, run, sleep } from "./case.mjs";
+import { sleep } from "./case.mjs";
+import { firewall } from "./firewall.mjs";
 
-/** The rules work on input, so that a sender gets no error. */
-export async function firewall(rules) {
-  const table = `f${newId().slice(0, 16)}`;
-  await run("nft", [`table ip ${table} { chain input { type filter hook input priority 0;\n${rules.join("\n")}\n}\n}`]);
-  return () => run("nft", ["delete", "table", "ip", table]);
-}
+export { firewall };
 
 /** Stopped for seven tenths of each second, as by a CPU quota. */
 function stutter(cluster, nodes) {

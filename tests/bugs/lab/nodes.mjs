@@ -2,8 +2,8 @@
 import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { stringify } from "smol-toml";
-import { newId, now, program, run, start, until } from "./case.mjs";
-import { request } from "./platform.mjs";
+import { newId, now, program, run, until } from "./case.mjs";
+import { ADMIN_PORT, admin, busiest, startNode, stopNode, sum, valuesIn, writeFleetFile } from "./node.mjs";
 
 export class Nodes {
   program = program;
@@ -15,7 +15,7 @@ export class Nodes {
   settings = {};
   /** Each has a number, a role and its logs. */
   cells = [];
-  /** Each has a name, a role and an address, and may have a machine, a cell, a url and a program. */
+  /** Each has a name, a role and an address, and may have a machine, a region, a cell, a url and a program. */
   nodes = [];
   /** Of the nodes that have exited though nobody stopped them. */
   crashes = [];
@@ -31,33 +31,29 @@ export class Nodes {
       settings: this.settings,
       secrets: { node: this.secret, platform_keys: [this.key], token_keys: [this.tokenKey] },
       cell: this.cells.map(({ number, role, logs, draining }) => ({ number, role, logs, draining })),
-      node: this.nodes.map(({ name, role, address, machine, cell, url, draining }) => ({
-        ...{ name, role, address, machine, cell, url, draining, link_port: 7001, admin_port: 7002 },
+      node: this.nodes.map(({ name, role, address, machine, region, cell, url, client_address, draining }) => ({
+        ...{ name, role, address, machine, region, cell, url, client_address, draining },
+        ...{ link_port: 7001, admin_port: ADMIN_PORT },
         ...(role === "edge" && { client_port: 7000 }),
       })),
     });
-    fs.writeFileSync(`${this.fleet}.new`, `${text}\n${more}`, { mode: 0o600 });
-    fs.renameSync(`${this.fleet}.new`, this.fleet);
+    writeFleetFile(this.fleet, `${text}\n${more}`);
   }
 
   async found() {
     this.start(this.nodes);
-    await run(program, ["found", "--fleet", this.fleet]);
+    await run(this.program, ["found", "--fleet", this.fleet]);
     await this.awaitReady(this.nodes);
   }
 
   /** One node, or several. */
   start(nodes) {
     for (const node of [nodes].flat()) {
-      const log = fs.openSync(`${this.folder}/${node.name}.log`, "a");
-      const words = ["node", node.name, "--fleet", this.fleet, "--data", `${this.folder}/data`];
-      const child = start(node.program ?? program, words, { stdio: ["ignore", log, log] });
-      Object.assign(node, { child, stopping: false });
-      fs.closeSync(log);
-      node.child.on("exit", (code, signal) => {
-        if (node.stopping && signal !== "SIGABRT" && signal !== "SIGSEGV") return;
-        this.crashes.push({ t: now(), node: node.name, how: signal ?? code });
-        console.log(`${node.name} has exited: ${signal ?? code}`);
+      const { name, program = this.program } = node;
+      const files = { fleet: this.fleet, data: `${this.folder}/data`, log: `${this.folder}/${name}.log` };
+      startNode(node, { name, program, ...files }, (how) => {
+        this.crashes.push({ t: now(), node: name, how });
+        console.log(`${name} has exited: ${how}`);
       });
     }
   }
@@ -67,13 +63,11 @@ export class Nodes {
   }
 
   async stop(nodes, signal = "SIGKILL") {
-    for (const node of nodes) node.stopping = true;
-    this.signal(nodes, signal);
-    await Promise.all(nodes.map((node) => node.child.done));
+    await Promise.all(nodes.map((node) => stopNode(node, signal)));
   }
 
   admin(node, path) {
-    return request(`http://${node.address}:${node.admin_port ?? 7002}${path}`, { ms: 500 });
+    return admin(node, path);
   }
 
   async ready(node) {
@@ -89,16 +83,11 @@ export class Nodes {
 
   /** Summed over those nodes. */
   async metric(nodes, name) {
-    const texts = await Promise.all(nodes.map(async (node) => String((await this.admin(node, "/metrics")).data ?? "")));
-    return texts
-      .flatMap((text) => [...text.matchAll(new RegExp(`^duelcast_${name}\\S* (\\S+)`, "gm"))])
-      .reduce((sum, match) => sum + Number(match[1]), 0);
+    const pages = await Promise.all(nodes.map((node) => admin(node, "/metrics")));
+    return sum(pages.flatMap(({ data }) => valuesIn(data, name)));
   }
 
-  async busiest(nodes, battle) {
-    const loads = await Promise.all(
-      nodes.map(async (node) => (await this.admin(node, `/status?battle=${battle}`)).json?.load ?? -1),
-    );
-    return nodes[loads.indexOf(Math.max(...loads))];
+  busiest(nodes, battle) {
+    return busiest(nodes, async (node) => (await admin(node, `/status?battle=${battle}`)).json?.load ?? -1);
   }
 }
