@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/number_set.h"
 #include "base/time.h"
 #include "base/wire.h"
 #include "contracts/messages/basics.h"
@@ -28,6 +29,12 @@ inline constexpr size_t kFewVoters = 4;
 inline constexpr Duration kRecent = 60s;
 // One who votes over HTTP counts as watching for this long.
 inline constexpr Duration kVotedLately = 15s;
+
+// Whether the edges of a battle that was created in that format number its voters, and list only some names.
+constexpr bool is_numbered(Format created_in) { return created_in >= 12; }
+
+// An edge gives each run that it counts the next of these, from 1 on.
+using Number = uint64_t;
 
 // A keyed hash of a token's `sub`, or else of the token. Nobody can aim for one.
 using Name = uint64_t;
@@ -66,6 +73,9 @@ struct Visit {
   When used{};
   // It has only fetched segments for a moment, and named no visit, as a page does for a preview.
   bool glance = false;
+  wire::Since<11> since11{};
+  // Of a run that is counted.
+  Number number = 0;
 
   // Overtime takes that back.
   bool cleared_for_now() const { return state != State::open && state != State::left; }
@@ -94,6 +104,8 @@ struct Entry {
     kRenews = 128,
     // Its first run there went on from another connection.
     kResumed = 256,
+    // It has not just joined and stayed: it has moved, used HTTP or a second socket, or gone missing.
+    kSingled = 512,
   };
   // So that one token cannot fill the roster.
   static constexpr size_t kMostVisits = 32;
@@ -116,6 +128,8 @@ struct Entry {
   std::vector<Visit> visits{};
 
   bool has(Flag flag) const { return (flags & flag) != 0; }
+  // By an edge whose own sample has been halved so often.
+  bool is_listed(Name name, uint8_t sample) const { return has(kSingled) || is_kept(name, sample); }
   bool connected() const { return state == State::here || state == State::answered; }
   // Voting goes on, so only those who have left can have no timely vote.
   void reopen() {
@@ -163,8 +177,27 @@ struct Summary {
   bool behind = false;
 };
 
+// A voter's number at another edge, or in an earlier run, as its pass proves.
+struct Pass {
+  uint64_t life = 0;
+  Number number = 0;
+};
+
+// What has become of a life's numbers. Each set has those whose last change was that one.
+struct Numbers {
+  // The highest so far. A new one is open.
+  Number given = 0;
+  NumberSet reopened{};
+  NumberSet heard{};
+  // These two are final. One that is withdrawn was no voter's.
+  NumberSet left{};
+  NumberSet withdrawn{};
+  // Each new number takes the place of that pass.
+  std::vector<std::pair<Number, Pass>> moves{};
+};
+
 // A *life* is a time in which one process of an edge keeps a battle's voters. Each of its reports has all
-// that no answered one had, so any may be lost, late or repeated.
+// changes since the one that it comes `after`, so any may be lost, late or repeated.
 struct Report {
   BattleId battle;
   NodeId edge = NodeId::none;
@@ -177,6 +210,13 @@ struct Report {
   std::vector<NodeId> way{};
   wire::Since<10> since10{};
   std::vector<std::pair<Spectator::Place, Spectator>> spectators{};
+  wire::Since<11> since11{};
+  uint64_t after = 0;
+  // The last that was answered. A log that lacks it has gone back.
+  uint64_t saved = 0;
+  Numbers numbers{};
+  // See Entry::is_listed.
+  uint8_t sample = 0;
 };
 
 // The log has that report.

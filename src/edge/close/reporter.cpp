@@ -8,6 +8,14 @@ namespace {
 // An unanswered report is followed by another after a time that doubles within these.
 constexpr Duration kLeastPatience = 150ms;
 constexpr Duration kMostPatience = 600ms;
+// An edge's sample has about so many names at most. It grows again when it is down to a quarter.
+constexpr size_t kSampleNames = 64;
+// A leader that is late must not get a large backlog again and again. So only this many items are repeated
+// in every report, and more only this often.
+constexpr size_t kFewItems = 2 * kSampleNames;
+constexpr Duration kRepeatEvery = 1s;
+
+uint8_t halvings_to(size_t most, size_t names) { return std::bit_width(names > 0 ? (names - 1) / most : 0); }
 
 }  // namespace
 
@@ -15,9 +23,54 @@ RosterReporter::RosterReporter(Node& node, Battles& battles, const BattleId& bat
     : node_(node),
       battles_(battles),
       battle_(battle),
+      numbered_(roster::is_numbered(battles.find(battle)->created_in)),
       summarize_(std::move(summarize)),
       patience_(kLeastPatience) {
   schedule();
+}
+
+void RosterReporter::note_audience(size_t names) {
+  const uint8_t least = halvings_to(kSampleNames, names);
+  if (!numbered_ || least <= sample_) return;
+  sample_ = least;
+  sample_report_ = next();
+  absl::erase_if(unsaved_, [this](const auto& each) { return !lists(each.first, each.second.first); });
+}
+
+// The log must first have dropped the names that the sample has lost, since their entries are out of date.
+bool RosterReporter::resample(size_t names) {
+  note_audience(names);
+  const uint8_t most = halvings_to(kSampleNames / 2, names);
+  if (sample_ <= most || saved_ < sample_report_) return false;
+  sample_ = most;
+  return true;
+}
+
+roster::Number RosterReporter::restate(roster::Number number, Standing standing) {
+  using enum Standing;
+  if (!numbered_) return 0;
+  if (!staying_.has(number)) {
+    if (standing == withdrawn) return 0;
+    if (standing == left && number != 0) return number;
+    staying_.add(number = ++given_);
+  }
+  if (standing == (heard_.has(number) ? heard : open)) return number;
+  standing == heard ? heard_.add(number) : heard_.remove(number);
+  if (standing >= left) staying_.remove(number);
+  unsaved_standings_[number] = {standing, next()};
+  return standing == withdrawn ? 0 : number;
+}
+
+roster::Number RosterReporter::take_over(const roster::Pass& pass, roster::Number last) {
+  restate(last, Standing::withdrawn);
+  const roster::Number number = restate(0, Standing::open);
+  if (number != 0) unsaved_moves_[number] = {pass, next()};
+  return number;
+}
+
+void RosterReporter::void_heard() {
+  heard_ = {};
+  absl::erase_if(unsaved_standings_, [](const auto& each) { return each.second.first == Standing::heard; });
 }
 
 void RosterReporter::note(Duration within) {
@@ -27,7 +80,7 @@ void RosterReporter::note(Duration within) {
 }
 
 void RosterReporter::note(roster::Name name, const roster::Entry& entry, Duration within) {
-  if (!keeps(name)) return;
+  if (!lists(name, entry)) return;
   unsaved_[name] = {entry, next()};
   note(within);
 }
@@ -54,41 +107,59 @@ void RosterReporter::take(const roster::Reported& reported) {
   saved_ = reported.number;
   // A name that was dropped stays so, though a close or a restore begins the roster anew.
   halvings_ = std::max(halvings_, reported.halvings);
-  absl::erase_if(unsaved_,
-                 [this](const auto& each) { return each.second.second <= saved_ || !keeps(each.first); });
-  absl::erase_if(unsaved_spectators_, [this](const auto& each) { return each.second.second <= saved_; });
-  if (saved_ >= sent_) patience_ = std::clamp(2 * (node_.now() - sent_at_), kLeastPatience, kMostPatience);
-  unanswered_since_ = saved_ >= sent_ ? kNever : sent_at_;
+  const auto is_saved = [this](const auto& each) { return each.second.second <= saved_; };
+  absl::erase_if(unsaved_, [&](const auto& each) { return is_saved(each) || !keeps(each.first); });
+  absl::erase_if(unsaved_spectators_, is_saved);
+  absl::erase_if(unsaved_standings_, is_saved);
+  absl::erase_if(unsaved_moves_, is_saved);
+  const bool answered = saved_ >= usual_.last;
+  if (answered) patience_ = std::clamp(2 * (node_.now() - sent_at_), kLeastPatience, kMostPatience);
+  unanswered_since_ = answered ? kNever : sent_at_;
   schedule();
   end_waits(true);
 }
 
 std::optional<roster::Report> RosterReporter::overdue() {
   if (unanswered_since_ > node_.now() - deadline::kCallEvery) return std::nullopt;
-  return make();
+  return make(with_marks_);
 }
 
-roster::Report RosterReporter::make() {
-  roster::Report report{battle_, node_.id(), life_, ++made_, {stamp_of(node_.now()).count()}, summarize_()};
-  report.entries.reserve(unsaved_.size());
-  for (const auto& [name, unsaved] : unsaved_) report.entries.emplace_back(name, unsaved.first);
-  for (const auto& [place, unsaved] : unsaved_spectators_)
-    report.spectators.emplace_back(place, unsaved.first);
+roster::Report RosterReporter::make(Way& way) {
+  const Time now = node_.now();
+  roster::Report report{battle_, node_.id(), life_, ++made_, {stamp_of(now).count()}, summarize_()};
+  const bool few = unsaved_.size() + unsaved_spectators_.size() + unsaved_moves_.size() <= kFewItems;
+  const bool repeats = !numbered_ || few || now >= way.repeated + kRepeatEvery;
+  report.after = repeats ? saved_ : std::max(saved_, way.last);
+  way = {made_, report.after == saved_ ? now : way.repeated};
+  report.saved = saved_;
+  report.sample = sample_;
+  const auto copy = [after = report.after](const auto& unsaved, auto& items) {
+    for (const auto& [key, item] : unsaved) {
+      if (item.second > after) items.emplace_back(key, item.first);
+    }
+  };
+  copy(unsaved_, report.entries);
+  copy(unsaved_spectators_, report.spectators);
+  roster::Numbers& numbers = report.numbers;
+  copy(unsaved_moves_, numbers.moves);
+  numbers.given = given_;
+  const std::array sets{&numbers.reopened, &numbers.heard, &numbers.left, &numbers.withdrawn};
+  for (const auto& [number, standing] : unsaved_standings_)
+    sets.at(static_cast<size_t>(standing.first))->add(number);
   return report;
 }
 
 void RosterReporter::send() {
-  if (saved_ < sent_) patience_ = std::min(2 * patience_, kMostPatience);
+  if (saved_ < usual_.last) patience_ = std::min(2 * patience_, kMostPatience);
   due_ = kNever;
-  battles_.tell(make());
-  sent_ = made_;
+  battles_.tell(make(usual_));
   sent_at_ = node_.now();
   unanswered_since_ = std::min(unanswered_since_, sent_at_);
   schedule();
 }
 
 void RosterReporter::schedule() {
-  send_.set(saved_ < sent_ ? sent_at_ + patience_ : std::min(due_, sent_at_ + roster::kReportEvery));
+  send_.set(saved_ < usual_.last ? sent_at_ + patience_ : std::min(due_, sent_at_ + roster::kReportEvery));
 }
 
 }  // namespace duelcast

@@ -104,7 +104,7 @@ std::optional<Stamp> cut_off(std::span<const Missing> missing, std::span<const S
 
 // HLS viewers answer no pings, so they count as last heard with the last request for a playlist. Anybody can
 // make one, so it speaks only for the voters who have opened HLS themselves.
-size_t silent_players(const Roster& roster, Stamp polled, const Attendance::Moment& moment) {
+size_t silent_players(const Roster& roster, uint8_t sample, Stamp polled, const Attendance::Moment& moment) {
   // A player leaves without a word. So those who have not just voted count only if the finale's video is
   // missing too.
   const bool idle_too = !moment.fed && polled >= moment.zero - kTogether;
@@ -113,6 +113,7 @@ size_t silent_players(const Roster& roster, Stamp polled, const Attendance::Mome
   size_t unknown = 0;
   size_t voted_since = 0;
   roster.for_each_name([&](const auto& entries) {
+    if (!roster::is_kept(entries.begin()->first.first, sample)) return;
     Entry all;
     bool on_socket = false;
     bool signed_off = false;
@@ -149,26 +150,40 @@ bool has_left(const Entry& last, const auto& entries) {
   return last.state == Entry::State::left || (all_listed && std::ranges::all_of(last.visits, ended));
 }
 
+// Its part of Roster::open_runs.
+uint64_t listed_open(const Roster& roster, const Roster::Life& life, const Entry& entry) {
+  if (!roster.numbered || entry.visits.empty()) return entry.runs - entry.cleared;
+  return std::ranges::count_if(
+      entry.visits, [&](const roster::Visit& visit) { return life.numbers.is_open(visit.number); });
+}
+
 }  // namespace
 
-// The voters on sockets, each by the edge that heard it last.
+// The voters on sockets, each by the edge that heard it last. Groups are compared within the `sample` that
+// all edges have in common.
 struct Attendance::Audience {
-  Audience(const Roster& roster, const Moment& moment) : margins(margins_for(roster)) {
+  Audience(const Roster& roster, const Moment& moment)
+      : sample(roster.common_sample(std::min(moment.now, moment.zero) - stamp_of(roster::kRecent))),
+        margins(sample > 0 ? Margins{} : margins_for(roster)) {
     roster.for_each_name([&](const auto& entries) { add(roster, entries, moment); });
     add_leavers();
     for (const Span& span : heard) oldest = std::max(oldest, std::min(span.to, moment.zero));
     oldest -= stamp_of(roster::kRecent);
-    for (const Missing& voter : missing) {
+    const auto has_gone = [this](const Missing& voter) {
       if (voter.stranded && voter.to < oldest) stranding.insert(voter.life);
-    }
-    std::erase_if(missing, [this](const Missing& voter) { return voter.to < oldest; });
-    match_strangers(roster.halvings > 0);
-    for (const Missing& voter : missing) {
+      return voter.to < oldest;
+    };
+    std::erase_if(missing, has_gone);
+    std::erase_if(all_missing, has_gone);
+    match_strangers(sample > 0);
+    all_missing.insert(all_missing.end(), missing.begin(), missing.end());
+    for (const Missing& voter : all_missing) {
       if (voter.stranded) stranding.insert(voter.life);
     }
   }
 
   void add(const Roster& roster, const auto& entries, const Moment& moment) {
+    const roster::Name name = entries.begin()->first.first;
     const Entry* last = nullptr;
     const Roster::Life* last_life = nullptr;
     const Roster::Life* last_lost = nullptr;
@@ -181,12 +196,13 @@ struct Attendance::Audience {
     const auto speaks = [&](const Entry& entry, const Roster::Life& life) {
       const bool just_missed = entry.state == Entry::State::silent && *entry.missed >= *life.told - kTogether;
       return moment.now > life.lapses() && (entry.connected() || just_missed) &&
-             entry.has(Entry::kTraceable) && (roster.halvings == 0 || !entry.has(Entry::kRenews));
+             roster::is_kept(name, life.sample) && entry.has(Entry::kTraceable) &&
+             (sample == 0 || !entry.has(Entry::kRenews));
     };
     for (const auto& [key, entry] : entries) {
-      if (roster.halvings > 0) open_runs[key.second] += entry.runs - entry.cleared;
-      if (entry.state == Entry::State::none) continue;
       const Roster::Life& life = roster.lives.at(key.second);
+      if (roster.halvings + life.sample > 0) open_runs[key.second] += listed_open(roster, life, entry);
+      if (entry.state == Entry::State::none) continue;
       const bool lost = moment.now > life.lapses();
       const Stamp when = !entry.connected() ? *entry.heard : lost ? *life.told : kStillHeard;
       if (speaks(entry, life)) {
@@ -201,12 +217,15 @@ struct Attendance::Audience {
       through |= entry.has(Entry::kThrough);
     }
     if (last == nullptr) return;
-    const bool banned = moment.banned != nullptr && moment.banned->contains(entries.begin()->first.first);
-    if (!began && pictured != kStillHeard) strangers.push_back(pictured);
+    const bool banned = moment.banned != nullptr && moment.banned->contains(name);
+    const bool left = has_left(*last, entries) || banned;
+    const bool sampled = roster::is_kept(name, sample);
+    if (!sampled && (last_heard == kStillHeard || left || through)) return;
+    if (sampled && !began && pictured != kStillHeard) strangers.push_back(pictured);
     if (last_heard == kStillHeard && last->state == Entry::State::here && !through)
       return pending.push_back(came);
     if (last_heard == kStillHeard) return heard.push_back({came, kStillHeard});
-    if (const bool left = has_left(*last, entries) || banned; left || through)
+    if (left || through)
       return (left ? leavers : heard).push_back({came, std::max(came, last_heard - kReportDelay)});
     const bool stranded = last->connected();
     const Stamp to = std::max(came, stranded ? last_life->lapses() : *last->missed);
@@ -214,13 +233,14 @@ struct Attendance::Audience {
     // One who vanished again just after its move has found no way that works.
     const bool for_edge = last_lost != nullptr && to <= *last_lost->told + roster::kQuiet;
     const Roster::Life* lost = for_edge ? last_lost : stranded ? last_life : nullptr;
-    missing.push_back({{std::clamp(last_heard - margins.spread, came, to), to},
-                       last_heard,
-                       last_life,
-                       stranded,
-                       lost,
-                       for_edge});
-    heard.push_back({came, missing.back().from});
+    const Missing voter{{std::clamp(last_heard - margins.spread, came, to), to},
+                        last_heard,
+                        last_life,
+                        stranded,
+                        lost,
+                        for_edge};
+    (sampled ? missing : all_missing).push_back(voter);
+    if (sampled) heard.push_back({came, voter.from});
   }
 
   // One who left just after a voter was missed might have been the next, so it says nothing of that one's
@@ -257,8 +277,11 @@ struct Attendance::Audience {
     missing = std::move(rest);
   }
 
+  uint8_t sample;
   Margins margins;
   std::vector<Missing> missing;
+  // Also those who are listed beside the sample.
+  std::vector<Missing> all_missing;
   std::vector<Span> heard;
   std::vector<Span> leavers;
   std::vector<Stamp> goodbyes;
@@ -306,7 +329,7 @@ std::optional<Stamp> Attendance::stranded(const Roster& roster, const Audience& 
   // By edge, so that one edge's movers do not speak for another's voters, and of all under `none`.
   absl::btree_map<NodeId, Count> counts;
   absl::flat_hash_map<const Roster::Life*, size_t> missing;
-  for (const Missing& voter : audience.missing) missing[voter.lost] += voter.speaks_for_edge ? 1 : 0;
+  for (const Missing& voter : audience.all_missing) missing[voter.lost] += voter.speaks_for_edge ? 1 : 0;
   Stamp first = kStillHeard;
   for (const auto& [number, had] : audience.had) {
     const Roster::Life& life = roster.lives.at(number);
@@ -338,8 +361,8 @@ std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& au
     const roster::Summary& summary = life.summary;
     const auto named = audience.open_runs.find(number);
     const bool has_nameless =
-        roster.halvings > 0 && summary.began - summary.left - summary.signed_off >
-                                   (named != audience.open_runs.end() ? named->second : 0);
+        roster.halvings + life.sample > 0 &&
+        roster.open_runs(life) > (named != audience.open_runs.end() ? named->second : 0);
     const bool served = audience.stranding.contains(&life) || has_nameless || spectators.stranded(life) > 0 ||
                         summary.serves_http;
     if (!served || is_back(roster, life)) continue;
@@ -369,7 +392,7 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
   bool outage = false;
   bool deaf = false;
   absl::flat_hash_set<const Roster::Life*> seen;
-  for (const Missing& voter : audience.missing) {
+  for (const Missing& voter : audience.all_missing) {
     deaf |= !voter.stranded && voter.life->summary.deaf;
     if (voter.lost == nullptr || !seen.insert(voter.lost).second) continue;
     const NodeId edge = voter.lost->edge;
@@ -405,7 +428,7 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
     polled = std::max(polled, *life.summary.polled);
   if (!began && moment.due && polled > std::max(audience.oldest, kNoStamp) &&
       polled + kPollEvery < moment.deadline - deadline::kLastTap) {
-    missing.resize(missing.size() + silent_players(roster, polled, moment),
+    missing.resize(missing.size() + silent_players(roster, audience.sample, polled, moment),
                    {{polled - kTogether, polled + kPollEvery}});
     began = cut_off(missing, heard, audience.goodbyes, sign);
     players_were_cut_off_ |= began.has_value();
@@ -413,7 +436,7 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
 
   if (began) awaited_from_ = std::min(awaited_from_, *began);
   const size_t awaited = std::ranges::count_if(
-      audience.missing, [this](const Missing& voter) { return voter.to >= awaited_from_; });
+      audience.all_missing, [this](const Missing& voter) { return voter.to >= awaited_from_; });
   const bool returning = moment.now < stirred_ + deadline::kQuietAfterLoss;
   if (const bool fewer = awaited < std::exchange(awaited_, awaited); began || (fewer && returning))
     stirred_ = moment.now;

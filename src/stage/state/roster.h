@@ -6,6 +6,7 @@
 
 #include "contracts/messages/roster.h"
 #include "contracts/model/battle.h"
+#include "stage/state/numbering.h"
 
 namespace duelcast::stage {
 
@@ -16,8 +17,10 @@ namespace duelcast::stage {
 // the client's own word that it has no timely vote left. The rest are unheard, so whatever gets lost can only
 // raise their number. spec/roster.pml models that.
 //
-// Each edge counts its own runs. Those with one visit are one voter, who is cleared if any of them is. Names
-// pick the visits that are kept, and serve the wait.
+// Each edge numbers its runs, and the log has a few bits for each number. A voter who joins and stays needs
+// no more. One who moves with a pass gives its old number up for the new one. Other runs of one voter are
+// tied together by the visits in their *entries*, and that voter is cleared if any of them is. An edge lists
+// the entries of all who may need that, and of a small sample for the wait: see Entry::is_listed.
 struct Roster {
   // Beyond either, it keeps half as many names. Movers among the others stay unheard. Without `by_visits`,
   // the first limits the entries.
@@ -36,13 +39,19 @@ struct Roster {
     wire::Since<10> since10{};
     // By place.
     std::vector<roster::Spectator> spectators{};
+    wire::Since<11> since11{};
+    Numbering numbers{};
+    uint8_t sample = 0;
 
+    roster::Stamp heard_on_socket(const roster::Entry& entry) const {
+      return entry.connected() ? *told : *entry.heard;
+    }
     // Its edge is lost if it has not reported again by then.
     roster::Stamp lapses() const { return *told + roster::stamp_of(roster::kReportEvery + 1s); }
   };
 
-  // `now` is the battle's age.
-  void take(const roster::Report& report, roster::Stamp now, bool late);
+  // `now` is the battle's age. Gives the report up to which it has all of that life's.
+  uint64_t take(const roster::Report& report, roster::Stamp now, bool late);
   // The same without the entries that would change nothing, so that the log need not carry them.
   roster::Report thinned(roster::Report report) const;
   // Voids the clearings of all who have not left, also in reports that come later.
@@ -51,6 +60,10 @@ struct Roster {
   void note_zero(roster::Stamp zero);
   // Empty unless it is `whole`.
   std::optional<VoterCount> count(roster::Stamp zero) const;
+  // Those that are not cleared at their own edge.
+  uint64_t open_runs(const Life& life) const;
+  // The lives that have reported since then have listed all names that are kept after so many halvings.
+  uint8_t common_sample(roster::Stamp since) const;
 
   // Calls visit with each name's part of `entries`, from that name on.
   void for_each_name(const auto& visit, roster::Name from = 0) const {
@@ -60,7 +73,7 @@ struct Roster {
     }
   }
 
-  // It has been kept since the battle's creation.
+  // It has been kept since the battle's creation, and no report or pass has shown that the log went back.
   bool whole = false;
   absl::btree_map<uint64_t, Life> lives;
   // By name and life.
@@ -75,6 +88,15 @@ struct Roster {
   roster::When first_zero{};
   // With `by_visits`: how many there are in `entries`.
   uint32_t names = 0;
+  wire::Since<11> since11{};
+  // A battle from before format 11 lists all names, and counts runs by its edges' summaries.
+  bool numbered = false;
+
+ private:
+  void take_pass(const roster::Pass& pass);
+  void set_sample(uint64_t life, uint8_t sample);
+  bool has_name(roster::Name name) const;
+  void limit_names();
 };
 
 }  // namespace duelcast::stage

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "contracts/messages/roster.h"
+
+namespace duelcast::stage {
+
+// The numbers that one life of an edge has given to its runs.
+struct Numbering {
+  // The new numbers of a `late` life do not count. Those that an `outdated` report has heard stay open.
+  void take(const roster::Numbers& changes, bool late, bool outdated) {
+    (late ? uncounted : staying).add(given + 1, changes.given);
+    given = std::max(given, changes.given);
+    // Each of these is all that stands for its voter.
+    for (const auto& [number, pass] : changes.moves) {
+      uncounted.remove(number);
+      staying.add(number);
+    }
+    heard.remove(changes.reopened);
+    if (!outdated) heard.add(changes.heard);
+    uncounted.add(changes.withdrawn);
+    for (const NumberSet* ended : {&changes.left, &changes.withdrawn}) {
+      staying.remove(*ended);
+      heard.remove(*ended);
+    }
+  }
+  // Its voter has another number now.
+  void pass_on(roster::Number number) {
+    staying.remove(number);
+    uncounted.add(number);
+  }
+
+  bool counts(roster::Number number) const { return number != 0 && !uncounted.has(number); }
+  bool is_open(roster::Number number) const { return staying.has(number) && !heard.has(number); }
+  uint64_t voters() const { return given - uncounted.size(); }
+  uint64_t open() const {
+    NumberSet rest = staying;
+    rest.remove(heard);
+    return rest.size();
+  }
+
+  roster::Number given = 0;
+  // They count, and have not left.
+  NumberSet staying{};
+  NumberSet heard{};
+  NumberSet uncounted{};
+};
+
+}  // namespace duelcast::stage
