@@ -14,7 +14,7 @@ namespace duelcast::bench {
 namespace {
 
 constexpr Media kToday{.codec = CodecKind::h264};
-constexpr Media kBefore{.codec = CodecKind::h264, .codec_version = 4, .segment_ms = 500};
+constexpr Media kBefore{.codec = CodecKind::h264, .segment_ms = 500};
 // One battle stands for all from one of these ranks up to the next.
 constexpr std::array<size_t, 16> kRanks = {0,    2,    10,     40,     150,    400,    1000,   2000,
                                            4000, 6500, 10'000, 14'000, 19'000, 25'000, 32'000, 40'000};

@@ -10,7 +10,7 @@
 namespace duelcast {
 
 UpgradeView::UpgradeView(const FleetFile& file, const boost::json::array& reports) {
-  // Nodes of 0.8.0 and earlier report no formats.
+  // A node that does not answer has no format.
   const auto format_in = [](const boost::json::value& report, const char* key) {
     const boost::json::value* format = report.as_object().if_contains(key);
     return format != nullptr ? format->to_number<Format>() : Format{0};

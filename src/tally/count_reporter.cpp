@@ -105,10 +105,6 @@ std::vector<NodeId> CountReporter::watchers_of(const tally::Pair& pair) const {
   return nodes;
 }
 
-bool CountReporter::watched(const tally::Pair& pair) const {
-  return std::ranges::any_of(watchers_of(pair), [this](NodeId node) { return node_.healthy(node); });
-}
-
 void CountReporter::watch(NodeId from, tally::Watch watch) {
   std::ranges::sort(watch.pairs);
   Watcher& watcher = watchers_[from];
@@ -159,7 +155,7 @@ void CountReporter::confirm(NodeId from, const tally::Confirm& confirm) {
 }
 
 void CountReporter::ask_for_lease(NodeId stage) {
-  if (node_.format() >= tally::AskLease::kSince && std::ranges::any_of(lanes_, &Lane::leads))
+  if (std::ranges::any_of(lanes_, &Lane::leads))
     node_.send(stage, tally::AskLease{static_cast<uint64_t>(node_.now().time_since_epoch() / 1us)});
 }
 
@@ -259,7 +255,7 @@ void CountReporter::check_forwards() {
     return std::ranges::none_of(
         lanes_, [&](const auto& lane) { return lane->leads() && lane->state().spills().contains(poll); });
   });
-  if (news.polls.empty() || node_.format() < tally::NoWay::kSince) return;
+  if (news.polls.empty()) return;
   tell_watchers(news);
   for (const NodeId member : node_.fleet().find_cell(node_.self().cell)->members) {
     if (member != node_.id() && node_.healthy(member)) node_.send(member, news);

@@ -31,9 +31,6 @@ class CountReporter : public Part {
   // A lane has passed votes on to another. See tally::NoWay.
   void note_forward();
 
-  // Whether a stage node that is in reach watches the pair.
-  bool watched(const tally::Pair& pair) const;
-
   void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override { watchers_.erase(peer); }
 

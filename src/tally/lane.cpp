@@ -151,10 +151,7 @@ void Lane::release(const LogId& shard) {
     admit(batch.from, batch.votes, /*released=*/true);
 }
 
-// A stage of format 9 answers no question for a lease.
-bool Lane::in_touch_with(const LogId& shard, Time when) const {
-  return leases_.covers(shard, when) || (node_.format() < 10 && reporter_.watched({shard, id()}));
-}
+bool Lane::in_touch_with(const LogId& shard, Time when) const { return leases_.covers(shard, when); }
 
 // A bar of nobody makes an entry, for which followers recount if the stage cannot hear this member. It also
 // puts the battle among the holdings, so it expires if the shard has retired it and watches no more.

@@ -179,8 +179,8 @@ TEST_F(Bans, NoneThatIsRefusedInARushHoldsInTheNextBattle) {
   create_at(second);
   int accepted = 0;
   for (uint64_t person = 0; person < 1080; ++person) {
-    api::run_with_legacy(*edges_stage, parse_battle_id(first), command::Ban{{person}}, {},
-                         [&](const StageClient::Ruling& ruling) { accepted += ruling.result() ? 1 : 0; });
+    api::run_passing_bans(*edges_stage, parse_battle_id(first), command::Ban{{person}}, {},
+                          [&](const StageClient::Ruling& ruling) { accepted += ruling.result() ? 1 : 0; });
     if (person % 60 == 59) sim.run_for(200ms);
   }
   EXPECT_LT(accepted, 1080);

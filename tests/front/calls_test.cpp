@@ -299,14 +299,12 @@ TEST_F(Door, AViewersSignOffMustKnowTheAddedTime) {
   ok("POST", sign_off, viewer, R"({"added_s": 20})");
 }
 
-TEST_F(Door, AnInitSegmentIsThatOfItsBattlesCodecVersion) {
-  const auto init = [this](const std::string& version) {
+TEST_F(Door, ACreateThatNamesAnEarlierCodecVersionGetsThePresentOne) {
+  for (const std::string version : {"1", "5", "6"}) {
     const std::string battle = create(R"("media": {"codec": "h264", "codec_version": )" + version + "}");
-    const Response response = call("GET", battle + "/init/portrait1.mp4");
-    EXPECT_EQ(response.result_int(), 200);
-    return response.body();
-  };
-  EXPECT_NE(init("4"), init("5"));
+    EXPECT_EQ(ok("GET", battle).at_pointer("/media/codec_version"), Media().codec_version);
+    EXPECT_EQ(call("GET", battle + "/init/portrait1.mp4").result_int(), 200);
+  }
 }
 
 TEST_F(Door, BadCallsNameTheirCause) {

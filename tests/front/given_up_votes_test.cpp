@@ -33,14 +33,6 @@ class AVoterWithoutAVisit : public Door {
   Peer peer = open_socket("/v1/watch", token_of("first", 3));
 };
 
-TEST_F(AVoterWithoutAVisit, IsHeardIfItsOwnLimitForbidsAVoteAfterARenewal) {
-  sim.run_for(4s);
-  EXPECT_EQ(vote(2), Verdict::retry);
-  EXPECT_EQ(show(token_of("first")), Code::ok);
-  EXPECT_EQ(vote(2), Verdict::forbidden);
-  EXPECT_EQ(unheard_after_leaving(), 0);
-}
-
 TEST_F(AVoterWithoutAVisit, IsUnheardIfAnotherSubsLimitForbidsItsOpenVote) {
   EXPECT_EQ(show(token_of("second", 3)), Code::ok);
   sim.run_for(4s);

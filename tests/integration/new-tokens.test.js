@@ -233,7 +233,7 @@ async function releasedViewer() {
   return (await import(join(cluster.folder, "web/client/index.js"))).Viewer;
 }
 
-test("a client of 0.9.0 that gives up a vote is unheard, and one that only renews is not", LIMIT, async (t) => {
+test("clients of 0.9.0 are unheard, and one that renews its token has its vote counted", LIMIT, async (t) => {
   const Released = await releasedViewer();
   const other = await cluster.create(["Cy", "Di"]);
   battle = await cluster.create(["Ana", "Bo"], { voting_s: 3, start: "manual" });
@@ -249,7 +249,7 @@ test("a client of 0.9.0 that gives up a vote is unheard, and one that only renew
   others[1].leave();
   const read = () => cluster.call("GET", `battles/${battle}`);
   await until("the close", async () => (await read()).voters !== null);
-  assert.equal((await read()).unheard_voters, 3);
+  assert.equal((await read()).unheard_voters, 4);
 });
 
 test("a vote beyond the limit is forbidden after a renewal too, and its voter is heard", LIMIT, async (t) => {

@@ -1,6 +1,7 @@
 #include "common/media/h264/bridge.h"
 
 #include "base/hash.h"
+#include "common/media/h264/encoder.h"
 #include "common/media/h264/geometry.h"
 #include "common/media/h264/lean/core.h"
 #include "common/media/scoreboard.h"
@@ -83,11 +84,7 @@ TEST(Bridge, DependsOnNeitherChunksNorSimd) {
     EXPECT_TRUE(bridge == mix_afresh(bare, {kBridgeFocus, size}));
   }
   // A change that alters it needs a new codec version.
-  Cut fixed = crowded_cut(kVideo);
-  fixed.media.codec_version = 5;
-  EXPECT_EQ(hash64(mix_afresh(fixed, {kBridgeFocus, 0}).view()), 0xa349f0b5f0dffc0);
-  fixed.media.codec_version = 4;
-  EXPECT_EQ(hash64(mix_afresh(fixed, {kBridgeFocus, 0}).view()), 0x39ca85c4d319cdb6);
+  EXPECT_EQ(hash64(mix_afresh(crowded_cut(kVideo), {kBridgeFocus, 0}).view()), 8026359253381019020U);
 }
 
 TEST(Bridge, ShowsEachHostsBarAndSaysWhenTheClockIsStopped) {
@@ -161,7 +158,7 @@ TEST(Bridge, NoStyleTakesTheLargestSizesOverTheirShare) {
 
 // A viewer who returns needs over 40 a second. The quickest of many tries leaves out what else the machine
 // does.
-TEST(Bridge, TakesUnderHalfTheCpuOfVersion5) {
+TEST(Bridge, TakesUnderHalfTheCpuThatX264Would) {
 #ifdef __SANITIZE_ADDRESS__
   GTEST_SKIP() << "sanitizers slow the lean encoder, and not x264";
 #endif
@@ -169,9 +166,14 @@ TEST(Bridge, TakesUnderHalfTheCpuOfVersion5) {
   Cut cut = crowded_cut({.codec = CodecKind::h264});
   std::array<std::clock_t, 2> quickest{INT_MAX, INT_MAX};
   for (int turn = 0; turn < 60; ++turn) {
-    cut.media.codec_version = 5 + turn % 2;
     const std::clock_t began = std::clock();
-    mix_afresh(cut, {kBridgeFocus, 2});
+    if (turn % 2 == 1) {
+      mix_afresh(cut, {kBridgeFocus, 2});
+    } else {
+      const Picture picture = draw_bridge(cut, 2, {16, true});
+      open_encoder({.width = picture.width(), .height = picture.height(), .finest = 46})
+          ->encode(2, INT_MAX, [&](size_t /*k*/) { return picture; });
+    }
     quickest[turn % 2] = std::min(quickest[turn % 2], std::clock() - began);
   }
   EXPECT_LT(2 * quickest[1], quickest[0]);

@@ -27,15 +27,13 @@ Frames encoded(const std::string& source, const std::string& options) {
   return frames;
 }
 
-Clip shown(const Frames& frames, const Media& media = kVideo) {
+Clip shown(const Frames& frames) {
   const Bytes chunk = video_chunk(wire::encode(frames));
-  find_codec(media)->check_chunk(media, 0, chunk.view());
+  find_codec(kVideo)->check_chunk(kVideo, 0, chunk.view());
   Clip clip;
-  decode_chunk(media, chunk.view(), 15, false, [&](const Picture& picture) { clip.push_back(picture); });
+  decode_chunk(kVideo, chunk.view(), 15, false, [&](const Picture& picture) { clip.push_back(picture); });
   return clip;
 }
-
-constexpr Media kVersion2{.codec = CodecKind::h264, .codec_version = 2, .segment_ms = 500};
 
 int error_of(const Picture& picture, Colour colour) {
   int most = 0;
@@ -61,7 +59,6 @@ TEST(ChunkForms, ReorderedFramesNeedNoBitstreamRestriction) {
   const Clip clip = shown(silent);
   ASSERT_EQ(clip.size(), 15);
   for (size_t k = 0; k < clip.size(); ++k) EXPECT_TRUE(pixels_of(clip[k]) == pixels_of(expected[k])) << k;
-  EXPECT_THAT([&] { shown(silent, kVersion2); }, is_refused(Code::malformed, "no picture"));
 }
 
 TEST(ChunkForms, FullRangeAndBt601AreConverted) {
@@ -74,7 +71,6 @@ TEST(ChunkForms, FullRangeAndBt601AreConverted) {
                       name, matrix.substr(0, matrix.find("bg")), range),
           fmt::format("-qp 4 -colorspace {} -color_range {}", matrix, range));
       EXPECT_LE(error_of(shown(frames)[0], colour), 2) << name << matrix << range;
-      EXPECT_GT(error_of(shown(frames, kVersion2)[0], colour), 4) << name << matrix << range;
     }
   }
 }
@@ -85,7 +81,6 @@ TEST(ChunkForms, PixelsBecomeSquare) {
                                       {"20/1", {0, 0, 128, 16}}}) {
     const Frames frames = encoded("testsrc=s=128x96,setsar=" + shape, "-pix_fmt yuv420p");
     EXPECT_EQ(shown(frames)[0].bounds(), bounds) << shape;
-    EXPECT_EQ(shown(frames, kVersion2)[0].bounds(), (Rect{0, 0, 128, 96})) << shape;
   }
 }
 
@@ -95,7 +90,6 @@ TEST(ChunkForms, AnInterlacedPictureShowsOneField) {
   const Picture picture = shown(frames)[0];
   ASSERT_EQ(picture.bounds(), (Rect{0, 0, 64, 64}));
   for (int y = 0; y < 64; ++y) EXPECT_NEAR(picture.planes[0].row(y)[8], 200, 2);
-  EXPECT_THAT([&] { shown(frames, kVersion2); }, is_refused(Code::malformed, "interlaced"));
 }
 
 TEST(ChunkForms, PaddingDoesNotCountTowardsTheSize) {

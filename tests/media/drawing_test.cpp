@@ -197,8 +197,6 @@ TEST(Scoreboard, AResultGoesByTheListOfWinnersAndNotByThePoints) {
   EXPECT_EQ(words(0b010), "Winner: Host 1 / wins by 1");
   EXPECT_EQ(words(0b001), "Winner: Host 0 / wins");
   EXPECT_EQ(words(0), "No winner /No winner");
-  cut.media.codec_version = 4;
-  EXPECT_EQ(words(0b001), "Winner: Host 1 / wins by 1");
 }
 
 TEST(Scoreboard, AMarginIsOverEverySideThatHasACard) {
@@ -238,9 +236,6 @@ TEST(Scoreboard, AWinnerWhoHasLeftKeepsHerNameAndHerCard) {
   };
   EXPECT_EQ(name_of(cut, 1), "Bo");
   EXPECT_TRUE(has_card());
-  cut.media.codec_version = 4;
-  EXPECT_EQ(name_of(cut, 1), "a host who left");
-  EXPECT_FALSE(has_card());
 }
 
 TEST(Scoreboard, ABridgeNamesTheWinnerThatThePanelCrowns) {
@@ -253,18 +248,6 @@ TEST(Scoreboard, ABridgeNamesTheWinnerThatThePanelCrowns) {
   EXPECT_EQ(pixels_of(draw_bridge(cut, 1, {})), with_her);
   cut.winners = only_host(0);
   EXPECT_NE(pixels_of(draw_bridge(cut, 1, {})), with_her);
-}
-
-TEST(Scoreboard, ABridgeOfCodecVersion4NamesTheWinnerThatThePanelCrowns) {
-  Cut cut = roster(2);
-  cut.media.codec_version = 4;
-  cut.header.phase = Phase::result;
-  cut.header.counts = {7, 9};
-  const std::string without_her = pixels_of(draw_bridge(cut, 1, {}));
-  cut.header.counts.push_back(90);
-  EXPECT_TRUE(pixels_of(draw_bridge(cut, 1, {})) != without_her);
-  cut.removed = 0b100;
-  EXPECT_TRUE(pixels_of(draw_bridge(cut, 1, {})) == without_her);
 }
 
 TEST(Backdrop, LongNamesAndHugeCountsFitEverySize) {
@@ -316,8 +299,10 @@ TEST(Scoreboard, ABarOnlyGrowsAndStaysInItsBox) {
 }
 
 TEST(Scoreboard, TheStatusFollowsTheBattle) {
-  const auto status = [](const CutHeader& header, const Media& media = {.segment_ms = 500}) {
-    return status_text(media, header, lead_in(header, 0),
+  const auto status = [](const CutHeader& header) {
+    const Cut cut{
+        .media = {.segment_ms = 500}, .header = header, .winners = with_most(header.counts, ~HostSet{0})};
+    return status_text(cut.media, header, lead_in(cut),
                        [](HostNumber host) { return "host " + std::to_string(host); });
   };
   EXPECT_EQ(status({.countdown = 121}), "1:01");
@@ -329,7 +314,6 @@ TEST(Scoreboard, TheStatusFollowsTheBattle) {
   // Bridges show these words, so others need a new codec version.
   const CutHeader inexact{.phase = Phase::result, .flags = CutHeader::kInexact, .counts = {5, 9}};
   EXPECT_EQ(status(inexact), "Votes missing. Ahead: host 1");
-  EXPECT_EQ(status(inexact, {.codec_version = 4}), "Votes missing. Winner: host 1");
   EXPECT_EQ(status({.phase = Phase::result, .counts = {9, 9, 8}}), "Result: a tie");
   EXPECT_EQ(status({.phase = Phase::result, .flags = CutHeader::kLost, .counts = {1, 2}}),
             "No result: votes were lost");

@@ -37,6 +37,14 @@ TEST(H264, TheGoldenSegmentIsTheSameWithAndWithoutSimd) {
   EXPECT_EQ(golden_hash(), kGoldenHash);
 }
 
+TEST(H264, OfAnEarlierVersionIsKnownButNotMixed) {
+  constexpr Media kEarlier{.codec = CodecKind::h264, .codec_version = 5};
+  EXPECT_NE(find_codec(kEarlier), nullptr);
+  EXPECT_FALSE(can_mix(kEarlier));
+  EXPECT_TRUE(can_mix({.codec = CodecKind::h264}));
+  EXPECT_TRUE(can_mix({.codec_version = 1}));
+}
+
 TEST(H264, ADecoderThatOverflowsDifferentlyIsNoticed) {
   const NoSimd plain;
   EXPECT_THAT(find_difference(), testing::Optional(testing::HasSubstr("damaged chunk")));
@@ -108,25 +116,22 @@ TEST(H264, FfmpegPlaysAcrossSwitchesUnderOneInitSegment) {
 TEST(H264, EachTileShowsItsHostAboveItsSeatsColour) {
   Cut cut = video_battle(kSlowVideo, 5);
   cut.tiles[0].chunk = test_chunk(cut.media, 5);
-  for (const uint16_t version : kCodecVersions) {
-    cut.media.codec_version = version;
-    for (const Layout layout : {Layout{kGridFocus, 0}, Layout{seat_focus(3), 1}, Layout{pair_focus(4, 1), 5},
-                                Layout{kLeaderFocus, 2}}) {
-      const Picture picture = play(cut, layout);
-      const int below_panel = version >= 6 ? (panel_bounds(layout.size).height + 15) / 16 * 16 : 0;
-      for (const auto& [seat, at, strip, shared, inset] : place_tiles(layout, cut.header)) {
-        SCOPED_TRACE(fmt::format("seat {} of {} in version {}", seat, to_string(layout), version));
-        // A picture of 9:16 loses half its height at most, so it fills no more than 9/8 of the tile's height.
-        const int height = at.y + at.height - std::max(at.y, below_panel);
-        const int side_bar = std::max(at.width - height * 9 / 8, 0) / 2;
-        const int outermost = side_bar + 6;
-        const int quarter = version >= 6 ? std::max(at.width / 4, outermost) : at.width / 4;
-        for (const int x : {outermost, quarter, at.width - outermost})
-          EXPECT_TRUE(looks_like(picture, at.x + x, at.y + at.height / 2, kSeatColours[seat == 0 ? 5 : seat]))
-              << x;
-        EXPECT_TRUE(
-            looks_like(picture, strip.x + strip.width - 4, strip.y + strip.height / 2, kSeatColours[seat]));
-      }
+  for (const Layout layout : {Layout{kGridFocus, 0}, Layout{seat_focus(3), 1}, Layout{pair_focus(4, 1), 5},
+                              Layout{kLeaderFocus, 2}}) {
+    const Picture picture = play(cut, layout);
+    const int below_panel = (panel_bounds(layout.size).height + 15) / 16 * 16;
+    for (const auto& [seat, at, strip, shared, inset] : place_tiles(layout, cut.header)) {
+      SCOPED_TRACE(fmt::format("seat {} of {}", seat, to_string(layout)));
+      // A picture of 9:16 loses half its height at most, so it fills no more than 9/8 of the tile's height.
+      const int height = at.y + at.height - std::max(at.y, below_panel);
+      const int side_bar = std::max(at.width - height * 9 / 8, 0) / 2;
+      const int outermost = side_bar + 6;
+      const int quarter = std::max(at.width / 4, outermost);
+      for (const int x : {outermost, quarter, at.width - outermost})
+        EXPECT_TRUE(looks_like(picture, at.x + x, at.y + at.height / 2, kSeatColours[seat == 0 ? 5 : seat]))
+            << x;
+      EXPECT_TRUE(
+          looks_like(picture, strip.x + strip.width - 4, strip.y + strip.height / 2, kSeatColours[seat]));
     }
   }
 }

@@ -13,15 +13,13 @@ namespace duelcast::h264 {
 namespace {
 
 // Six hosts with long names, each of whom sends a picture in another seat's colour.
-Cut thin_cut(uint16_t segment_ms, uint8_t fps, uint16_t version = Media().codec_version) {
-  Media media{.codec = CodecKind::h264, .codec_version = version, .segment_ms = segment_ms, .fps = fps};
+Cut thin_cut(uint16_t segment_ms, uint8_t fps) {
+  Media media{.codec = CodecKind::h264, .segment_ms = segment_ms, .fps = fps};
   const std::array names = {"Alexandria Montgomery", "王小明的直播间欢迎你", "محمد عبد الرحمن",
                             "Nguyễn Thị Minh",       "Зоя Космодемьянская",  "สมชาย ใจดี"};
   Cut cut = cut_of(media, std::vector<Bytes>(kSeats));
-  Media feed = kSlowVideo;
-  feed.codec_version = version;
   for (Seat seat = 0; seat < kSeats; ++seat) {
-    cut.tiles[seat] = {TileState::live, names[seat], test_chunk(feed, (seat + 1) % kSeats)};
+    cut.tiles[seat] = {TileState::live, names[seat], test_chunk(kSlowVideo, (seat + 1) % kSeats)};
     cut.header.counts[seat] = uint64_t{1234} << (2 * seat);
   }
   cut.media.rung_bits_per_s.fill(100'000);
@@ -68,49 +66,22 @@ TEST(ThinRungs, EveryPictureHasTheBarsAndTheHosts) {
 }
 
 TEST(ThinRungs, AChainWithoutRoomIsRefusedAndThePlainSegmentFits) {
-  for (const uint16_t version : {5, 6}) {
-    Cut cut = thin_cut(250, 60, version);
-    cut.header.counts.resize(kMaxHosts, UINT64_MAX);
-    cut.style = {.top_percent = 20,
-                 .colours = {0x00ff00, 0xff00ff, 0xffff00, 0x00ffff, 0xffffff, 0x00ff00},
-                 .background = 0xff00ff};
-    // A burst of noise takes more bytes than any steady sound.
-    sound::Samples burst(sound::span_size(cut.media));
-    for (size_t at = sound::kLeadIn; at < burst.size(); ++at) burst[at] = static_cast<int16_t>(mix64(1, at));
-    cut.tiles[0].chunk = make_chunk(cut.media, {noise(16, 16, 0)}, burst);
-    cut.bars = {200, 170, 140, 110, 80, 50};
-    const Layout layout{kGridFocus, 7};
-    const auto scene = find_codec(cut.media)->open(std::make_shared<Cut>(cut));
-    Chain chain;
-    EXPECT_THAT([&] { make_segment(*scene, cut, layout.chain(), &chain); },
-                is_refused(Code::too_large, "no room"));
-    EXPECT_LE(make_segment(*scene, cut, layout).size(), segment_room(cut.media, layout));
-  }
-}
-
-// The hashes are those of 0.4.0.
-TEST(ThinRungs, BattlesOfVersion3KeepTheirBytes) {
-  uint64_t hash = 0;
-  for (const auto& [segment_ms, fps] : {std::pair<uint16_t, uint8_t>{250, 60}, {500, 30}, {1000, 10}}) {
-    const Cut cut = thin_cut(segment_ms, fps, 3);
-    for (const Size size : {0, 1, 6}) hash = hash64(mix_afresh(cut, {kGridFocus, size}).view(), hash);
-  }
-  EXPECT_EQ(hash, 9429271251082946309U);
-}
-
-// The hash is that of 0.8.0.
-TEST(ThinRungs, BattlesOfVersion4KeepTheirBytesAtAnyBitrate) {
-  uint64_t hash = 0;
-  for (const auto& [segment_ms, fps] : {std::pair<uint16_t, uint8_t>{250, 60}, {500, 30}}) {
-    Cut cut = thin_cut(segment_ms, fps, 4);
-    if (segment_ms == 500) cut.media.rung_bits_per_s = {300'000, 600'000, 1'200'000, 2'500'000};
-    for (const Layout layout :
-         {Layout{kGridFocus, 0}, {seat_focus(1), 2}, {kGridFocus, 7}, {kBridgeFocus, 1}}) {
-      hash = hash64(mix_afresh(cut, layout).view(), hash);
-      hash = hash64(find_codec(cut.media)->init_segment(cut.media, layout.size).view(), hash);
-    }
-  }
-  EXPECT_EQ(hash, 14125994869944979530U);
+  Cut cut = thin_cut(250, 60);
+  cut.header.counts.resize(kMaxHosts, UINT64_MAX);
+  cut.style = {.top_percent = 20,
+               .colours = {0x00ff00, 0xff00ff, 0xffff00, 0x00ffff, 0xffffff, 0x00ff00},
+               .background = 0xff00ff};
+  // A burst of noise takes more bytes than any steady sound.
+  sound::Samples burst(sound::span_size(cut.media));
+  for (size_t at = sound::kLeadIn; at < burst.size(); ++at) burst[at] = static_cast<int16_t>(mix64(1, at));
+  cut.tiles[0].chunk = make_chunk(cut.media, {noise(16, 16, 0)}, burst);
+  cut.bars = {200, 170, 140, 110, 80, 50};
+  const Layout layout{kGridFocus, 7};
+  const auto scene = find_codec(cut.media)->open(std::make_shared<Cut>(cut));
+  Chain chain;
+  EXPECT_THAT([&] { make_segment(*scene, cut, layout.chain(), &chain); },
+              is_refused(Code::too_large, "no room"));
+  EXPECT_LE(make_segment(*scene, cut, layout).size(), segment_room(cut.media, layout));
 }
 
 }  // namespace

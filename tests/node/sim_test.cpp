@@ -51,12 +51,16 @@ TEST_F(TwoNodes, OnlyAFinalizedFormatOutdatesANode) {
 }
 
 // The last release's nodes start in the format before theirs, until they have asked.
+TEST_F(TwoNodes, AMessageInTheFormatBeforeTheOldestIsRead) {
+  EXPECT_NO_THROW(sim.node(b).receive(a, pack(Note{"earlier"}, FleetFormat{kOldestFormat - 1})));
+}
+
 TEST_F(TwoNodes, AMessageWithoutFieldsIsReadInAnyFormat) {
   bool asked = false;
   sim.node(b).on<Question>([&](NodeId /*from*/, Question /*question*/) { asked = true; });
-  const FleetFormat earlier{kOldestFormat - 1};
-  EXPECT_THROW(sim.node(b).receive(a, pack(Note{"earlier"}, earlier)), Refusal);
-  sim.node(b).receive(a, pack(Question{}, earlier));
+  const FleetFormat later{kFormat + 1};
+  EXPECT_THROW(sim.node(b).receive(a, pack(Note{"later"}, later)), Refusal);
+  sim.node(b).receive(a, pack(Question{}, later));
   EXPECT_TRUE(asked);
 }
 

@@ -24,7 +24,7 @@ class Bans : public testing::TestWithParam<uint64_t> {
     const NodeId edge = cluster.with_role(Role::edge)[cluster.draw(kSmallCluster.edges)];
     cluster.sim().after(1ms, edge, [=, this] {
       StageClient& stage = cluster.edge(edge)->edge.stage();
-      api::run_with_legacy(stage, first, command::Ban{{person}}, {}, [person, this](const auto& ruling) {
+      api::run_passing_bans(stage, first, command::Ban{{person}}, {}, [person, this](const auto& ruling) {
         if (ruling.result()) confirmed.insert(person);
       });
     });
@@ -63,7 +63,7 @@ TEST_P(Bans, NoBattleShowsANextThatLacksItsBans) {
   const NodeId banning = node_id("edge1");
   const auto send = [&](NodeId edge, const BattleId& battle, const command::Command& command) {
     cluster.sim().after(cluster.sim().between(0ms, 100ms), edge, [=, this] {
-      api::run_with_legacy(cluster.edge(edge)->edge.stage(), battle, command, {}, [](const auto&) {});
+      api::run_passing_bans(cluster.edge(edge)->edge.stage(), battle, command, {}, [](const auto&) {});
     });
   };
   std::set<bool> outcomes;

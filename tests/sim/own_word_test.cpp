@@ -70,14 +70,6 @@ TEST_F(OwnWord, IsNotAGatewaysPong) {
   EXPECT_EQ(final()->points.at(0).total(), 6);
 }
 
-TEST_F(OwnWord, OfAClientWithoutAVisitIsNotAGatewaysPong) {
-  vote_in_an_outage(join(6, [](Line& line) {
-    line.gateway = line.proxied = true;
-    line.shows_visit = false;
-  }));
-  EXPECT_EQ(final()->points.at(0).total(), 6);
-}
-
 // Each edge has room for one viewer, and has it. A further one gets in only for its vote.
 class TurnedAway : public OwnWord {
  protected:
@@ -120,17 +112,6 @@ class BehindAProxy : public OwnWord {
   std::vector<SimViewer*> join_without_visits(size_t count) {
     return join(count, [](Line& line) { line.shows_visit = false; });
   }
-  // From a second after zero. Gives how late the close is.
-  Duration close_tabs(std::span<SimViewer* const> viewers, Duration gap = 300ms) {
-    contest.run_to(kZero + 1s);
-    for (SimViewer* viewer : viewers) {
-      viewer->line().offline = true;
-      viewer->line().reset_at_edges(Socket::Ending::going_away);
-      cluster.run_for(gap);
-    }
-    const BattlePtr result = final();
-    return 1ms * static_cast<int64_t>(result->closed_ms - result->created_ms) - kZero - deadline::kGrace;
-  }
 };
 
 TEST_F(BehindAProxy, ACloseFrameWithoutLeaveIsAnOutage) {
@@ -147,26 +128,6 @@ TEST_F(BehindAProxy, ClientsWithoutVisitsAreAwaitedIfItStopsWithTheirOwnCode) {
   vote_in_an_outage(join_without_visits(6), Socket::Ending::close_frame);
   EXPECT_GE(final()->points.at(0).total() + final()->voter_count.value().unheard, 6);
   EXPECT_KNOWN_BUG(EXPECT_EQ(final()->points.at(0).total(), 6), "points");
-}
-
-TEST_F(BehindAProxy, ClosedTabsWithoutVisitsAreNotAwaitedIfTheyAllGoAtOnce) {
-  const Duration late = close_tabs(join_without_visits(6), 0ms);
-  EXPECT_KNOWN_BUG(EXPECT_LE(late / 1ms, 1000), "late");
-}
-
-TEST_F(BehindAProxy, ClosedTabsWithoutVisitsAreNotAwaitedIfOthersStay) {
-  const auto viewers = join_without_visits(10);
-  EXPECT_LE(close_tabs(std::span(viewers).first(6)) / 1ms, 1000);
-  EXPECT_EQ(final()->voter_count, (VoterCount{10, 6, 6}));
-}
-
-TEST_F(BehindAProxy, ClosedTabsWithoutVisitsAreNotAwaitedIfNobodyStays) {
-  EXPECT_LE(close_tabs(join_without_visits(6)) / 1ms, 1000);
-}
-
-TEST_F(BehindAProxy, AClientWithoutAVisitOrReportsIsHeardIfNothingFails) {
-  join(1, [](Line& line) { line.shows_visit = line.reports = false; });
-  EXPECT_KNOWN_BUG(EXPECT_EQ(final()->voter_count.value().unheard, 0), "unheard");
 }
 
 TEST_F(BehindAProxy, APongClearsNobody) {
@@ -208,12 +169,13 @@ TEST_F(OwnWord, IsNotNeededFromBannedViewersWhoOnlyVote) {
   EXPECT_EQ(final()->voter_count, (VoterCount{5, 0, 0}));
 }
 
-TEST_F(OwnWord, OfAClientWithoutAVisitHoldsOnlyForItsConnection) {
+TEST_F(OwnWord, IsLackingFromAClientWithoutAVisitWhichHoldsNoClose) {
   const auto viewers = join(5, [](Line& line) { line.shows_visit = false; });
   viewers[0]->close();
   viewers[1]->line().lose_address();
   const BattlePtr result = final();
-  EXPECT_EQ(result->voter_count, (VoterCount{5, 1, 1}));
+  // The one who has moved counts for each connection.
+  EXPECT_EQ(result->voter_count, (VoterCount{6, 6, 6}));
   EXPECT_LE(result->closed_ms - result->created_ms, (kZero + deadline::kGrace + 1s) / 1ms);
 }
 

@@ -247,7 +247,7 @@ test("after a suspension of 10 s it returns to live with its view and its votes"
   await sees("Your votes: 2");
 });
 
-for (const version of ["0.1.0", "0.3.0"]) {
+for (const version of ["0.10.0"]) {
   test(`the player of ${version} plays and votes through an interruption with bridges`, async () => {
     const archive = fileURLToPath(new URL(`../fixtures/web-${version}.tar.gz`, import.meta.url));
     // A page that no server sent counts as a public one.

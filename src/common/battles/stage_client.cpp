@@ -389,7 +389,6 @@ void StageClient::run(const BattleId& battle, command::Command command, Reply<Ba
 }
 
 void StageClient::reserve(const BattleId& battle, Reply<bool> reply) {
-  if (calls_->node().format() < command::Reserve::kSince) return calls_->later([reply] { reply(false); });
   run(battle, command::Reserve{}, {}, [reply = std::move(reply)](const Ruling& ruling) {
     const Code code = ruling.error.code;
     if (code == Code::conflict) return reply(ruling.error);

@@ -42,9 +42,7 @@ void UsageReporter::report(const BattleId& id, bool at_once) {
     account.made = now;
     return;
   }
-  // Format 9 dates a report by its arrival, so those at a battle's end would swell its peak.
-  const bool numbered = node_.format() >= 10;
-  if (turn_of(now) == turn_of(account.made) && !(at_once && numbered)) return;
+  if (turn_of(now) == turn_of(account.made) && !at_once) return;
   if (life_ == 0) life_ = node_.world().random() | 1U;
   auto [usage, viewings] = std::exchange(*account.meter, {});
   stage::Used report{.battle = id,
@@ -55,7 +53,7 @@ void UsageReporter::report(const BattleId& id, bool at_once) {
                      .viewings = std::move(viewings)};
   account.made = account.sent = now;
   source_.tell(report);
-  if (numbered) account.open = std::move(report);
+  account.open = std::move(report);
 }
 
 bool UsageReporter::owes(const BattleId& id) const {

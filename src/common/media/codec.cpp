@@ -68,6 +68,11 @@ const Codec* find_codec(const Media& media) {
   return nullptr;
 }
 
+bool can_mix(const Media& media) {
+  return find_codec(media) != nullptr &&
+         (media.codec == CodecKind::synthetic || media.codec_version >= newest_codec_version(kOldestFormat));
+}
+
 std::optional<std::string> check_codecs() {
   static const std::optional<std::string> difference = h264::find_difference();
   if (!difference) return std::nullopt;

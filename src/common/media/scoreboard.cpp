@@ -12,13 +12,13 @@ namespace {
 
 constexpr uint64_t kDoublings = 30;
 
-std::string result_text(const Media& media, const CutHeader& header, const Lead& lead,
+std::string result_text(const CutHeader& header, const Lead& lead,
                         const std::function<std::string(HostNumber)>& name_of_host) {
   if (header.has(CutHeader::kLost)) return "No result: votes were lost";
   const bool inexact = header.has(CutHeader::kInexact);
   const std::string doubt = inexact ? "Votes missing. " : "";
   if (!lead.leader) return doubt + (lead.nobody ? "No winner" : "Result: a tie");
-  return doubt + (inexact && shows_winners(media) ? "Ahead: " : "Winner: ") + name_of_host(*lead.leader);
+  return doubt + (inexact ? "Ahead: " : "Winner: ") + name_of_host(*lead.leader);
 }
 
 const Team* team_of(const Cut& cut, HostNumber host) {
@@ -26,40 +26,6 @@ const Team* team_of(const Cut& cut, HostNumber host) {
     if (host < kMaxHosts && has_host(team.hosts, host)) return &team;
   }
   return nullptr;
-}
-
-// Each team's points go to one of its hosts: a winner, or else one who could win.
-Lead lead_of_teams(const Cut& cut) {
-  CutHeader header = cut.header;
-  HostSet captains = 0;
-  for (const Team& team : cut.teams) {
-    const HostSet able = team.hosts & ((team.hosts & cut.winners) != 0 ? cut.winners : ~cut.removed);
-    if (able == 0) continue;
-    captains |= only_host(std::countr_zero(able));
-    header.counts.at(std::countr_zero(able)) = total_of(cut.header.counts, team.hosts);
-  }
-  return header.phase >= Phase::result ? lead_of_winners(header, ~captains, cut.winners & captains)
-                                       : lead_in(header, ~captains);
-}
-
-// A side that cannot win may still have its card, as after a forfeit.
-Lead lead_among_cards(const Cut& cut) {
-  if (cut.header.has(CutHeader::kLost)) return {};
-  const bool over = cut.header.phase >= Phase::result;
-  HostSet shown = 0;
-  for (size_t host = 0; host < std::min(cut.header.counts.size(), kMaxHosts); ++host) {
-    const bool has_card = !cut.teams.empty() || std::ranges::count(cut.header.seating, host) > 0;
-    if (has_card || !has_host(cut.removed, host)) shown |= only_host(host);
-  }
-  const Ranking ranking = rank_sides(cut.header.counts, cut.teams, over ? cut.winners : ~cut.removed, shown);
-  // A side that is left alone has nobody to be ahead of.
-  const bool alone = ranking.leader && (shown & ~side_of(*ranking.leader, cut.teams)) == 0;
-  // The list of winners decides a result, even if the counts would set one of them apart.
-  const bool decided = over ? ranking.front == cut.winners : ranking.first > 0;
-  return {.leader = decided ? ranking.leader : std::nullopt,
-          .first = ranking.first,
-          .second = alone ? ranking.first : ranking.second,
-          .nobody = over && cut.winners == 0};
 }
 
 }  // namespace
@@ -92,38 +58,28 @@ std::string name_of(const Cut& cut, HostNumber host) {
   const auto* seat = std::ranges::find(cut.header.seating, host);
   if (seat != cut.header.seating.end()) return cut.tiles[seat - cut.header.seating.begin()].name;
   for (const auto& [number, name] : cut.absent) {
-    if (number == host && shows_winners(cut.media)) return name;
+    if (number == host) return name;
   }
   return "a host who left";
 }
 
-Lead lead_in(const CutHeader& header, HostSet removed) {
-  Lead lead;
-  if (header.has(CutHeader::kLost)) return lead;
-  for (size_t host = 0; host < std::min(header.counts.size(), kMaxHosts); ++host) {
-    if (has_host(removed, host)) continue;
-    const uint64_t points = header.counts[host];
-    lead.second = std::max(lead.second, std::min(lead.first, points));
-    if (points > lead.first) lead = {host, points, lead.second};
-  }
-  if (lead.first == lead.second) lead.leader.reset();
-  return lead;
-}
-
-Lead lead_of_winners(const CutHeader& header, HostSet removed, HostSet winners) {
-  Lead lead{.first = lead_in(header, ~winners).first,
-            .second = lead_in(header, removed | winners).first,
-            .nobody = winners == 0};
-  if (std::has_single_bit(winners)) lead.leader = std::countr_zero(winners);
-  return lead;
-}
-
 Lead lead_in(const Cut& cut) {
-  if (cut.media.codec_version >= 6) return lead_among_cards(cut);
-  if (!cut.teams.empty()) return lead_of_teams(cut);
-  return cut.header.phase >= Phase::result && shows_winners(cut.media)
-             ? lead_of_winners(cut.header, cut.removed, cut.winners)
-             : lead_in(cut.header, cut.removed);
+  if (cut.header.has(CutHeader::kLost)) return {};
+  const bool over = cut.header.phase >= Phase::result;
+  HostSet shown = 0;
+  for (size_t host = 0; host < std::min(cut.header.counts.size(), kMaxHosts); ++host) {
+    const bool has_card = !cut.teams.empty() || std::ranges::count(cut.header.seating, host) > 0;
+    if (has_card || !has_host(cut.removed, host)) shown |= only_host(host);
+  }
+  const Ranking ranking = rank_sides(cut.header.counts, cut.teams, over ? cut.winners : ~cut.removed, shown);
+  // A side that is left alone has nobody to be ahead of.
+  const bool alone = ranking.leader && (shown & ~side_of(*ranking.leader, cut.teams)) == 0;
+  // The list of winners decides a result, even if the counts would set one of them apart.
+  const bool decided = over ? ranking.front == cut.winners : ranking.first > 0;
+  return {.leader = decided ? ranking.leader : std::nullopt,
+          .first = ranking.first,
+          .second = alone ? ranking.first : ranking.second,
+          .nobody = over && cut.winners == 0};
 }
 
 bool leads(const Cut& cut, const Lead& lead, HostNumber host) {
@@ -178,8 +134,7 @@ std::string clock_text(const Media& media, const CutHeader& header, const Words&
 
 std::string status_text(const Media& media, const CutHeader& header, const Lead& lead,
                         const std::function<std::string(HostNumber)>& name_of_host) {
-  return header.phase >= Phase::result ? result_text(media, header, lead, name_of_host)
-                                       : clock_text(media, header);
+  return header.phase >= Phase::result ? result_text(header, lead, name_of_host) : clock_text(media, header);
 }
 
 }  // namespace duelcast

@@ -23,9 +23,6 @@ std::string name_of(const Cut& cut, HostNumber host);
 // The seat whose colour this one has. A team's hosts share one.
 Seat colour_of(const Cut& cut, Seat seat);
 
-// Whether its pictures go by Cut::winners and Cut::absent.
-inline bool shows_winners(const Media& media) { return media.codec_version >= 5; }
-
 struct Lead {
   // None on a tie. One host stands for her team.
   std::optional<HostNumber> leader;
@@ -36,10 +33,7 @@ struct Lead {
   // There is a result that nobody has won.
   bool nobody = false;
 };
-// By the points, among the hosts who were not removed, seated or not. See Cut::removed.
-Lead lead_in(const CutHeader& header, HostSet removed);
-// Of a result, whatever its points.
-Lead lead_of_winners(const CutHeader& header, HostSet removed, HostSet winners);
+// A side that cannot win may still have its card, as after a forfeit.
 Lead lead_in(const Cut& cut);
 bool leads(const Cut& cut, const Lead& lead, HostNumber host);
 // Trouble has frozen the counts or the clock.

@@ -94,8 +94,8 @@ void reserve_and_run(const Errand& errand, const BattleId& next) {
 
 }  // namespace
 
-void run_with_legacy(StageClient& stage, const BattleId& battle, command::Command command,
-                     const std::optional<command::Tag>& seen, std::function<void(const Ruling&)> reply) {
+void run_passing_bans(StageClient& stage, const BattleId& battle, command::Command command,
+                      const std::optional<command::Tag>& seen, std::function<void(const Ruling&)> reply) {
   const Errand errand{stage, battle, std::move(command), seen, {battle}, std::move(reply)};
   const std::optional<BattleId> next = stage::next_named_by(errand.command);
   next ? reserve_and_run(errand, *next) : run(errand);

@@ -7,9 +7,9 @@ namespace duelcast::api {
 
 // As StageClient::run, but it first reserves a next battle's ID, and passes on the bans that the shard asks
 // for. See stage::legacy_of.
-void run_with_legacy(StageClient& stage, const BattleId& battle, command::Command command,
-                     const std::optional<command::Tag>& seen,
-                     std::function<void(const StageClient::Ruling&)> reply);
+void run_passing_bans(StageClient& stage, const BattleId& battle, command::Command command,
+                      const std::optional<command::Tag>& seen,
+                      std::function<void(const StageClient::Ruling&)> reply);
 
 // Bans these people in each battle that follows `battle` and has not ended, even one that is only named so
 // far. The reply says whether there was any.

@@ -72,7 +72,8 @@ void require_h264(const Battle& battle) {
 Bytes init_segment(const Battle& battle, Size size) {
   require_h264(battle);
   const Codec* codec = find_codec(battle.spec.media);
-  if (codec == nullptr) throw Refusal(Code::unsupported, "this edge lacks the battle's codec version");
+  if (!can_mix(battle.spec.media))
+    throw Refusal(Code::unsupported, "this edge lacks the battle's codec version");
   // Making one opens an encoder, and every joining player asks. There are a few hundred at most.
   thread_local std::map<std::tuple<const Codec*, int, int, Size>, Bytes> made;
   Bytes& init = made[{codec, battle.spec.media.codec_version, battle.spec.media.fps, size}];

@@ -12,8 +12,6 @@ using roster::Name;
 constexpr Duration kLeisure = 500ms;
 // One who has answered the last ping and could not be cleared is pinged again after this.
 constexpr Duration kPingAgain = 500ms;
-// A proxy that stops has ended all its sockets within this time.
-constexpr Duration kProxyStop = 500ms;
 // In a crowd of up to so many sockets, a few who go can pass for an outage. So it is pinged sooner, which
 // tells the close when each went.
 constexpr size_t kSmallCrowd = 32;
@@ -34,7 +32,6 @@ Crowd::Crowd(Node& node, Battles& battles, Voting& voting, const Battle& battle)
       voting_(voting),
       battle_(battle.id),
       allows_overtime_(battle.spec.overtime_ms > 0),
-      by_visits_(battle.created_in >= 10),
       summary_{.overtime = battle.overtime} {}
 
 Duration Crowd::haste() const { return closing() || draining_ ? 0us : kLeisure; }
@@ -54,7 +51,7 @@ bool Crowd::Voter::can_list(uint64_t visit) {
 
 Crowd::Run& Crowd::run_for(Voter& voter, uint64_t id, bool listed) {
   Run* const known = voter.find_run(id);
-  return known != nullptr ? *known : voter.runs.emplace_back(Run{{id}, listed && by_visits_});
+  return known != nullptr ? *known : voter.runs.emplace_back(Run{{id}, listed});
 }
 
 void Crowd::set(Name name, Voter& voter, Run& run, State state, bool counted) {
@@ -85,10 +82,10 @@ void Crowd::set(Name name, Voter& voter, Run& run, State state, bool counted) {
 
 void Crowd::begin_run(Name name, Voter& voter, Seat& seat, Way way) {
   const uint64_t visit = seat.viewer->visit();
-  const bool listed = by_visits_ && visit != 0 && reporter.keeps(name) && voter.can_list(visit);
+  const bool listed = visit != 0 && reporter.keeps(name) && voter.can_list(visit);
   const bool moved = way == Way::second || way == Way::resume;
-  // Its first connection has the run, or else the roster counts the mover by its name.
-  if (!listed && reporter.keeps(name) && (by_visits_ ? way == Way::second : moved)) return;
+  // Its first connection has the run.
+  if (!listed && reporter.keeps(name) && way == Way::second) return;
   const bool counted = way == Way::renewal || (way != Way::idle && !too_late());
   if (!counted && !listed) return;
   seat.run = listed ? visit : ++last_own_id_;
@@ -116,8 +113,6 @@ void Crowd::seat(Name name, Viewer& viewer, Way way, Time pictured) {
   if (std::exchange(seat->idle, way == Way::idle)) seat->run = 0;
   if (entry.state == Entry::State::none) entry.came.set(reporter.stamp_of(now));
   const bool moved = way == Way::second || way == Way::resume;
-  // A client with a visit says itself whether it has sent its open votes.
-  if (way != Way::join && viewer.visit() == 0) seat->ripe = viewer.opened() + deadline::kResent;
   if (moved) entry.pictured.set(reporter.stamp_of(pictured));
   // Its screen shows no time, unless overtime comes.
   const bool latecomer =
@@ -142,10 +137,6 @@ void Crowd::unseat(Name name, Viewer& viewer, Parting parting) {
   Run* const run = voter.find_run(seat->run);
   voter.heard = std::max({voter.heard, seat->heard, viewer.last_heard()});
   if (parting >= Parting::closed) voter.goodbye = now;
-  if (parting == Parting::went_away) {
-    went_away_.emplace(now, name);
-    if (seats_ <= kSmallCrowd) round_.set_by(now + kRoundGap);
-  }
   voter.seats.erase(seat);
   --seats_;
   restate(name, voter, now);
@@ -173,25 +164,6 @@ void Crowd::hear(Name name, Viewer& viewer, Time ping, Votes votes) {
   if (Run* run = voter.find_run(seat.run); votes == Votes::all_answered && signs_out(seat, run))
     set(name, voter, *run, State::signed_out, run->visit.counted);
   restate(name, voter, now);
-  note_working_proxy(viewer.opened(), ping - kProxyStop);
-}
-
-// A socket has outlasted those that went away in this time, so their pages ended them.
-void Crowd::note_working_proxy(Time from, Time to) {
-  for (auto at = went_away_.upper_bound(from); at != went_away_.end() && at->first <= to;
-       at = went_away_.erase(at)) {
-    const auto [when, name] = *at;
-    const auto found = voters_.find(name);
-    if (found == voters_.end()) continue;
-    found->second.goodbye = std::max(found->second.goodbye, when);
-    restate(name, found->second, when);
-  }
-}
-
-bool Crowd::may_vouch(const Seat& seat) const {
-  if (seats_ > kSmallCrowd || went_away_.empty()) return false;
-  const auto first = went_away_.upper_bound(seat.viewer->opened());
-  return first != went_away_.end() && first->first + kProxyStop < node_.now();
 }
 
 void Crowd::note_token(Name name) {
@@ -296,13 +268,11 @@ void Crowd::note(Name name, uint64_t visit, HttpUse use) {
   // A name's further visits share the run of its requests without one, so none of them can end it.
   const bool surplus = visit != 0 && !voter.can_list(visit >> 1U);
   Run& run = run_for(voter, (visit == 0 || surplus ? name : visit) >> 1U, true);
-  // A roster without visits counts the names that it keeps by itself.
-  const bool counted = run.visit.counted || (by_visits_ ? use != HttpUse::banned
-                                                        : !entry.has(Entry::kHttp) && !reporter.keeps(name));
+  const bool counted = run.visit.counted || use != HttpUse::banned;
   const auto before = std::tuple(entry.flags, run.visit.state, run.visit.counted, run.visit.glance);
   if (!run.came) {
     run.came.set(stamp);
-    run.visit.glance = by_visits_;
+    run.visit.glance = true;
   }
   run.visit.glance &= use == HttpUse::watch && visit == 0 && stamp < *run.came + kGlance;
   if (run.visit.glance) run.visit.used = run.came;
@@ -315,7 +285,7 @@ void Crowd::note(Name name, uint64_t visit, HttpUse use) {
     if (use == HttpUse::sign_off && !surplus) state = State::signed_off;
     if (use >= HttpUse::leave && !surplus) state = State::left;
     entry.flags &= ~Entry::kHttpSignedOff;
-    if (use >= (by_visits_ ? HttpUse::goodbye : HttpUse::sign_off)) entry.flags |= Entry::kHttpSignedOff;
+    if (use >= HttpUse::goodbye) entry.flags |= Entry::kHttpSignedOff;
     // The first opening of HLS is dated by `came`.
     if (use != HttpUse::open_hls || entry.came) entry.voted.set(stamp);
     run.visit.used.set(stamp);
@@ -334,7 +304,7 @@ void Crowd::note(Name name, uint64_t visit, HttpUse use) {
 }
 
 void Crowd::note_left(Name name, uint64_t visit, uint64_t socket) {
-  if (by_visits_) clear(voters_[name], {node_.now(), name, visit >> 1U, State::left, socket});
+  clear(voters_[name], {node_.now(), name, visit >> 1U, State::left, socket});
 }
 
 void Crowd::note_poll() {
@@ -347,7 +317,7 @@ void Crowd::note_poll() {
 Crowd::Spectator Crowd::add_spectator(uint64_t visit) {
   used_ = node_.now();
   reporter.note(spectators_.count() == 0 ? 0us : haste());
-  return spectators_.add(by_visits_ ? visit : 0, used_);
+  return spectators_.add(visit, used_);
 }
 
 void Crowd::await(Name name, RosterReporter::Saved saved) {
@@ -395,18 +365,16 @@ Time Crowd::tend(Name name, Voter& voter, Seat& seat, Duration quiet) {
     voter.heard = std::max({voter.heard, seat.heard, viewer.last_heard()});
     restate(name, voter, seat.asked);
   }
-  Time last_ping_at = seat.through ? kNever : std::max(hear_from_, seat.ripe);
+  Time last_ping_at = seat.through ? kNever : hear_from_;
   if (seat.last_ping && !seat.through)
     last_ping_at = seat.asked == kNever ? seat.pinged + kPingAgain : kNever;
   const bool quick = now >= finale_ && seats_ <= kSmallCrowd;
   // Everybody is to be heard after zero.
   const Time stale = std::max(now - (quick ? std::min(quiet, kQuietInFinale) : quiet), called_);
   if (seat.heard < stale) seat.heard = std::max(seat.heard, viewer.last_heard());
-  const bool vouches = may_vouch(seat);
-  const bool due = seat.heard < stale || vouches || signs_out(seat, voter.find_run(seat.run));
+  const bool due = seat.heard < stale || signs_out(seat, voter.find_run(seat.run));
   if (now >= last_ping_at || (due && seat.asked == kNever)) {
-    const Viewer::Ping ping = viewer.ping(closing() || vouches || quiet < roster::kQuiet,
-                                          now >= last_ping_at || (closing() && !vouches));
+    const Viewer::Ping ping = viewer.ping(closing() || quiet < roster::kQuiet);
     seat.pinged = ping.sent;
     seat.asked = std::min(seat.asked, ping.sent);
     seat.overdue = std::min(seat.overdue, ping.overdue);
@@ -427,10 +395,6 @@ void Crowd::go_round(Duration quiet, Hearing& hearing) {
   if (spectators > 0) used_ = node_.now();
   spectators_.sweep(node_.now());
   if (spectators_.count() < spectators) reporter.note(haste());
-  went_away_.erase(went_away_.begin(), went_away_.lower_bound(node_.now() - roster::kRecent));
-  if (const auto gone = went_away_.lower_bound(node_.now() - kProxyStop);
-      gone != went_away_.end() && seats_ <= kSmallCrowd)
-    next = gone->first + kProxyStop + kRoundGap / 2;
   last_round_.begin(voters_.size());
   for (auto at = voters_.begin(); at != voters_.end();) {
     auto& [name, voter] = *at;

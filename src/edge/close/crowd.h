@@ -22,8 +22,7 @@ class Crowd {
   enum class Way : uint8_t { idle, second, resume, join, vote, renewal };
   // Only a viewer that has `left` clears its run, since a mover or a proxy also `closed` its socket in good
   // order. An `unserved` one has `closed` before anything was answered, and a `renewed` one takes a new seat.
-  // One that `went_away` is `closed` if its page did that, and `dropped` if its proxy did.
-  enum class Parting : uint8_t { dropped, went_away, closed, unserved, renewed, left };
+  enum class Parting : uint8_t { dropped, closed, unserved, renewed, left };
   // What the answer to a ping says of the client's votes.
   enum class Votes : uint8_t { unknown, all_sent, all_answered };
   struct Hearing {
@@ -97,8 +96,6 @@ class Crowd {
     uint64_t run = 0;
     // See Entry::kRenews.
     Time renews_from;
-    // Its client has sent its open votes by then.
-    Time ripe;
     Time heard;
     // Of the first unanswered ping, when that is overdue, and of the last ping.
     Time asked = kNever;
@@ -149,9 +146,6 @@ class Crowd {
   // Keeps the counts and the entry in step with the run.
   void set(roster::Name name, Voter& voter, Run& run, State state, bool counted);
   void restate(roster::Name name, Voter& voter, Time missed);
-  void note_working_proxy(Time from, Time to);
-  // Its answer to a ping would show that a socket has gone away by itself.
-  bool may_vouch(const Seat& seat) const;
   // Its run ends once its client says that all its votes are answered.
   static bool signs_out(const Seat& seat, const Run* run);
   // Returns when to look at the seat again, if before the next round.
@@ -166,16 +160,12 @@ class Crowd {
   Voting& voting_;
   BattleId battle_;
   bool allows_overtime_;
-  // See Roster::by_visits.
-  bool by_visits_;
   std::optional<decltype(Battle::version)> version_;
   std::map<roster::Name, Voter> voters_;
   Retrace last_round_;
   size_t seats_ = 0;
   uint64_t last_own_id_ = kOwnIds;
   SpectatorList spectators_{reporter};
-  // Those who have lately parted in that way, and count as dropped so far.
-  std::multimap<Time, roster::Name> went_away_;
   roster::Summary summary_;
   bool draining_ = false;
   Time voted_ = kLongAgo;

@@ -39,9 +39,7 @@ const Battle* Voters::open(const BattleId& id) {
 std::optional<Voters::Voter> Voters::admit(const BattleId& id, const Grant& grant) {
   const Battle* battle = battles_.find(id);
   if (battle == nullptr || !grant.votes_in(*battle) || open(id) == nullptr) return std::nullopt;
-  // A roster without visits can tell two devices apart only by their names.
-  const uint64_t subject = battle->created_in < 10 && grant.visit != 0 ? grant.visit : grant.subject;
-  return Voter{id, mix64(subject != 0 ? subject : grant.token, battle->ballot.key)};
+  return Voter{id, mix64(grant.subject != 0 ? grant.subject : grant.token, battle->ballot.key)};
 }
 
 Crowd::Spectator Voters::add_spectator(const BattleId& id, uint64_t visit) {

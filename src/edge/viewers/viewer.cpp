@@ -66,7 +66,6 @@ Viewer::~Viewer() {
   // have said Leave, unless this edge had room only for its votes.
   if (audience_.node().self().proxied && stay_ == Edge::Stay::to_watch && !turned_away_) {
     if (ending != close_frame || (visit_ != 0 && !closed_)) parting = Crowd::Parting::dropped;
-    if (ending == going_away && visit_ == 0) parting = Crowd::Parting::went_away;
   }
   if (sent_on_ || ending == broken) parting = Crowd::Parting::dropped;
   for (const Seat& seat : seats_) lose_seat(seat, parting);
@@ -155,12 +154,6 @@ void Viewer::take_visit(protocol::Visit visit) {
 
 void Viewer::join(const protocol::Join& request) {
   take_visit(request.visit);
-  // A client with a visit says Leave itself, unless it holds a vote back.
-  if (const Seat* seat = run_ ? find_seat(run_->battle_id()) : nullptr;
-      seat != nullptr && seat->battle != request.battle && visit_ == 0) {
-    leave_seat(*seat);
-    seats_.erase(seat);
-  }
   leave();
   if (!may_tap()) {
     return outlet_.queue(protocol::JoinRefused{request.request, Code::rate_limited});
@@ -190,11 +183,6 @@ void Viewer::join(const protocol::Join& request) {
 }
 
 void Viewer::take(const protocol::Report& report) {
-  has_reported_ = true;
-  if (asked_ && static_cast<int8_t>(report.count - asked_->segments) > 0) {
-    if (run_) run_->ask_for_reports(false);
-    hear(std::exchange(asked_, {})->ping, Crowd::Votes::all_sent);
-  }
   if (!run_) return outlet_.take(last_heard_, report, [] { return false; });
   if (run_->take(last_heard_, report) || outlet_.has_messages()) step();
 }
@@ -276,8 +264,7 @@ void Viewer::take_answer(const protocol::CastVote& request, VoteAnswer answer, T
 void Viewer::take_token(const std::string& token) {
   reconnect_to_renew_from_ = kNever;
   if (keys_ == nullptr) return outlet_.queue(protocol::TokenAnswer{Code::unsupported});
-  token_put_off_ = !may_tap();
-  if (token_put_off_) return outlet_.queue(protocol::TokenAnswer{Code::rate_limited});
+  if (!may_tap()) return outlet_.queue(protocol::TokenAnswer{Code::rate_limited});
   try {
     grant_ = keys_->check_viewer(token);
     if (run_) run_->offer_to(grant_);
@@ -285,7 +272,6 @@ void Viewer::take_token(const std::string& token) {
     retake_seats();
     ++new_tokens_;
   } catch (const Refusal& refusal) {
-    token_put_off_ = is_transient(refusal.code());
     outlet_.queue(protocol::TokenAnswer{refusal.code()});
   }
 }
@@ -313,21 +299,12 @@ void Viewer::share_answers(const BattleId& id, size_t votes) {
     outlet_.pacer().keep_beside(battle->spec.media);
 }
 
-// A client tries its earlier token if a new one forbids a vote. One without a visit cannot say how that went.
-bool Viewer::may_give_up_unseen(const protocol::CastVote& request) {
-  if (has_shown_visit() || find_seat(request.battle) == nullptr) return false;
-  const Battle* battle = audience_.battles.find(request.battle);
-  if (battle == nullptr || !grant_.votes_in(*battle)) return true;
-  const auto earlier = refused_.find({request.battle, request.id});
-  return earlier != refused_.end() && earlier->second != grant_.person;
-}
-
 void Viewer::answer_vote(const protocol::CastVote& request, VoteAnswer answer, Time due) {
   receipt_at_ = kNever;
-  if (is_lasting(answer) && !(answer.verdict == Verdict::forbidden && may_give_up_unseen(request))) {
+  if (is_lasting(answer)) {
     refused_.erase({request.battle, request.id});
   } else if (refused_.size() < kMostRefused) {
-    refused_.try_emplace({request.battle, request.id}, grant_.person);
+    refused_.emplace(request.battle, request.id);
   } else {
     refused_too_many_ |= !refused_.contains({request.battle, request.id});
   }
@@ -357,7 +334,6 @@ void Viewer::forget_open_votes() {
 }
 
 void Viewer::leave() {
-  stop_asking();
   spectator_.reset();
   if (!run_) return;
   watched_ |= run_->started();
@@ -483,8 +459,10 @@ void Viewer::seat_if_idle(Time now) {
                         });
 }
 
+// A client without a visit cannot say whether it has given up a vote.
 void Viewer::leave_seat(const Seat& seat) {
-  give_up_seat(seat, has_refused_votes(seat.battle) ? Crowd::Parting::closed : Crowd::Parting::left);
+  const bool heard = has_shown_visit() && !has_refused_votes(seat.battle);
+  give_up_seat(seat, heard ? Crowd::Parting::left : Crowd::Parting::closed);
 }
 
 void Viewer::wake_if_banned(const Battle& battle) {
@@ -518,36 +496,21 @@ void Viewer::give_up_seat(const Seat& seat, Crowd::Parting parting) {
   if (Crowd* crowd = audience_.voters.find(seat.battle)) crowd->unseat(seat.name, *this, parting);
 }
 
-Viewer::Ping Viewer::ping(bool urgent, bool own_word) {
+Viewer::Ping Viewer::ping(bool urgent) {
   const Time now = audience_.node().now();
   const bool rides_along = run_ && (!urgent || audience_.crowded());
   if (!closed_ && !rides_along) wake_.set_by(outlet_.beat().wake_at(now, Beat::kTick));
   const Time sent = outlet_.queue_ping(now, has_shown_visit());
-  const bool by_report = own_word && !has_shown_visit() && has_reported_ && run_;
-  if (by_report) {
-    asked_ = Asked{sent, outlet_.segments()};
-    run_->ask_for_reports(true);
-  }
-  return {sent, now + roster::kPongWait + (rides_along || by_report ? run_->hold_after() : 0us)};
+  return {sent, now + roster::kPongWait + (rides_along ? run_->hold_after() : 0us)};
 }
 
-// No segment comes that it could report, so its pong must do to show that it is there.
-void Viewer::stop_asking() {
-  const std::optional<Asked> asked = std::exchange(asked_, {});
-  if (run_) run_->ask_for_reports(false);
-  if (asked && asked->ponged) hear(asked->ping, Crowd::Votes::unknown);
-}
-
-// A proxy may have sent it. So it clears only a client that has no other way to answer, at an edge without
-// one.
+// A proxy may have sent the pong, so it clears nobody.
 void Viewer::on_pong(uint16_t payload) {
   const Time now = audience_.node().now();
   const Time ping = outlet_.take_pong(now, payload);
   if (ping > probed_from_) return;
-  if (asked_ && ping >= asked_->ping) return void(asked_->ponged = true);
   audience_.voters.note_message(last_pong_ = now);
-  const bool own_word = !has_shown_visit() && !(has_reported_ && run_) && !audience_.node().self().proxied;
-  hear(ping, own_word ? Crowd::Votes::all_sent : Crowd::Votes::unknown);
+  hear(ping, Crowd::Votes::unknown);
 }
 
 void Viewer::hear(Time ping, Crowd::Votes votes) {
@@ -561,10 +524,8 @@ bool Viewer::has_been_sent(const BattleId& id, Index index) const {
 }
 
 bool Viewer::has_refused_votes(const BattleId& id) const {
-  // Its votes wait until it has repeated the NewToken, and only a visit could say so.
-  if (token_put_off_ && !has_shown_visit()) return true;
   return refused_too_many_ ||
-         std::ranges::any_of(refused_, [&](const auto& refused) { return refused.first.first == id; });
+         std::ranges::any_of(refused_, [&](const auto& refused) { return refused.first == id; });
 }
 
 Time Viewer::keeps_name_until() const {
@@ -649,7 +610,6 @@ Time Viewer::keep_alive(Time now) {
   if (outlet_.last_beat() < run_->joined_at() && run_->joined_at() < outlet_.doubted_at())
     due = std::min(due, outlet_.doubted_at() - deadline::kLeastSlack);
   if (now < due) return due;
-  if (asked_ && asked_->segments == outlet_.segments() && !outlet_.transit().awaits_report()) stop_asking();
   if (is_silenced(now)) {
     // A viewer who brought a tap here has found no better edge, and may go before the tap is due.
     if (!run_->started()) run_->answer_tap(Code::timeout);

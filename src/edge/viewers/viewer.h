@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "edge/edge.h"
 #include "edge/load/allowance.h"
@@ -33,9 +33,8 @@ class Viewer : public Session, private Prefetching {
     Time sent;
     Time overdue;
   };
-  // Unless it is `urgent` and the edge has few viewers, it waits for the next segment. With `own_word`, a
-  // pong does not answer it if the client has a better way.
-  Ping ping(bool urgent, bool own_word);
+  // Unless it is `urgent` and the edge has few viewers, it waits for the next segment.
+  Ping ping(bool urgent);
   // 0 if its client has shown none.
   protocol::Visit visit() const { return visit_; }
   void say_ready();
@@ -73,14 +72,6 @@ class Viewer : public Session, private Prefetching {
     bool may_lack_votes = false;
   };
 
-  // A ping of a client that answers no Probe. Its Report of a later segment is its own word.
-  struct Asked {
-    Time ping;
-    // See Report::count.
-    uint8_t segments = 0;
-    bool ponged = false;
-  };
-
   void plan_stay();
   bool has_shown_visit() const { return probed_from_ != kNever; }
   void ask_stage(Layout layout, auto then);
@@ -88,7 +79,6 @@ class Viewer : public Session, private Prefetching {
   void take(const protocol::Report& report);
   void take_visit(protocol::Visit visit);
   void hear(Time ping, Crowd::Votes votes);
-  void stop_asking();
   void end_visit(protocol::Leave::Votes votes);
   void forget_open_votes();
   void leave_banned_seats();
@@ -121,7 +111,6 @@ class Viewer : public Session, private Prefetching {
   void give_up_seat(const Seat& seat, Crowd::Parting parting);
   // So many votes also go through another edge.
   void share_answers(const BattleId& id, size_t votes);
-  bool may_give_up_unseen(const protocol::CastVote& request);
   void answer_vote(const protocol::CastVote& request, VoteAnswer answer, Time due = kLongAgo);
   bool may_tap();
   void step();
@@ -171,19 +160,14 @@ class Viewer : public Session, private Prefetching {
   protocol::Visit visit_ = 0;
   // Since it first showed a visit, it gets probes in place of pings.
   Time probed_from_ = kNever;
-  std::optional<Asked> asked_;
   Edge::Stay stay_;
-  bool has_reported_ = false;
-  // Its last NewToken was answered `rate_limited`.
-  bool token_put_off_ = false;
   bool may_be_banned_ = false;
   // Its run has yet to get its battle.
   bool joining_ = false;
   // Those that are valid, and whose answers wait for the roster.
   uint32_t new_tokens_ = 0;
-  // The votes that it has been told to send again, which it may do under other tags. Each has the person
-  // under whom it first came.
-  absl::btree_map<std::pair<BattleId, VoteId>, uint64_t> refused_;
+  // The votes that it has been told to send again, which it may do under other tags.
+  absl::btree_set<std::pair<BattleId, VoteId>> refused_;
   bool refused_too_many_ = false;
   // The vote that each tag stands for, until it has a lasting answer.
   absl::flat_hash_map<uint16_t, VoteId> tags_;

@@ -54,8 +54,7 @@ void Node::receive(NodeId from, const Bytes& message) {
   const auto handler = handlers_.find(type & ~FleetFormat::kTypeBits);
   if (handler == handlers_.end()) return;
   // A message without fields is the same in every format, so a node can always ask for the fleet's.
-  // Until it has, one of the last release writes the format before this one's oldest.
-  if ((theirs.number < kFirstSharedFormat || theirs.number > kFormat) && !reader.rest().empty()) {
+  if (theirs.number > kFormat && !reader.rest().empty()) {
     throw Refusal(Code::unsupported, fmt::format("it writes format {}, and this release reads {} to {}",
                                                  theirs.number, kFirstSharedFormat, kFormat));
   }

@@ -295,7 +295,7 @@ LogRoom Desk::room() const {
       term_.backlog() >= kCreateBacklog * 3 / 4)
     return LogRoom::none;
   const bool lacks_tally = term_.node.now() > had_tally_ + kTallyPatience;
-  return lacks_tally && term_.node.format() >= 10 ? LogRoom::last_resort : LogRoom::plenty;
+  return lacks_tally ? LogRoom::last_resort : LogRoom::plenty;
 }
 
 void Desk::tell_room() {

@@ -110,7 +110,7 @@ void Watchers::on_change(const Staged& staged) {
 void Watchers::on_chunk(const Staged& staged, Seat seat) {
   const Feed& feed = staged.timeline.seats[seat].feed;
   const Host& host = *std::ranges::find(staged.battle.hosts, std::optional(seat), &Host::seat);
-  if (staged.battle.spec.media.codec == CodecKind::h264 && term_.node.format() >= FeedModeration::kSince)
+  if (staged.battle.spec.media.codec == CodecKind::h264)
     uses_.feeds.send(feed.edge, FeedModeration{feed.id, host.blanked, host.muted});
   if (staged.battle.next && staged.battle.on_air.countdown == 0 && !host.blanked && !host.muted)
     uses_.feeds.send(feed.edge, FeedSequel{feed.id, *staged.battle.next});

@@ -98,7 +98,7 @@ void Cutter::on_chunk(const Staged& staged, Seat seat) {
       clock.slack[seat].take(now, queue.feed.id, queue.sequence, staged.period(), cut - now);
   if (spare > 0us)
     uses_.feeds.send(queue.feed.edge, FeedSpare{queue.feed.id, static_cast<uint16_t>(spare / 1ms)});
-  if (staged.battle.spec.media.frames_vary() && term_.node.format() >= FeedIndex::kSince) {
+  if (staged.battle.spec.media.frames_vary()) {
     uses_.feeds.send(queue.feed.edge,
                      FeedIndex{queue.feed.id, staged.battle.newest.value_or(0) + queue.waiting.size()});
   }

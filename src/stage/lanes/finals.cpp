@@ -24,8 +24,7 @@ void Finals::on_change(const Staged& staged, HostSet barred) {
   if (battle.outcome != Outcome::pending) {
     sealing_.erase(serial);
     const bool is_new = proposed_.erase(serial) > 0;
-    const bool takes_down =
-        battle.taken_down && term_.node.format() >= 10 && taking_down_.insert(serial).second;
+    const bool takes_down = battle.taken_down && taking_down_.insert(serial).second;
     if (is_new || takes_down) seal(staged);
     if (takes_down) timer_.set_by(term_.node.now() + kSealAgainAfter);
     if (!is_new || battle.outcome != Outcome::lost) return;

@@ -4,7 +4,7 @@
 
 #include "base/wire.h"
 #include "common/battles/rules.h"
-#include "stage/state/earlier_voters.h"
+#include "stage/state/entry_rules.h"
 #include "stage/state/thaw.h"
 
 namespace duelcast::stage {
@@ -46,7 +46,7 @@ class ShardState::Applier {
           std::span<Observer* const> observers)
       : shard_(shard),
         books_(shard.books_),
-        format_(format),
+        rules_{format},
         wall_ms_(wall_ms),
         proposed_(proposed),
         now_(now),
@@ -65,7 +65,7 @@ class ShardState::Applier {
       }
       result = staged != nullptr ? &staged->battle : &create(step).battle;
       const std::optional<BattleId> next = next_named_by(step.command);
-      if (format_ >= 10 && next && !step.reserved) books_.unreserved.add(*next, wall_ms_);
+      if (rules_.reserves_next && next && !step.reserved) books_.unreserved.add(*next, wall_ms_);
     } catch (const Refusal& refusal) {
       result = refusal.error();
     }
@@ -109,7 +109,7 @@ class ShardState::Applier {
   // In passes, so that the cache misses of thousands of battles overlap.
   void operator()(const step::Count& step) {
     // Thawing leaves them in today's format.
-    const Format reports_format = format_ <= 4 ? kFormat : format_;
+    const Format reports_format = rules_.format <= 4 ? kFormat : rules_.format;
     std::vector<Staged*> battles;
     for_each_report(
         step.reports, [&](const LaneReport& report) { battles.push_back(find(report.serial)); },
@@ -145,17 +145,8 @@ class ShardState::Applier {
     if (staged != nullptr && staged->spill(step.outlets)) changed(*staged);
   }
 
-  void operator()(const step::NoteVoters& step) {
-    Staged* staged = find(step.serial);
-    if (format_ == 8 && staged != nullptr && staged->battle.phase == Phase::voting)
-      earlier_voters::note_all(staged->roster, step.voters);
-  }
-
-  void operator()(const step::NoteSocketVoters& step) {
-    Staged* staged = find(step.serial);
-    if (staged != nullptr && staged->battle.phase == Phase::voting)
-      earlier_voters::note_on_sockets(staged->roster, step.voters, roster::Stamp(step.counted_ms));
-  }
+  void operator()(const step::NoteVoters& /*step*/) {}
+  void operator()(const step::NoteSocketVoters& /*step*/) {}
 
   void operator()(const step::NoteRoster& step) {
     const roster::Report& report = step.report;
@@ -180,15 +171,16 @@ class ShardState::Applier {
       note(*staged, History::Kind::overtime);
       return changed(*staged);
     }
-    staged->battle.voter_count = staged->roster.count(roster::Stamp(step.zero_ms));
+    if (staged->roster.by_visits || !rules_.states_voters_only_by_visits)
+      staged->battle.voter_count = staged->roster.count(roster::Stamp(step.zero_ms));
     close(*staged, History::Kind::timed_close);
   }
 
   void operator()(const step::RecallClose& step) {
     Staged* staged = find(step.serial);
     if (staged == nullptr || !shard_.doubts(*staged)) return;
-    (*this)(step::CloseVoting{.serial = step.serial, .recalled = format_ >= 10});
-    if (format_ >= 10) staged->give_up_own_close();
+    (*this)(step::CloseVoting{.serial = step.serial, .recalled = rules_.recalls_closes});
+    if (rules_.recalls_closes) staged->give_up_own_close();
     staged->recall(step);
     const std::optional<HostNumber>& forfeit = step.forfeit;
     if (forfeit && !staged->battle.forfeit && *forfeit < staged->battle.hosts.size()) {
@@ -242,7 +234,7 @@ class ShardState::Applier {
 
   void operator()(const step::Notified& step) {
     const auto taken = books_.unnotified.extract(step.serial);
-    if (format_ >= 9 && taken && find(step.serial) == nullptr)
+    if (rules_.keeps_late_results && taken && find(step.serial) == nullptr)
       books_.retention.take_late(step.serial, {taken.mapped(), step.taken_ms});
   }
 
@@ -250,7 +242,7 @@ class ShardState::Applier {
     Staged* staged = find(step.serial);
     if (staged == nullptr) return;
     const bool gone =
-        format_ >= 5 && staged->battle.ledger == Ledger::stored && step.ledger == Ledger::missing;
+        rules_.awaits_ledgers && staged->battle.ledger == Ledger::stored && step.ledger == Ledger::missing;
     if (!gone && !awaits_ledger(staged->battle)) return;
     staged->battle.ledger = step.ledger;
     changed(*staged);
@@ -272,7 +264,7 @@ class ShardState::Applier {
     staged->battle.banners.clear();
     staged->timeline = {};
     if (awaits_ledger(staged->battle)) {
-      if (format_ >= 5) return changed(*staged);
+      if (rules_.awaits_ledgers) return changed(*staged);
       staged->battle.ledger = Ledger::missing;
     }
     if (!staged->chronicle.empty()) staged->battle.history = staged->chronicle.history;
@@ -316,7 +308,7 @@ class ShardState::Applier {
       if (staged != nullptr && staged->battle.id == id) continue;
       if (serial == 0 || staged != nullptr || books_.unnotified.contains(serial)) {
         serial = ++books_.last_serial;
-        if (format_ >= 9) books_.retention.renumbered[id] = serial;
+        if (rules_.keeps_late_results) books_.retention.renumbered[id] = serial;
       }
       books_.unnotified.emplace(serial, id);
       tell(&Observer::on_unnotified, serial);
@@ -336,7 +328,8 @@ class ShardState::Applier {
   void operator()(const step::DoubtCounts& /*step*/) {
     std::vector<uint64_t> doubted;
     for (auto& [serial, staged] : shard_.battles_) {
-      if (format_ >= 9 && !shard_.doubts(staged)) staged.removed_in_time = staged.battle.removed_hosts();
+      if (rules_.keeps_removals && !shard_.doubts(staged))
+        staged.removed_in_time = staged.battle.removed_hosts();
       if (staged.battle.phase == Phase::voting) staged.unheard = staged.battle.ballot.lanes;
       if (shard_.counts_on(staged)) doubted.push_back(serial);
     }
@@ -358,9 +351,9 @@ class ShardState::Applier {
   }
 
   void limit_unnotified() {
-    if (format_ >= 10 || books_.unnotified.size() <= kMaxUnnotified) return;
+    if (rules_.keeps_every_post || books_.unnotified.size() <= kMaxUnnotified) return;
     tell(&Observer::on_given_up, books_.unnotified.extract(books_.unnotified.begin()).mapped());
-    if (format_ >= 9) ++books_.retention.releases;
+    if (rules_.keeps_late_results) ++books_.retention.releases;
   }
 
   void tell(auto event, const auto&... arguments) {
@@ -372,7 +365,7 @@ class ShardState::Applier {
   // Lanes and feeds remember serials and tickets. They follow the clock, so that a log which has gone back,
   // by a restore or an accepted loss, gives none out twice.
   uint64_t next_number(uint64_t& last) const {
-    return last = std::max(last + 1, format_ >= 5 ? wall_ms_ : 0);
+    return last = std::max(last + 1, rules_.numbers_follow_the_clock ? wall_ms_ : 0);
   }
 
   void make_cut(const step::MakeCut& step, WallMs cut_ms) {
@@ -382,14 +375,12 @@ class ShardState::Applier {
     for (Seat seat = 0; seat < kSeats; ++seat) {
       if ((step.skips >> seat & 1U) != 0) staged->timeline.skip(seat);
     }
-    if (format_ >= 9 && staged->battle.phase == Phase::voting)
-      earlier_voters::enroll(staged->roster, roster::stamp_of(staged->age()));
     const uint64_t version = staged->battle.version;
     const Duration age = staged->age();
     const bool showed_time = staged->battle.on_air.countdown > 0;
     cut(*staged, step, cut_ms);
-    if (format_ >= 9)
-      staged->chronicle.note_cut(format_, staged->battle, staged->timeline.cuts.rbegin()->second.header,
+    if (rules_.has_chronicle)
+      staged->chronicle.note_cut(rules_.format, staged->battle, staged->timeline.cuts.rbegin()->second.header,
                                  staged->age() - age);
     const bool shows_zero = showed_time && staged->battle.on_air.countdown == 0;
     staged->note_cut(now_, shows_zero || staged->battle.newest == staged->clock_start.cut);
@@ -400,12 +391,12 @@ class ShardState::Applier {
   }
 
   void cut(BattleState& state, const step::MakeCut& step, WallMs cut_ms) const {
-    if (format_ == 1) {
+    if (rules_.format == 1) {
       state.cut_in_format1(cut_ms, step.stale);
     } else {
-      state.cut(cut_ms, format_ == 2 ? state.as_in_format2(step) : step);
+      state.cut(cut_ms, rules_.format == 2 ? state.as_in_format2(step) : step);
     }
-    if (format_ <= 3) state.timeline.cuts.rbegin()->second.date_back(state.battle.spec.media);
+    if (!rules_.dates_cuts) state.timeline.cuts.rbegin()->second.date_back(state.battle.spec.media);
   }
 
   // A lane's counts only grow, so of two reports one has all that the other has, unless the lane has lost
@@ -413,25 +404,27 @@ class ShardState::Applier {
   void take(Staged& staged, const LogId& lane, std::vector<Points>& maxima, const LaneReport& report,
             LaneOrders& orders) {
     // A lane that format 1 left open may have taken votes since the close. Format 2 still counted those.
-    if (format_ >= 3 && !shard_.counts_on(staged) && report.state == LaneReport::State::open) {
+    if (rules_.declines_votes_after_the_close && !shard_.counts_on(staged) &&
+        report.state == LaneReport::State::open) {
       decline(&staged, lane, report.serial, orders);
       return hear(staged, lane);
     }
     if (!report.reigns.empty()) staged.trace(lane, report);
     const bool rose = raise(maxima, report.points);
-    if (format_ == 1) return;
+    if (!rules_.audits_lanes) return;
     const uint64_t position = position_of(maxima);
     const bool behind = position_of(report.points) < position;
     if (behind) orders.audit.push_back({staged.battle.ballot.poll, position});
     if ((rose && behind) || report.state == LaneReport::State::lost) staged.lost = true;
     // The log has gone back, and forgotten that host.
-    if (format_ >= 6 && report.points.size() > staged.battle.hosts.size()) staged.lost = true;
+    if (rules_.notices_forgotten_hosts && report.points.size() > staged.battle.hosts.size())
+      staged.lost = true;
     staged.take_outcome(report.state);
     // Or it has forgotten the start.
     if (rose && !staged.battle.started()) {
       staged.battle.started_ms = wall_ms_;
       ++staged.battle.version;
-      if (format_ >= 10) note(staged, History::Kind::started);
+      if (rules_.records_every_change) note(staged, History::Kind::started);
       changed(staged);
     }
     if (report.state == LaneReport::State::lost || !shard_.doubts(staged)) return hear(staged, lane);
@@ -459,7 +452,7 @@ class ShardState::Applier {
     if (step.searched < books_.retired)
       throw Refusal(Code::unavailable, "the stage is still gathering its stored results");
     if (const auto* ban = std::get_if<command::Ban>(&step.command); ban != nullptr && ban->ahead)
-      books_.early_bans.add(step.battle, ban->people, wall_ms_, format_);
+      books_.early_bans.add(step.battle, ban->people, wall_ms_, rules_.format);
     if (std::holds_alternative<command::Reserve>(step.command))
       books_.reservations.add(step.battle, wall_ms_);
     const auto* command = std::get_if<command::Create>(&step.command);
@@ -467,10 +460,10 @@ class ShardState::Applier {
     require_passed(books_.early_bans.legacy_of(step.battle, step.command), step);
     BattleState state{new_battle(step.battle, command->spec, wall_ms_), {step.window}};
     state.battle.ballot = {{step.battle.shard, next_number(books_.last_serial)}, step.lanes, step.key};
-    state.battle.ballot.kinds_apart = format_ >= 9;
-    state.battle.created_in = std::max(format_, kFirstSharedFormat);
-    state.roster.whole = format_ >= 9;
-    state.roster.by_visits = format_ >= 10;
+    state.battle.ballot.kinds_apart = rules_.parts_gifts_from_votes;
+    state.battle.created_in = std::max(rules_.format, kFirstSharedFormat);
+    state.roster.whole = rules_.has_roster;
+    state.roster.by_visits = rules_.counts_visits;
     state.rank = books_.created++;
     state.battle.request_hash = command->request_hash;
     state.battle.next = command->next;
@@ -479,7 +472,7 @@ class ShardState::Applier {
     state.battle.keep_ids_ms = step.keep_ids_ms;
     state.told = step.told;
     state.maxima.resize(step.lanes.size());
-    if (format_ == 1) state.unheard = step.lanes;
+    if (rules_.format == 1) state.unheard = step.lanes;
     cut(state, {.stopped = step.clock_stopped}, wall_ms_);
     Staged& staged = shard_.add(std::move(state), now_);
     staged.cut_proposed = proposed_;
@@ -512,29 +505,30 @@ class ShardState::Applier {
       const auto legacy = legacy_of(staged.battle, step.command);
       if (legacy && !wish_holds(staged.battle, step.command)) require_passed(legacy, step);
       const bool has_changed = run(staged, step.command);
-      if (format_ >= 9 && has_changed)
-        staged.chronicle.note_command(format_, staged.battle, wall_ms_, step.command);
+      if (rules_.has_chronicle && has_changed)
+        staged.chronicle.note_command(rules_.format, staged.battle, wall_ms_, step.command);
     };
-    format_ >= 9 ? staged.revisions.guard(staged.battle, step.command, step.seen, step.leader, run_it)
-                 : run_it();
+    rules_.has_revisions ? staged.revisions.guard(staged.battle, step.command, step.seen, step.leader, run_it)
+                         : run_it();
   }
 
   // Says whether the command has changed the battle, or brought its end forward.
   bool run(Staged& staged, const command::Command& command) {
     const bool settled = staged.sequence != 0;
     if (settled && std::holds_alternative<command::TakeDown>(command)) return false;
-    if (format_ >= 9) staged.note_contenders();
+    if (rules_.keeps_removals) staged.note_contenders();
     const bool amended = amend(staged.battle, command, wall_ms_);
     if (amended) changed(staged);
-    if (format_ >= 9) staged.note_contenders();
-    const bool ends = std::holds_alternative<command::End>(command) && (!staged.battle.next || format_ <= 3);
+    if (rules_.keeps_removals) staged.note_contenders();
+    const bool ends =
+        std::holds_alternative<command::End>(command) && (!staged.battle.next || !rules_.end_waits_for_next);
     const bool hastens = ends && !staged.ending && staged.battle.phase != Phase::ended;
     staged.ending |= ends;
-    return amended || (hastens && format_ >= 10);
+    return amended || (hastens && rules_.records_every_change);
   }
 
   void note(Staged& staged, History::Kind kind) const {
-    if (format_ >= 9) staged.chronicle.note(format_, staged.battle, wall_ms_, kind);
+    if (rules_.has_chronicle) staged.chronicle.note(rules_.format, staged.battle, wall_ms_, kind);
   }
 
   // Every close that is not the platform's call.
@@ -545,18 +539,18 @@ class ShardState::Applier {
 
   // One that is lost could count no vote, so it must not start.
   void close_futile_lobby(Staged& staged) {
-    if (format_ >= 10 && staged.battle.in_lobby() && (staged.lost || staged.lobby_expired()))
+    if (rules_.closes_futile_lobbies && staged.battle.in_lobby() && (staged.lost || staged.lobby_expired()))
       close(staged, History::Kind::lobby_closed);
   }
 
   // Ends the feeds that the change has left without a seat.
   void changed(Staged& staged) {
-    if (format_ >= 5) staged.battle.changed_ms = std::max(staged.battle.changed_ms, wall_ms_);
+    if (rules_.dates_changes) staged.battle.changed_ms = std::max(staged.battle.changed_ms, wall_ms_);
     const Battle& battle = staged.battle;
     std::array<bool, kSeats> fed{};
     for (const Host& host : battle.hosts) {
       if (host.seat) fed[*host.seat] = battle.phase != Phase::ended;
-      if (!host.seat && format_ >= 9)
+      if (!host.seat && rules_.keeps_removals)
         staged.timeline.ended_tickets[&host - battle.hosts.data()] = books_.last_ticket;
     }
     for (Seat seat = 0; seat < kSeats; ++seat) {
@@ -567,7 +561,8 @@ class ShardState::Applier {
       staged.newest_chunks[seat].reset();
     }
     // It may have been named before the upgrade was finalized.
-    if (format_ >= 10 && battle.created_in < 10 && battle.next) books_.unreserved.add(*battle.next, wall_ms_);
+    if (rules_.reserves_next && battle.created_in < 10 && battle.next)
+      books_.unreserved.add(*battle.next, wall_ms_);
     if (battle.taken_down) staged.timeline = {};
     if (battle.phase != Phase::voting) staged.roster = {};
     tell(&Observer::on_change, staged);
@@ -585,7 +580,7 @@ class ShardState::Applier {
     const auto& ended = staged->timeline.ended_tickets;
     if (!host.seat || (ended.contains(step.host) && step.feed.ticket <= ended.at(step.host)))
       return end_feed(step.feed, Code::forbidden);
-    if (format_ >= 6) host.since = step.feed.since;
+    if (rules_.orders_feeds_by_date) host.since = step.feed.since;
     SeatQueue& queue = staged->timeline.seats[*host.seat];
     if (step.feed.rank() < queue.feed.rank()) return end_feed(step.feed, Code::displaced);
     if (step.feed.rank() > queue.feed.rank()) {
@@ -602,7 +597,7 @@ class ShardState::Applier {
 
   ShardState& shard_;
   ShardBooks& books_;
-  Format format_;
+  EntryRules rules_;
   WallMs wall_ms_;
   Time proposed_;
   Time now_;
@@ -682,16 +677,11 @@ void ShardState::restore(std::vector<Bytes> pieces, Time now) {
     } else if (format == 3) {
       add(frozen::thaw(reader.get<frozen::format3::BattleState>()), now);
     } else {
-      Staged& staged = add(
-          format == 4 ? frozen::thaw(reader.get<frozen::format4::BattleState>()) : reader.get<BattleState>(),
+      add(format == 4 ? frozen::thaw(reader.get<frozen::format4::BattleState>()) : reader.get<BattleState>(),
           now);
-      // Those formats had estimates of its voters here.
-      const auto all = format == 7 || format == 8 ? reader.get<uint32_t>() : 0;
-      if (format != 8) continue;
-      const auto [on_sockets, counted_ms] = reader.get<std::pair<uint32_t, uint64_t>>();
-      if (staged.battle.phase != Phase::voting) continue;
-      earlier_voters::note_all(staged.roster, all);
-      earlier_voters::note_on_sockets(staged.roster, on_sockets, roster::Stamp(counted_ms));
+      // These formats had estimates of the battle's voters here.
+      if (format == 7 || format == 8) reader.get<uint32_t>();
+      if (format == 8) reader.get<std::pair<uint32_t, uint64_t>>();
     }
   }
 }

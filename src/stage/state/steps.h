@@ -190,7 +190,7 @@ struct DoubtCounts {};
 struct HearLane {
   LogId lane;
 };
-// These two are only from formats 7 and 8. See earlier_voters.h.
+// These two are only from formats 7 and 8, and do nothing.
 struct NoteVoters {
   uint64_t serial = 0;
   uint32_t voters = 0;

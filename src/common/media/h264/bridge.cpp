@@ -51,7 +51,7 @@ void draw_caption(const Picture& line, const Cut& cut, const Card& card, BridgeT
   const Dots number = shown.points ? typeset(number_of(cut.header, card.hosts.value_or(0))) : Dots();
   Pen pen{.height = shown.small ? kDotsHigh : text, .align = Align::right, .colour = ink};
   // A number without its last digits would mislead.
-  const auto too_long = [&] { return cut.media.codec_version >= 6 && pen.width_of(number) > line.width(); };
+  const auto too_long = [&] { return pen.width_of(number) > line.width(); };
   while (too_long() && pen.height > kDotsHigh) pen.height -= 8;
   if (!too_long()) draw_text(line, number, pen);
   const int name_width =

@@ -7,9 +7,8 @@
 namespace duelcast::h264 {
 namespace {
 
-// The coarsest at which text can still be read, with x264 and with the lean encoder.
-constexpr int kBridgeQuantiser = 46;
-constexpr int kLeanBridgeQuantiser = 48;
+// The coarsest at which text can still be read.
+constexpr int kBridgeQuantiser = 48;
 
 struct BridgeStep {
   BridgeText shown;
@@ -26,14 +25,10 @@ constexpr BridgeStep kBridgeLadder[] = {{{16, true}, 100},     {{8, true}, 74}, 
 
 std::string bridge_fragment(const Cut& cut, Size size, Encoding encoding, size_t room) {
   encoding.sharp_rows = 0;
-  encoding.finest = kBridgeQuantiser;
   // The picture is repeated once, since H.264 forbids two keyframes in a row with the same number.
   const auto encode = [&](const Picture& picture) {
-    const auto still = [&](size_t /*k*/) { return picture; };
     return cmaf_fragment(cut.media, cut.header.index, encoding,
-                         encoding.codec_version >= 6
-                             ? lean::encode_still(encoding, picture, kLeanBridgeQuantiser)
-                             : open_encoder(encoding)->encode(2, INT_MAX, still));
+                         lean::encode_still(encoding, picture, kBridgeQuantiser));
   };
   std::string fragment;
   size_t tried_weight = 0;
@@ -43,7 +38,6 @@ std::string bridge_fragment(const Cut& cut, Size size, Encoding encoding, size_t
     fragment = encode(draw_bridge(cut, size, step.shown));
     if (fragment.size() <= room) return fragment;
   }
-  if (encoding.codec_version <= 5) return fragment;
   return encode(draw_least_bridge(cut, size));
 }
 

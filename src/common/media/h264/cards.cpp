@@ -15,7 +15,7 @@ std::string number_of(const CutHeader& header, HostSet hosts) {
 
 std::array<Card, kSeats> cards_of(const Cut& cut, const Lead& lead) {
   const bool anyone_in_front = lead.leader || lead.first > 0;
-  auto absent = shows_winners(cut.media) && anyone_in_front ? cut.absent.begin() : cut.absent.end();
+  auto absent = anyone_in_front ? cut.absent.begin() : cut.absent.end();
   std::array<Card, kSeats> cards;
   for (size_t team = 0; team < cut.teams.size(); ++team)
     cards.at(team) = {cut.teams[team].hosts, cut.teams[team].name, side_paint(cut.style, team)};

@@ -1,7 +1,6 @@
 #include "common/media/h264/encoder.h"
 
 #include "common/media/h264/rate_control.h"
-#include "common/media/h264/version4.h"
 #include "common/media/h264/x264.h"
 
 namespace duelcast::h264 {
@@ -34,7 +33,6 @@ class X264Encoder final : public Encoder {
 }  // namespace
 
 std::unique_ptr<Encoder> open_encoder(const Encoding& encoding) {
-  if (encoding.codec_version <= 4) return open_encoder_of_version4(encoding);
   return std::make_unique<X264Encoder>(encoding);
 }
 

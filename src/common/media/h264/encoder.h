@@ -27,7 +27,6 @@ struct Encoding {
   Effort effort = Effort::standard;
   // Whether more runs of frames will follow the keyframe's.
   bool chained = false;
-  uint16_t codec_version = Media().codec_version;
   // The sharp rows get no coarser quantiser, even if the frames then do not fit.
   int coarsest_text = kCoarsestQuantiser;
   // The keyframe's idr_pic_id, 0 or 1, if it matters.

@@ -61,7 +61,7 @@ Rect panel_bounds(Size size, const Style& style) {
 int lines_above_hosts(const Cut& cut, Size size) {
   const Rect panel = panel_bounds(size, cut.style);
   const int lines = panel.y + panel.height;
-  return cut.media.codec_version >= 6 ? (lines + 15) / 16 * 16 : lines;
+  return (lines + 15) / 16 * 16;
 }
 
 int text_height(Size size) { return kTextHeights[size % kRungs]; }

@@ -26,7 +26,7 @@ Bytes opus_noise() {
 uint64_t golden_hash() {
   const auto cut =
       std::make_shared<Cut>(Cut{.media = {.codec = CodecKind::h264,
-                                          .codec_version = 5,
+                                          .codec_version = 6,
                                           .segment_ms = 500,
                                           .fps = 8,
                                           .rung_bits_per_s = {100'000, 200'000, 400'000, 800'000}},
@@ -55,14 +55,13 @@ uint64_t golden_hash() {
 
 uint64_t overflow_hash() {
   Picture noise = Picture::allocate(64, 64);
-  auto frames =
-      open_encoder({.width = 64, .height = 64, .packing = Packing::chunk, .finest = 10, .codec_version = 4})
-          ->encode(3, 1 << 20, [&](size_t k) {
-            for (int at = 0; at < 64 * 64 * 3 / 2; ++at) noise.planes[0].data[at] = mix64(k, at);
-            return noise;
-          });
+  auto frames = open_encoder({.width = 64, .height = 64, .packing = Packing::chunk, .finest = 10})
+                    ->encode(3, 1 << 20, [&](size_t k) {
+                      for (int at = 0; at < 64 * 64 * 3 / 2; ++at) noise.planes[0].data[at] = mix64(k, at);
+                      return noise;
+                    });
   // The same PPS with scaling lists of 255 in place of 16, which make every coefficient too large.
-  boost::replace_first(frames[0], "\x68\xef\x3c\xb0", "\x68\xef\x3c\xe1\x34\x42\x68\x84\xd4\x26\xb0");
+  boost::replace_first(frames[0], "\x68\xee\x3c\xb0", "\x68\xee\x3c\xe1\x34\x42\x68\x84\xd4\x26\xb0");
   uint64_t hash = 0;
   decode_chunk({}, video_chunk(wire::encode(frames)).view(), frames.size(), false,
                [&](const Picture& picture) {

@@ -8,9 +8,9 @@
 
 namespace duelcast::h264 {
 
-// What golden_hash gives with the reference libraries. It is of codec version 5, whose bytes never change,
+// What golden_hash gives with the reference libraries. It is of codec version 6, whose bytes never change,
 // and later versions use the same libraries and fonts.
-inline constexpr uint64_t kGoldenHash = 0xf9ab1d7463fe2cdb;
+inline constexpr uint64_t kGoldenHash = 0x0c502958ba0903e7;
 
 // The hash of a small segment and its init segment, which between them use the decoders, the scaler, the
 // fonts, the encoders under their caps, and the muxer.
@@ -18,7 +18,7 @@ uint64_t golden_hash();
 
 // A chunk that breaks the standard's limits on coefficients can still decode, and the pixels then depend on
 // how the decoder's arithmetic overflows. All mixers must overflow alike: as FFmpeg's x86-64 SIMD code does.
-inline constexpr uint64_t kOverflowHash = 0xf9c78d7b1ef83dca;
+inline constexpr uint64_t kOverflowHash = 0xfb3cd1496f4e2fd6;
 uint64_t overflow_hash();
 
 // A host's sound track that is the same on every machine. An Opus encoder's bytes differ between CPUs, but

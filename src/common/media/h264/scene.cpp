@@ -16,7 +16,7 @@
 namespace duelcast::h264 {
 namespace {
 
-enum class Detail : uint8_t { moving, blurred, mosaic, still, no_pictures, black };
+enum class Detail : uint8_t { moving, blurred, mosaic };
 
 struct Step {
   Detail detail;
@@ -26,12 +26,10 @@ struct Step {
 };
 
 // The encoder's cap is not a guarantee, so a segment that comes out too large is made again one step down.
-constexpr Step kLadderOfVersion4[] = {{Detail::moving, 26}, {Detail::moving, 40}};
 constexpr Step kLadder[] = {
     {Detail::moving, 25}, {Detail::moving, 25, 80}, {Detail::moving, 38, 80}, {Detail::moving, 51}};
 // No quantiser is coarser, so a chain that has been moving gives up the hosts' detail before it freezes.
 constexpr Step kLastStepsOfAChain[] = {{Detail::blurred, 51}, {Detail::mosaic, 51}};
-constexpr Step kLastStepsOfVersion3[] = {{Detail::still, 40}, {Detail::no_pictures, 26}, {Detail::black, 51}};
 // By effort, what a chain aims at after its keyframe, of a plain segment's room. It then looks about as good
 // as plain segments of 500 ms.
 constexpr std::array<size_t, 3> kChainedPercent = {77, 77, 56};
@@ -49,8 +47,6 @@ struct StillStep {
 
 constexpr BridgeText kFigures{.points = true};
 constexpr StillStep kBarsAlone{BridgeText{.status = false}, 1280};
-constexpr StillStep kStillLadderOfVersion5[] = {
-    {}, {kFigures}, {kFigures, 32}, {kFigures, 64}, {BridgeText(), 128}, kBarsAlone};
 constexpr StillStep kStillLadder[] = {{},
                                       {kFigures},
                                       {kFigures, 32},
@@ -97,7 +93,7 @@ struct VideoChain final : ChainState {
 
   // Those whom its last segment was allowed to show.
   HostSet hosts = 0;
-  // From codec version 6 on, one still picture does not end this.
+  // One still picture does not end this.
   bool has_moved = false;
   // One of these, once it has its keyframe.
   std::unique_ptr<Encoder> encoder;
@@ -159,33 +155,24 @@ class VideoScene final : public Scene {
   }
 
   std::string make_video(VideoChain& chain, Layout named, size_t room) {
-    const Layout layout = named.plain();
     chain.taken_back.reset();
-    chain.has_moved = chain.has_begun() || (chain.has_moved && cut_->media.codec_version >= 6);
+    chain.has_moved |= chain.has_begun();
     using Ladder = std::span<const Step>;
-    for (const Step step : cut_->media.codec_version <= 4 ? Ladder(kLadderOfVersion4) : Ladder(kLadder)) {
+    for (const Step step : kLadder) {
       if (auto fragment = make_fragment(chain, named, step, room)) return std::move(*fragment);
     }
     for (const Step step : chain.has_moved ? Ladder(kLastStepsOfAChain) : Ladder()) {
       chain.lean_encoder = std::move(chain.taken_back);
       if (auto fragment = make_fragment(chain, named, step, room)) return std::move(*fragment);
     }
-    if (cut_->media.codec_version <= 3) {
-      for (const Step step : kLastStepsOfVersion3) {
-        if (auto fragment = make_fragment(chain, layout, step, room)) return std::move(*fragment);
-      }
-    } else if (std::string fragment = make_any_still(named, room); fragment.size() <= room) {
-      return fragment;
-    }
+    if (std::string fragment = make_any_still(named, room); fragment.size() <= room) return fragment;
     throw Refusal(Code::too_large, "the segment has no room for the bars");
   }
 
   std::string make_any_still(Layout named, size_t room) {
-    using Ladder = std::span<const StillStep>;
-    const bool keeps_figures = cut_->media.codec_version >= 6;
-    for (const StillStep& step : keeps_figures ? Ladder(kStillLadder) : Ladder(kStillLadderOfVersion5)) {
+    for (const StillStep& step : kStillLadder) {
       // The plain segment has more room than a keyframe's neighbours.
-      if (keeps_figures && named.chained() && !step.has_figures())
+      if (named.chained() && !step.has_figures())
         throw Refusal(Code::too_large, "the chain has no room for the figures");
       if (auto fragment = make_still(named.plain(), step, room); fragment && fragment->size() <= room)
         return *fragment;
@@ -203,8 +190,7 @@ class VideoScene final : public Scene {
       if (step.mosaic > 0) make_mosaic(canvas, tile.picture, step.mosaic);
     }
     Encoding encoding = encoding_for(layout.size);
-    if (step.plain && encoding.codec_version >= 6)
-      encoding.coarsest_text = step.has_figures() ? kLegiblePlainQuantiser : kCoarsestQuantiser;
+    if (step.plain) encoding.coarsest_text = step.has_figures() ? kLegiblePlainQuantiser : kCoarsestQuantiser;
     const auto still = [&](size_t /*k*/) { return canvas; };
     encoding.finest = kCoarsestQuantiser;
     if (open_encoder(encoding)->encode(1, bytes, still)[0].size() + fragment_overhead(frames_) > bytes)
@@ -216,7 +202,6 @@ class VideoScene final : public Scene {
   Encoding encoding_for(Size size) const {
     Encoding encoding = encoding_of(cut_->media, size);
     encoding.sharp_rows = lines_above_hosts(*cut_, size);
-    if (encoding.codec_version <= 5) return encoding;
     encoding.coarsest_text = legible_quantiser(*cut_, size);
     // After a segment of one frame, two keyframes follow each other, and H.264 wants their numbers to differ.
     if (cut_->media.first_frame(1) < 2) encoding.keyframe_id = cut_->header.index % 2;
@@ -242,7 +227,6 @@ class VideoScene final : public Scene {
     const std::vector<PlacedTile> tiles = drawn_tiles(*cut_, layout);
     Picture canvas = bare_backdrop(layout.size).copy();
     draw_tiles(canvas, *cut_, tiles);
-    if (detail == Detail::black) canvas.fill(kBlack);
     const Picture under = under_inset(canvas, tiles);
     Encoding encoding = encoding_for(layout.size);
     encoding.finest = step.finest_quantiser;
@@ -251,12 +235,11 @@ class VideoScene final : public Scene {
     const bool goes_on = chain.has_begun();
     const size_t bytes = goes_on ? chained_aim(named, chain.effort, room) : room * step.percent / 100;
     const FrameSource source = [&](size_t k) {
-      if (detail < Detail::still || (detail == Detail::still && k == 0))
-        draw_pictures(canvas, tiles, under, k);
+      draw_pictures(canvas, tiles, under, k);
       return with_detail(canvas, tiles, detail);
     };
     std::string fragment;
-    if (chain.effort == Effort::lean && encoding.codec_version >= 5) {
+    if (chain.effort == Effort::lean) {
       if (!goes_on) chain.lean_encoder = std::make_unique<lean::Encoder>(encoding);
       const lean::Segment segment{frames_, for_frames(bytes), for_frames(room),
                                   source,  windows_of(tiles), &panels_[layout.size].coded};
@@ -267,7 +250,7 @@ class VideoScene final : public Scene {
       fragment = encode_fragment(*chain.encoder, encoding, bytes, source);
     }
     if (fragment.size() <= room) return fragment;
-    if (goes_on && chain.lean_encoder && encoding.codec_version >= 6) {
+    if (goes_on && chain.lean_encoder) {
       chain.lean_encoder->take_back();
       chain.taken_back = std::move(chain.lean_encoder);
     }
@@ -356,8 +339,7 @@ Encoding encoding_of(const Media& media, Size size) {
   return {.width = bounds.width,
           .height = bounds.height,
           .fps = media.fps,
-          .sharp_rows = panel_bounds(size).height,
-          .codec_version = media.codec_version};
+          .sharp_rows = panel_bounds(size).height};
 }
 
 std::shared_ptr<Scene> open_scene(CutPtr cut) { return std::make_shared<VideoScene>(std::move(cut)); }

@@ -56,7 +56,7 @@ x264_param_t settings_for(const Encoding& encoding) {
   settings.rc.f_aq_strength = 0.25F;
   settings.vui.i_colorprim = settings.vui.i_transfer = settings.vui.i_colmatrix = kBt709;
   settings.b_annexb = settings.b_repeat_headers = encoding.packing == Packing::chunk ? 1 : 0;
-  if (encoding.codec_version >= 5) tune(settings, encoding);
+  tune(settings, encoding);
   return settings;
 }
 

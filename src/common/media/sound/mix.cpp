@@ -125,7 +125,7 @@ std::vector<std::string> mix_packets(const Cut& cut) {
   std::vector<int32_t> sum = sum_of_hosts(cut);
   const auto samples =
       std::span(sum).subspan(offset, (kFramesBefore + frames + kFramesAfter) * kFrameSamples);
-  if (media.codec_version >= 5) turn_down(samples);
+  turn_down(samples);
   // The encoder's rate is not a guarantee. Silence always fits.
   const size_t most = size_t{bits_per_s(media)} * media.segment_ms / 8000 * 3 / 2;
   for (const uint32_t divisor : {1, 2}) {

@@ -93,8 +93,6 @@ struct Job {
   unsigned keyframe_id = 0;
   // For a keyframe in which most macroblocks have one colour.
   bool mostly_blank = false;
-  // Whether a block that would overflow goes without its levels. See core/range.h.
-  bool checks_range = true;
   // The first rows of macroblocks hold text, and have a QP of their own.
   int text_rows = 0;
   int text_qp = 0;

@@ -16,9 +16,7 @@ int rows_that_stay(const std::vector<Guide>& guides, int columns) {
   return std::max<int>(0, first_that_moves / columns - 1);
 }
 
-Job usual_job(const Encoding& encoding) {
-  return {.keyframe_id = encoding.keyframe_id.value_or(0), .checks_range = encoding.codec_version >= 6};
-}
+Job usual_job(const Encoding& encoding) { return {.keyframe_id = encoding.keyframe_id.value_or(0)}; }
 
 // The core allocates nothing.
 class Workspace {

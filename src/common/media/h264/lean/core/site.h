@@ -17,7 +17,6 @@ struct Site {
   int qp;
   // The quantiser's step, in 16ths of a pixel's value. Errors are judged against it.
   int step;
-  bool checks_range;
   Macroblock* own;
   const Macroblock* above;
   Luma source;
@@ -46,7 +45,7 @@ struct Site {
   // For luma. Chroma's QP ends at 39, whose errors are too small to overflow.
   template <int n>
   LEAN_INLINE bool may_send(Levels levels) const {
-    return !checks_range || qp <= kCoarsestSafeQp || !overflows<n>(levels, steps_at<n>(qp));
+    return qp <= kCoarsestSafeQp || !overflows<n>(levels, steps_at<n>(qp));
   }
 };
 

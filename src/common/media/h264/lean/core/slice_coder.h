@@ -33,9 +33,7 @@ void fill_margins(uint8_t* plane, const Frame& frame, int first, int end) {
 class SliceCoder {
  public:
   explicit SliceCoder(const Job& job)
-      : job_(job), columns_(job.decoded.width / 16), rows_(job.decoded.height / 16), writer_(job) {
-    site_.checks_range = job.checks_range;
-  }
+      : job_(job), columns_(job.decoded.width / 16), rows_(job.decoded.height / 16), writer_(job) {}
 
   SliceSize code() {
     SliceSize size;

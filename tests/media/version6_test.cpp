@@ -1,5 +1,5 @@
 // While a fleet upgrades, old and new mixers make the segments of one battle, and nothing compares them. The
-// hashes here are those of 0.9.0, and must never change.
+// hashes here are those of 0.10.0, and must never change.
 #include <set>
 
 #include "base/hash.h"
@@ -14,10 +14,10 @@
 namespace duelcast::h264 {
 namespace {
 
-constexpr Media kVersion5{.codec = CodecKind::h264, .codec_version = 5};
+constexpr Media kVersion6{.codec = CodecKind::h264, .codec_version = 6};
 constexpr std::array kAllEfforts{Effort::lean, Effort::standard, Effort::high};
 
-class Version5 : public testing::Test {
+class Version6 : public testing::Test {
  protected:
   // With a `grain`, every frame is new noise of that size.
   static Cut battle_of(const Media& media, size_t hosts, int grain = 0) {
@@ -29,7 +29,7 @@ class Version5 : public testing::Test {
         pictures.push_back(test_picture(96, 160, seat, k));
         if (grain > 0) stretch(noise(96 / grain, 160 / grain, 8 * k + seat), pictures.back());
       }
-      auto tracks = wire::decode<std::vector<Track>>(make_chunk(kVersion5, pictures));
+      auto tracks = wire::decode<std::vector<Track>>(make_chunk(kVersion6, pictures));
       tracks.push_back({TrackKind::sound, opus_noise()});
       cut.tiles[seat] = {TileState::live, names[seat], Bytes(wire::encode(tracks))};
       cut.header.counts[seat] = 68'359 - 9'876 * seat;
@@ -52,17 +52,22 @@ class Version5 : public testing::Test {
     for (cut.header.index = 0; cut.header.index < cut.media.group(); ++cut.header.index) {
       --cut.header.countdown;
       cut.header.counts[cut.header.index % 2] += 1'111;
-      add(make_segment(*find_codec(cut.media)->open(std::make_shared<Cut>(cut)), cut, layout.chain(),
-                       &chain));
+      try {
+        add(make_segment(*find_codec(cut.media)->open(std::make_shared<Cut>(cut)), cut, layout.chain(),
+                         &chain));
+      } catch (const Refusal& refusal) {
+        // Every mixer must also give up a chain at the same index.
+        return add(Bytes(std::string(refusal.what())));
+      }
     }
   }
 
   uint64_t hash = 0;
 };
 
-TEST_F(Version5, KeepsItsInitSegments) {
+TEST_F(Version6, KeepsItsInitSegments) {
   for (const uint8_t fps : {4, 30, 60}) {
-    Media media = kVersion5;
+    Media media = kVersion6;
     media.fps = fps;
     for (Size size = 0; size < kSizes; ++size) add(find_codec(media)->init_segment(media, size));
   }
@@ -70,42 +75,42 @@ TEST_F(Version5, KeepsItsInitSegments) {
   EXPECT_EQ(hash, 15369536400436952554U);
 }
 
-TEST_F(Version5, KeepsItsPlainSegmentsAtEverySizeAndEffort) {
-  Cut cut = battle_of(kVersion5, 3);
+TEST_F(Version6, KeepsItsPlainSegmentsAtEverySizeAndEffort) {
+  Cut cut = battle_of(kVersion6, 3);
   for (const Effort effort : kAllEfforts) {
     cut.effort = effort;
     for (Size size = 0; size < kSizes; ++size) add(mix_afresh(cut, {kGridFocus, size}));
   }
-  EXPECT_EQ(hash, 10036829440646504495U);
+  EXPECT_EQ(hash, 12083507945936675524U);
 }
 
-TEST_F(Version5, KeepsEveryFocusAndStateOfATile) {
-  Cut cut = battle_of(kVersion5, 5);
+TEST_F(Version6, KeepsEveryFocusAndStateOfATile) {
+  Cut cut = battle_of(kVersion6, 5);
   cut.tiles[1].state = TileState::held;
   cut.tiles[2].state = TileState::blanked;
   cut.tiles[3].state = TileState::placeholder;
   cut.tiles[4].muted = true;
   for (Focus focus = 0; focus < kFocuses; ++focus)
     add(mix_afresh(cut, {focus, static_cast<Size>(focus % 2 * kRungs)}));
-  add(mix_afresh(battle_of(kVersion5, 2), {seat_focus(1), 1}));
-  EXPECT_EQ(hash, 15712896765770719356U);
+  add(mix_afresh(battle_of(kVersion6, 2), {seat_focus(1), 1}));
+  EXPECT_EQ(hash, 4968440361178678355U);
 }
 
-TEST_F(Version5, KeepsItsChainsOfCalmAndBusyHosts) {
+TEST_F(Version6, KeepsItsChainsOfCalmAndBusyHosts) {
   for (const int grain : {0, 8, 2}) {
-    Cut cut = battle_of(kVersion5, 6, grain);
+    Cut cut = battle_of(kVersion6, 6, grain);
     for (const Effort effort : kAllEfforts) {
       cut.effort = effort;
       add_chain(cut, {kGridFocus, static_cast<Size>(grain == 8 ? 1 : 0)});
     }
   }
-  EXPECT_EQ(hash, 11052901125879193904U);
+  EXPECT_EQ(hash, 4736424898862958070U);
 }
 
-TEST_F(Version5, KeepsItsOtherLengthsAndFrameRates) {
+TEST_F(Version6, KeepsItsOtherLengthsAndFrameRates) {
   for (const auto& [segment_ms, fps] : {std::pair<uint16_t, uint8_t>{250, 4}, {450, 60}, {1000, 10}}) {
     Cut cut =
-        battle_of({.codec = CodecKind::h264, .codec_version = 5, .segment_ms = segment_ms, .fps = fps}, 2);
+        battle_of({.codec = CodecKind::h264, .codec_version = 6, .segment_ms = segment_ms, .fps = fps}, 2);
     for (const Effort effort : kAllEfforts) {
       cut.effort = effort;
       for (cut.header.index = 0; cut.header.index < 2; ++cut.header.index)
@@ -113,11 +118,11 @@ TEST_F(Version5, KeepsItsOtherLengthsAndFrameRates) {
       add_chain(cut, {kGridFocus, 0});
     }
   }
-  EXPECT_EQ(hash, 8017705810329851161U);
+  EXPECT_EQ(hash, 5515783550752922842U);
 }
 
-TEST_F(Version5, KeepsItsThinRungs) {
-  Cut cut = battle_of(kVersion5, 6, 8);
+TEST_F(Version6, KeepsItsThinRungs) {
+  Cut cut = battle_of(kVersion6, 6, 8);
   for (const uint32_t bits_per_s : {100'000, 150'000, 300'000}) {
     cut.media.rung_bits_per_s.fill(bits_per_s);
     for (const Effort effort : {Effort::lean, Effort::standard}) {
@@ -126,28 +131,28 @@ TEST_F(Version5, KeepsItsThinRungs) {
       add_chain(cut, {kGridFocus, 0});
     }
   }
-  EXPECT_EQ(hash, 3158555528930149193U);
+  EXPECT_EQ(hash, 7108355016681188692U);
 }
 
-TEST_F(Version5, KeepsTheLastStepsOfItsThinnestChains) {
-  Cut cut = battle_of(kVersion5, 6);
+TEST_F(Version6, KeepsTheLastStepsOfItsThinnestChains) {
+  Cut cut = battle_of(kVersion6, 6);
   cut.media.rung_bits_per_s.fill(100'000);
   add_chain(cut, {kGridFocus, 7});
-  EXPECT_EQ(hash, 14277040273776933007U);
+  EXPECT_EQ(hash, 12052849503617015759U);
 }
 
-TEST_F(Version5, KeepsItsBridges) {
-  Cut cut = battle_of(kVersion5, 6);
+TEST_F(Version6, KeepsItsBridges) {
+  Cut cut = battle_of(kVersion6, 6);
   cut.header.counts[2] = uint64_t{1} << 60U;
   for (const uint32_t bits_per_s : {100'000, 300'000, 600'000, 2'500'000}) {
     cut.media.rung_bits_per_s.fill(bits_per_s);
     for (Size size = 0; size < kSizes; ++size) add(mix_afresh(cut, {kBridgeFocus, size}));
   }
-  EXPECT_EQ(hash, 8602613084115620287U);
+  EXPECT_EQ(hash, 5761485092150781259U);
 }
 
-TEST_F(Version5, KeepsItsClocksAndBanners) {
-  Cut cut = battle_of(kVersion5, 2);
+TEST_F(Version6, KeepsItsClocksAndBanners) {
+  Cut cut = battle_of(kVersion6, 2);
   cut.header.countdown = 20;
   for (const Phase phase : {Phase::voting, Phase::counting}) {
     cut.header.phase = phase;
@@ -159,11 +164,11 @@ TEST_F(Version5, KeepsItsClocksAndBanners) {
   }
   cut.banner = "Double points";
   add_views(cut);
-  EXPECT_EQ(hash, 9176309834283003032U);
+  EXPECT_EQ(hash, 6158672101676194566U);
 }
 
-TEST_F(Version5, KeepsItsResultsAndForfeitsOfHostsAndTeams) {
-  const Cut whole = battle_of(kVersion5, 4);
+TEST_F(Version6, KeepsItsResultsAndForfeitsOfHostsAndTeams) {
+  const Cut whole = battle_of(kVersion6, 4);
   // Those who cannot win, and whether the first host has left her seat.
   for (const auto& [out, gone] :
        {std::pair<HostSet, bool>{0, false}, {0, true}, {1, true}, {5, false}, {5, true}, {15, false}}) {
@@ -180,11 +185,11 @@ TEST_F(Version5, KeepsItsResultsAndForfeitsOfHostsAndTeams) {
       }
     }
   }
-  EXPECT_EQ(hash, 9877224433727119816U);
+  EXPECT_EQ(hash, 8758941295009466314U);
 }
 
-TEST_F(Version5, KeepsItsTiesAndResultsInDoubt) {
-  Cut cut = battle_of(kVersion5, 2);
+TEST_F(Version6, KeepsItsTiesAndResultsInDoubt) {
+  Cut cut = battle_of(kVersion6, 2);
   for (const uint64_t points : {0, 500}) {
     cut.header.counts = {points, points};
     add_views(cut);
@@ -198,11 +203,11 @@ TEST_F(Version5, KeepsItsTiesAndResultsInDoubt) {
     cut.header.flags = flags;
     add_views(cut);
   }
-  EXPECT_EQ(hash, 14443664007727975547U);
+  EXPECT_EQ(hash, 15941813176942472080U);
 }
 
-TEST_F(Version5, KeepsItsStyles) {
-  Cut cut = battle_of(kVersion5, 2, 8);
+TEST_F(Version6, KeepsItsStyles) {
+  Cut cut = battle_of(kVersion6, 2, 8);
   cut.style = {.top_percent = 10,
                .tile_shape = 750,
                .colours = {0xff2d55, 0x20d5ec},
@@ -220,12 +225,12 @@ TEST_F(Version5, KeepsItsStyles) {
       }
     }
   }
-  EXPECT_EQ(hash, 3766576591778359439U);
+  EXPECT_EQ(hash, 16191813088720595208U);
 }
 
-TEST_F(Version5, KeepsItsSound) {
+TEST_F(Version6, KeepsItsSound) {
   for (const uint32_t bits_per_s : {100'000, 300'000, 600'000}) {
-    Cut cut = battle_of(kVersion5, 3);
+    Cut cut = battle_of(kVersion6, 3);
     cut.media.rung_bits_per_s[0] = bits_per_s;
     std::set<std::string> sounds;
     for (Seat muted = 0; muted <= 3; ++muted) {
@@ -239,21 +244,24 @@ TEST_F(Version5, KeepsItsSound) {
   EXPECT_EQ(hash, 5330712261662118268U);
 }
 
-TEST_F(Version5, KeepsItsSyntheticSegments) {
-  for (const Media& media :
-       {Media{.codec_version = 5}, Media{.codec_version = 5,
-                                   .segment_ms = 500,
-                                   .fps = 8,
-                                   .rung_bits_per_s = {10'000, 15'000, 20'000, 40'000}}}) {
-    Cut cut = cut_of(media, std::vector<Bytes>(kSeats));
-    for (Seat seat = 0; seat < kSeats; ++seat) {
-      cut.tiles[seat].state = static_cast<TileState>(seat % 4);
-      cut.tiles[seat].chunk = synthetic::make_chunk(media, seat, 0, media.frames_in(0), 1).chunk;
+TEST_F(Version6, KeepsItsSyntheticSegmentsAndThoseOfVersion5) {
+  for (const uint16_t version : {5, 6}) {
+    hash = 0;
+    for (const Media& media :
+         {Media{.codec_version = version}, Media{.codec_version = version,
+                                           .segment_ms = 500,
+                                           .fps = 8,
+                                           .rung_bits_per_s = {10'000, 15'000, 20'000, 40'000}}}) {
+      Cut cut = cut_of(media, std::vector<Bytes>(kSeats));
+      for (Seat seat = 0; seat < kSeats; ++seat) {
+        cut.tiles[seat].state = static_cast<TileState>(seat % 4);
+        cut.tiles[seat].chunk = synthetic::make_chunk(media, seat, 0, media.frames_in(0), 1).chunk;
+      }
+      add_views(cut);
+      add_chain(cut, {seat_focus(0), 3});
     }
-    add_views(cut);
-    add_chain(cut, {seat_focus(0), 3});
+    EXPECT_EQ(hash, 7813063461504787657U);
   }
-  EXPECT_EQ(hash, 7813063461504787657U);
 }
 
 }  // namespace
