@@ -4,7 +4,7 @@
 import { fill, shrink } from "../lab/full-edges.mjs";
 import { client, main, now, range, sleep, until } from "./lab.mjs";
 
-const SHAPE = { machines: 3, size: 3, stages: 1, tallies: 1, logs: 1, proxy: true };
+const SHAPE = { logs: 1, proxy: true };
 
 main(SHAPE, async ({ cluster, create, finalOf, control }) => {
   const { Viewer } = await client();

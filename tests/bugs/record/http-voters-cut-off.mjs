@@ -1,19 +1,20 @@
 #!/usr/bin/env node
 // An audience votes over HTTP and fetches nothing else. No client reaches the proxy from 2 s before zero, for 10 s.
 // Each signs off once its votes are answered, so the result must state the 18 as unheard. CONTROL=1 leaves the outage out.
-Promise.all([import("./lab.mjs"), import("./http.mjs")]).then(([{ main, now, range, sleep }, { overHttp }]) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1, proxy: true }, async (lab) => {
-    const { cluster, create, control } = lab;
-    const battle = await create({ voting_s: 8, result_s: 30 }),
-      zero = battle.created_ms + 8000,
-      { vote, signOff, judge } = overHttp(lab, battle, { signsOff: true }),
-      votes = [];
-    setInterval(() => now() < zero - 500 && votes.push(...range(18).map(vote)), 500);
-    await sleep(zero - 2000 - now());
-    const heal = control ? () => {} : await cluster.firewall(["tcp dport 8000 drop", "tcp sport 8000 drop"]);
-    sleep(zero - now()).then(() => Promise.all(votes).then(() => range(18).map(signOff)));
-    await sleep(10000);
-    await heal();
-    return judge(votes, zero, control ? 0 : 18);
-  }),
-);
+import { overHttp } from "./http.mjs";
+import { main, now, range, sleep } from "./lab.mjs";
+
+main({ proxy: true }, async (lab) => {
+  const { cluster, create, control } = lab;
+  const battle = await create({ voting_s: 8, result_s: 30 }),
+    { zero } = battle,
+    { vote, signOff, judge } = overHttp(lab, battle, { signsOff: true }),
+    votes = [];
+  setInterval(() => now() < zero - 500 && votes.push(...range(18).map(vote)), 500);
+  await sleep(zero - 2000 - now());
+  const heal = control ? () => {} : await cluster.shutProxy();
+  sleep(zero - now()).then(() => Promise.all(votes).then(() => range(18).map(signOff)));
+  await sleep(10000);
+  await heal();
+  return judge(votes, zero, control ? 0 : 18);
+});

@@ -4,8 +4,8 @@ import { newId, request, sleep, until } from "./lab.mjs";
 export const VIEWERS = "127.3.0.1";
 
 // One that `signsOff` names its visits. Any other is like the clients of 0.8.0, which know of neither.
-export function overHttp({ cluster, call }, battle, { signsOff = false } = {}) {
-  const tokenOf = (n) => cluster.token({ role: "viewer", battle: battle.id, sub: `v${n}` });
+export function overHttp({ cluster, finalOf }, battle, { signsOff = false } = {}) {
+  const tokenOf = (n) => cluster.viewerToken(battle.id, `v${n}`);
   const visits = newId();
   const queryOf = (n) => (signsOff ? `?visit=${visits}${n}` : "");
   const urlOf = (n, what, edge = n) =>
@@ -49,14 +49,7 @@ export function overHttp({ cluster, call }, battle, { signsOff = false } = {}) {
     // Gives a story's result, for these timely votes. If so many voters are `unheard`, it must state just those.
     async judge(votes, zero, unheard) {
       const refused = (await Promise.all(votes)).filter((verdict) => verdict === "closed").length;
-      const final = await until(
-        async () => {
-          const read = await call("GET", `battles/${battle.id}`);
-          return read.outcome !== "pending" && read;
-        },
-        100000,
-        500,
-      );
+      const final = await finalOf(battle.id);
       return [
         unheard === undefined ? refused === 0 || final.outcome !== "exact" : final.unheard_voters === unheard,
         `closed ${(final.closed_ms - zero) / 1000} s after zero; ${refused} of ${votes.length} timely votes were answered closed, and the final is ${final.outcome} with ${final.unheard_voters} unheard (${polls} playlists)`,

@@ -6,7 +6,7 @@ import { client, main, range, sleep, until } from "./lab.mjs";
 const [BATTLES, VOTERS] = [3, 2];
 const GRID = { focus: 0, size: 0 };
 
-main({ machines: 3, size: 3, stages: 1, tallies: 1, logs: 3 }, async ({ cluster, call, control }) => {
+main({ logs: 3 }, async ({ cluster, call, control }) => {
   const { Viewer } = await client();
   await sleep(1500);
   const [first, , last] = cluster.urls;

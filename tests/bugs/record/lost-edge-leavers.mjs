@@ -1,25 +1,22 @@
 #!/usr/bin/env node
 // 20 viewers stay at edge1. Four more at edge0 close their pages just after edge0 is killed (SIG=SIGTERM: stopped), 14 s
 // before zero. It is back 2 s later. CONTROL=1 kills none.
-import("./lab.mjs").then(({ main, client, now, range, sleep }) =>
-  main({ machines: 3, size: 3, stages: 1, tallies: 1 }, async ({ cluster, create, finalOf, control }) => {
-    const { Viewer } = await client(),
-      { id, created_ms } = await create({ voting_s: 20, result_s: 30 }),
-      zero = created_ms + 20000;
-    const viewers = range(24).map(
-      (n) => new Viewer([cluster.urls[n < 4 ? 0 : 1]], cluster.token({ role: "viewer", battle: id, sub: `v${n}` }), {}),
-    );
-    for (const viewer of viewers) viewer.join(id, { focus: 0, size: 0 });
-    await Promise.all(viewers.map((viewer) => viewer.vote(id, 0)));
-    await sleep(zero - 14000 - now());
-    const edge = cluster.all("edge")[0],
-      stopped = control || cluster.stop([edge], process.env.SIG ?? "SIGKILL");
-    await sleep(Number(process.env.AFTER_MS ?? 0));
-    for (const viewer of viewers.slice(0, 4)) viewer.close();
-    await stopped;
-    await sleep(2000);
-    if (!control) cluster.start(edge);
-    const final = await finalOf(id);
-    return [final.outcome === "exact", `${final.outcome}, ${(final.closed_ms - zero) / 1000} s after zero`];
-  }),
-);
+import { client, main, now, range, sleep } from "./lab.mjs";
+
+main({}, async ({ cluster, create, finalOf, control }) => {
+  const { Viewer } = await client(),
+    { id, zero } = await create({ voting_s: 20, result_s: 30 });
+  const viewers = range(24).map((n) => new Viewer([cluster.urls[n < 4 ? 0 : 1]], cluster.viewerToken(id, `v${n}`), {}));
+  for (const viewer of viewers) viewer.join(id, { focus: 0, size: 0 });
+  await Promise.all(viewers.map((viewer) => viewer.vote(id, 0)));
+  await sleep(zero - 14000 - now());
+  const edge = cluster.all("edge")[0],
+    stopped = control || cluster.stop([edge], process.env.SIG ?? "SIGKILL");
+  await sleep(Number(process.env.AFTER_MS ?? 0));
+  for (const viewer of viewers.slice(0, 4)) viewer.close();
+  await stopped;
+  await sleep(2000);
+  if (!control) cluster.start(edge);
+  const final = await finalOf(id);
+  return [final.outcome === "exact", `${final.outcome}, ${(final.closed_ms - zero) / 1000} s after zero`];
+});

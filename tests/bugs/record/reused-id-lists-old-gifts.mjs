@@ -16,7 +16,7 @@ int clock_gettime(clockid_t id, struct timespec* t) {
   int r = real(id, t); if (id == CLOCK_REALTIME) t->tv_sec += 86400L * *days; return r; }`;
 
 const settings = { keep_vote_ids_s: 2, cut_window_s: 3 };
-main({ machines: 3, size: 3, stages: 1, tallies: 1, settings }, async ({ cluster, call, control }) => {
+main({ settings }, async ({ cluster, call, control }) => {
   const f = cluster.folder;
   fs.writeFileSync(`${f}/days`, Buffer.from([0]));
   fs.writeFileSync(`${f}/clock.c`, CLOCK(`${f}/days`));

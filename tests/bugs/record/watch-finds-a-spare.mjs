@@ -3,7 +3,7 @@
 import { spawn } from "node:child_process";
 import { main, sleep, until } from "./lab.mjs";
 
-await main({ machines: 12, size: 3, stages: 1, tallies: 1 }, async ({ cluster, call, create, control }) => {
+await main({ machines: 12 }, async ({ cluster, call, create, control }) => {
   const { id } = await create({ voting_s: 600 });
   const { edges } = await call("GET", `battles/${id}/edges`);
   const token = cluster.token({ role: "viewer", battle: id });
