@@ -33,6 +33,7 @@ class SimLinks::Connection : public LinkEnd {
   void flush() override { greet(); }
   size_t queued() const override { return wire_->queued(end_); }
   bool take_loss() override { return wire_->take_loss(end_); }
+  uint32_t sent_packets() const override { return wire_->sent_packets(end_); }
   uint32_t lost_packets() const override { return wire_->lost_packets(end_); }
   Duration queue_delay() const override { return wire_->queue_delay(end_); }
   bool has_input() const override { return wire_->has_input(end_); }

@@ -39,6 +39,9 @@ std::optional<Duration> SimNetwork::carry(Machine* from, Machine* to, Traffic tr
     if (parted(from->region, to->region) || (loss > 0 && std::bernoulli_distribution(loss)(sim_.rng())))
       delay.reset();
   }
+  if (from != nullptr && to != nullptr && from->loss != to->loss &&
+      std::bernoulli_distribution(std::max(from->loss, to->loss))(sim_.rng()))
+    delay.reset();
   for (Machine* machine : {from, to}) {
     if (machine == nullptr || !delay) continue;
     const auto wait = pass_link(*machine, packets, bytes);

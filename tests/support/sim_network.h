@@ -61,6 +61,8 @@ class SimNetwork {
     std::optional<LinkBudget> budget;
     // A blackout of its link alone.
     bool dark = false;
+    // The share of the packets that are lost between it and machines that lose none.
+    double loss = 0;
     // When its link will have caught up.
     Time free_at;
     size_t region = 0;

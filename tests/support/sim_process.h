@@ -27,6 +27,7 @@ class SimProcess : public World, public std::enable_shared_from_this<SimProcess>
   bool healthy(NodeId peer) override { return links_.healthy(peer); }
   std::vector<NodeId> take_lossy_peers() override { return links_.take_lossy_peers(); }
   std::vector<NodeId> peers_behind(Duration queue) override { return links_.peers_behind(queue); }
+  std::vector<LinkPackets> link_packets() override { return links_.link_packets(); }
   size_t lost_packets() override { return links_.lost_packets(); }
   size_t queued(NodeId to) override { return links_.queued(to); }
   void send(NodeId to, Bytes message) override;

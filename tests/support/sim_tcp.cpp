@@ -82,6 +82,7 @@ std::optional<Duration> SimTcp::transmit(End from, Traffic traffic, size_t bytes
   const size_t packets = bytes < way.room ? 0 : (bytes - way.room) / kPacketBytes + 1;
   if (packets > 0 || way.delay)
     way.delay = network_.carry(machines_[from], machines_[1 - from], traffic, packets, bytes);
+  way.packets += packets;
   way.room += packets * kPacketBytes;
   way.room -= bytes;
   return way.delay;

@@ -33,6 +33,7 @@ class SimTcp {
   bool open() const { return legs_done_ == legs_; }
   // It is not set up yet, or waits to resend.
   bool stuck(End from) const { return !open() || !ways_[from].waiting.empty(); }
+  uint32_t packets(End from) const { return ways_[from].packets; }
   uint32_t resends(End from) const { return ways_[from].resends; }
   // What queues and lags add to its smoothed round trip, or 0 if nothing has got through for a second.
   Duration queue_delay(End from) const;
@@ -56,6 +57,7 @@ class SimTcp {
     std::optional<Duration> delay;
     Time resend_at = kNever;
     int timeouts = 0;
+    uint32_t packets = 0;
     uint32_t resends = 0;
     Duration queue_delay{};
     Time timed_at;

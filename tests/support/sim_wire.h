@@ -48,6 +48,7 @@ class SimWire : public std::enable_shared_from_this<SimWire> {
   bool take_loss(End end) {
     return !tcp_.stuck(end) && std::exchange(ends_[end].resends, tcp_.resends(end)) < tcp_.resends(end);
   }
+  uint32_t sent_packets(End end) const { return tcp_.packets(end); }
   uint32_t lost_packets(End end) const { return tcp_.resends(end); }
   Duration queue_delay(End end) const { return tcp_.queue_delay(end); }
   bool has_input(End end) const { return ends_[end].unread > 0; }

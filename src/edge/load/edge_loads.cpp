@@ -16,6 +16,8 @@ constexpr Duration kPostEvery = 1s;
 constexpr Duration kClockKept = 5 * kPostEvery;
 // Few posts get through to an edge whose links keep failing.
 constexpr Duration kFootingKept = 10 * kPostEvery;
+constexpr Duration kSoundKept = 1min;
+constexpr size_t kMachinesTried = 8;
 constexpr Duration kWatchedAfterCut = 5 * kPostEvery;
 // An edge is given others' viewers up to this load, and only if it has this much less than they.
 constexpr double kRoomBelow = 0.9;
@@ -88,6 +90,9 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
     // own.
     const bool stalls = !post.missed && node_.hearing().returns_of(node_.now(), from) > 1;
     firm_[from] = post.permille && post.firm && !stalls ? node_.now() : kLongAgo;
+    // The sound edge loses packets to this machine, and may doubt itself for a moment.
+    sound_[from] =
+        post.permille && (post.firm || (worse_off_ && sound_.contains(from))) ? node_.now() : kLongAgo;
     // Posts are too rare to show an idle edge whether it keeps being cut off. A full link makes no node deaf,
     // and after an outage of all no poster is firm, so neither gets more pings from this.
     const Homes& homes = node_.fleet().homes();
@@ -344,17 +349,45 @@ void EdgeLoads::look_for_stall() {
   if (std::ranges::any_of(peers_, missed)) look_.set(look_due_ = now + kLookEvery);
 }
 
+// Links that keep failing may lead to neighbours that stall. Lost packets leave no such doubt, and their
+// links may pass no post for long.
+void EdgeLoads::judge_footing(Hearing::Footing footing) {
+  const Time now = node_.now();
+  absl::erase_if(firm_, [now](const auto& entry) { return entry.second <= now - kFootingKept; });
+  absl::erase_if(sound_, [now](const auto& entry) { return entry.second <= now - kSoundKept; });
+  losses_.look();
+  if (losses_.suspected() && !sound_.empty()) try_links();
+  // A silent edge can be sound only while this one's links go on failing.
+  const bool failing = now < node_.hearing().last_return() + 2 * World::kLinkReset;
+  const auto is_there = [&](const auto& entry) { return failing || node_.healthy(entry.first); };
+  worse_off_ = (losses_.heavy() && !sound_.empty()) ||
+               (footing == Hearing::Footing::shaky && std::ranges::any_of(firm_, is_there));
+}
+
+// A link that sends nothing loses nothing. A knock has it pinged for the next two seconds.
+void EdgeLoads::try_links() {
+  const Homes& homes = node_.fleet().homes();
+  const MachineNumber own = homes.machine_of(node_.id());
+  std::set<MachineNumber> tried{own};
+  const auto knock_at = [&](NodeId peer) {
+    if (tried.size() <= kMachinesTried && tried.insert(homes.machine_of(peer)).second)
+      node_.send(peer, Knock{});
+  };
+  std::ranges::for_each(peers_, knock_at);
+  for (const Role role : {Role::stage, Role::tally}) {
+    if (const std::vector<CellNumber> cells = homes.cells_near(own, role); !cells.empty())
+      std::ranges::for_each(node_.fleet().find_cell(cells.front())->members, knock_at);
+  }
+}
+
 void EdgeLoads::post() {
   post_.set_in(kPostEvery);
   posted_at_ = node_.now();
   const Hearing::Footing footing = node_.hearing().footing(node_.now());
-  absl::erase_if(firm_, [this](const auto& entry) { return entry.second <= node_.now() - kFootingKept; });
-  // A silent edge can be sound only while this one's links go on failing.
-  const bool failing = node_.now() < node_.hearing().last_return() + 2 * World::kLinkReset;
-  const auto is_there = [&](const auto& entry) { return failing || node_.healthy(entry.first); };
-  worse_off_ = footing == Hearing::Footing::shaky && std::ranges::any_of(firm_, is_there);
+  judge_footing(footing);
   const double load = posts_[node_.id()] = own_();
-  PostLoad post{.wall_ms = node_.world().wall_ms(), .firm = footing == Hearing::Footing::firm};
+  PostLoad post{.wall_ms = node_.world().wall_ms(),
+                .firm = footing == Hearing::Footing::firm && !losses_.heavy()};
   if (std::isfinite(load)) post.permille = static_cast<uint16_t>(std::min(load, 60.0) * 1000);
   for (const NodeId peer : peers_) {
     post.missed = node_.hearing().returns_of(node_.now(), peer) > 0;

@@ -4,6 +4,7 @@
 
 #include "common/clocks/platform_clock.h"
 #include "contracts/placement/homes.h"
+#include "edge/load/link_losses.h"
 #include "runtime/node/node.h"
 
 namespace duelcast {
@@ -36,7 +37,8 @@ class EdgeLoads : public Part {
   bool just_lost_a_neighbour() const;
   // Other edges are heard, and each says that it takes no clients.
   bool others_closed() const;
-  // This edge's links to most machines keep failing, and those of another that is open do not.
+  // This edge's links to most machines keep failing or losing packets, and those of another that is open do
+  // not.
   bool worse_off() const { return worse_off_; }
   // The ways to most of these machines are slow, while another edge's are not. So this machine's link carries
   // less than it is offered.
@@ -64,6 +66,8 @@ class EdgeLoads : public Part {
 
  private:
   void post();
+  void judge_footing(Hearing::Footing footing);
+  void try_links();
   void look_for_stall();
   std::set<MachineNumber> slow_machines() const;
   void time_another_way();
@@ -92,6 +96,9 @@ class EdgeLoads : public Part {
   PlatformClock platform_{node_};
   // When each last posted, if it then was open, its links held and it did not stall.
   absl::btree_map<NodeId, Time> firm_;
+  // The same, whether or not it stalled.
+  absl::btree_map<NodeId, Time> sound_;
+  LinkLosses losses_{node_};
   bool worse_off_ = false;
   // When more than one of its ways was last slow.
   Time lagged_at_ = kLongAgo;

@@ -30,6 +30,7 @@ class RealWorld : public World {
   void send(NodeId to, Bytes message) override { links_.send(to, std::move(message)); }
   std::vector<NodeId> take_lossy_peers() override { return links_.take_lossy_peers(); }
   std::vector<NodeId> peers_behind(Duration queue) override { return links_.peers_behind(queue); }
+  std::vector<LinkPackets> link_packets() override { return links_.link_packets(); }
   size_t lost_packets() override { return links_.lost_packets(); }
   size_t doubtful_resends() override { return links_.doubtful_resends(); }
   size_t queued(NodeId to) override { return links_.queued(to); }

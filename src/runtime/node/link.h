@@ -37,6 +37,7 @@ class Link : public LinkEnd::Listener {
   bool take_loss();
   Duration queue_delay() const { return connection_ ? connection_->queue_delay() : 0us; }
   Duration steady_delay() const { return steady_.delay(); }
+  size_t sent_packets() const { return sent_earlier_ + (connection_ ? connection_->sent_packets() : 0); }
   size_t lost_packets() const { return lost_earlier_ + (connection_ ? connection_->lost_packets() : 0); }
   size_t doubtful_resends() const { return connection_ ? connection_->doubtful_resends() : 0; }
 
@@ -97,6 +98,7 @@ class Link : public LinkEnd::Listener {
   Timer write_{node_, [this] { flush(); }};
   uint64_t sessions_ = 0;
   // Packets of ended sessions.
+  size_t sent_earlier_ = 0;
   size_t lost_earlier_ = 0;
   // As of the last slow round trip.
   size_t lost_when_slow_ = 0;

@@ -43,6 +43,8 @@ class LinkEnd {
   virtual bool has_input() const = 0;
   // Whether a resent packet has got through since the last call.
   virtual bool take_loss() = 0;
+  // Those with data, resends included.
+  virtual uint32_t sent_packets() const = 0;
   // Those that it has resent, less those that have proved needless.
   virtual uint32_t lost_packets() const = 0;
   // See World::doubtful_resends.

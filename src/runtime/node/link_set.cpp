@@ -71,6 +71,15 @@ size_t LinkSet::lost_packets() const {
   return sum([](const Link& link) { return link.abroad() ? 0 : link.lost_packets(); });
 }
 
+std::vector<LinkPackets> LinkSet::link_packets() const {
+  std::vector<LinkPackets> all;
+  for (const Link& link : links_) {
+    if (link.connected() && !link.abroad())
+      all.push_back({link.peer(), link.sent_packets(), link.lost_packets()});
+  }
+  return all;
+}
+
 size_t LinkSet::doubtful_resends() const {
   return sum([](const Link& link) { return link.abroad() ? 0 : link.doubtful_resends(); });
 }

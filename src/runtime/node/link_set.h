@@ -22,6 +22,7 @@ class LinkSet {
   std::vector<NodeId> take_lossy_peers();
   std::vector<NodeId> peers_behind(Duration queue) const;
   size_t lost_packets() const;
+  std::vector<LinkPackets> link_packets() const;
   size_t doubtful_resends() const;
   // Writes what was sent since the last call.
   void flush();

@@ -16,6 +16,13 @@ namespace duelcast {
 enum class Workers : uint8_t { log, bulk, mixing, spare };
 inline constexpr size_t kSparesPerMixingThread = 4;
 
+// The packets with data that a link has sent, and those of them that it had to send again.
+struct LinkPackets {
+  NodeId peer = NodeId::none;
+  size_t sent = 0;
+  size_t lost = 0;
+};
+
 // A link is a run of sessions. Within a session, messages arrive whole, once and in order. A message is lost
 // only if its session ends, and then both sides hear of a reset before any message of the next session.
 // No call below calls back into the node before it returns.
@@ -47,6 +54,8 @@ class World {
   virtual std::vector<NodeId> peers_behind(Duration queue) = 0;
   // Of all links, ever. A late packet counts only until it has arrived twice.
   virtual size_t lost_packets() = 0;
+  // The same for each open link within the region, over all its sessions.
+  virtual std::vector<LinkPackets> link_packets() = 0;
   // Of the open links: the resends that could be needless when they were made. Simulated TCP has none.
   virtual size_t doubtful_resends() { return 0; }
 
