@@ -393,6 +393,22 @@ TEST_F(TimedClose, AnIgnoredDialIsAFullDoorOnlyAtAWorkingEdgeOfTheBattle) {
   EXPECT_EQ(excess(), 13s);
 }
 
+TEST_F(TimedClose, DialsThatCrowdAreKeptAsOneSpanWhichEarnsNoMoreThanTheyWould) {
+  recorder_.use_edge(kBattle, 7, zero_ - 3s);
+  recorder_.use_edge(kBattle, 8, zero_ - 3s);
+  close_late_by(20s);
+  std::vector<check::Fault>& faults = recorder_.record().faults;
+  faults.push_back({Kind::minority, recorder_.wall(zero_ - 3s), check::kStillOpen, {.all = false}, {8}});
+  for (Duration at = -2s; at <= 6s; at += 10ms) recorder_.dial_ignored(7, zero_ + at);
+  EXPECT_EQ(recorder_.record().ignored_dials[7].ends.size(), 1);
+  // They count from zero on, which would leave 8 s.
+  EXPECT_EQ(excess(), 8100ms);
+  // Now only until a clock's skew before the edge fails, which is a spell too. That would leave 5.11 s.
+  faults.push_back(
+      {Kind::minority, recorder_.wall(zero_ + 4s), recorder_.wall(zero_ + 4s), {.all = false}, {7}});
+  EXPECT_EQ(excess(), 5301ms);
+}
+
 TEST_F(TimedClose, ItIsNeverMoreThan65SecondsLateUnlessItsStageHasNoMajorityThen) {
   add(Kind::tally, now_, 100s);
   add(Kind::no_stage, close_, 30s);

@@ -57,11 +57,11 @@ TEST(Fuzz, LoadRecords) {
   load::PartRecord sample;
   sample.run.edge_names = {"edge0"};
   sample.run.nodes = {{Role::mixer, 2}};
-  sample.incidents = {{"lost", 3}};
+  sample.notes.incidents = {{"lost", 3}};
   sample.record.battles[{}].indexes[0].copies.push_back({});
-  sample.lateness.add(5us);
-  fuzz({sample.pack()}, 2000, [&](const std::string& input) {
-    EXPECT_EQ(load::PartRecord::unpack(input).incidents, sample.incidents);
+  sample.notes.lateness.add(5us);
+  fuzz({load::PartRecord(sample).pack()}, 2000, [&](const std::string& input) {
+    EXPECT_EQ(load::PartRecord::unpack(input).notes.incidents, sample.notes.incidents);
   });
   // The file's checksum keeps mutants from this part.
   fuzz({check::encode_record(sample.record)}, 10'000, [&](const std::string& input) {

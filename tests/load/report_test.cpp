@@ -1,10 +1,12 @@
-// Reports of made-up records: what the merge decides, and that each limit can fail a run.
+// Reports of made-up records: what the jurors decide, and that each limit can fail a run.
 #include "load/report.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <boost/json.hpp>
 
+#include "jury.h"
 #include "scenarios.h"
 
 namespace duelcast::load {
@@ -16,32 +18,53 @@ constexpr uint64_t kSecond = 1'000'000;
 
 class Report : public testing::Test {
  protected:
-  // A passing run of two parts.
+  // A passing run of two parts, each on a machine of its own. The battles' homes take turns.
   Report() {
+    Docket& docket = evidence_.docket;
+    docket = {{.parts = 2,
+               .edge_names = {"edge0", "edge1"},
+               .nodes = {{Role::mixer, 2}},
+               .edge_machines = {"m0", "m1"}},
+              plan_battles(scenario_)};
+    for (uint64_t battle = 0; battle < docket.plan.size(); ++battle) {
+      docket.ids.push_back({{1, 1, static_cast<LogNumber>(battle)}, battle + 1});
+      docket.home_edges.push_back(battle % 2);
+    }
     for (uint32_t part = 1; part <= 2; ++part) {
-      PartRecord& record = evidence_.parts.emplace_back();
-      record.run = {.scenario_hash = scenario_.hash,
-                    .parts = 2,
-                    .edge_names = {"edge0", "edge1"},
-                    .nodes = {{Role::mixer, 2}}};
+      PartRecord& record = parts_.emplace_back();
       record.part = part;
       for (const check::Promise promise : check::kPromises) record.record.scores[promise].checked = 1;
     }
-    first().record.battles[{}].indexes[0].copies.push_back({});
+    first().record.battles[id(0)].indexes[0].copies.push_back({});
     check::Timings& timings = first().record.timings;
     for (check::Histogram* waits : {&timings.all.to_display, &timings.join, &timings.camera_to_screen,
                                     &timings.vote_ack, &timings.final_on_screen})
       waits->add(0us);
     timings.watched_us = 1;
     evidence_.usage = FleetUsage{.segments_mixed = 1};
-    for (uint64_t nonce = 1; nonce <= plan_battles(scenario_).size(); ++nonce)
-      evidence_.ids.push_back({{}, nonce});
   }
 
-  PartRecord& first() { return evidence_.parts[0]; }
-  PartRecord& second() { return evidence_.parts[1]; }
+  PartRecord& first() { return parts_[0]; }
+  PartRecord& second() { return parts_[1]; }
+  const BattleId& id(BattleNumber battle) const { return evidence_.docket.ids[battle]; }
+  // Every report is also held against that of one juror who has all the records.
+  boost::json::object report() const {
+    std::map<std::string, std::vector<PartRecord>> machines;
+    std::vector<PartRecord> all = parts_;
+    for (PartRecord& part : all) {
+      part.run = evidence_.docket.run;
+      machines[fmt::format("m{}", machines.size())] = {part};
+    }
+    Evidence shared = evidence_;
+    Evidence alone = evidence_;
+    shared.judgement = judge_on(machines, evidence_.docket, evidence_.notices);
+    alone.judgement = judge_alone(all, evidence_.docket, evidence_.notices);
+    boost::json::object report = make_report(scenario_, shared);
+    EXPECT_EQ(report, make_report(scenario_, alone));
+    return report;
+  }
   boost::json::value at(std::string_view pointer) const {
-    return boost::json::value(make_report(scenario_, evidence_)).at_pointer(pointer);
+    return boost::json::value(report()).at_pointer(pointer);
   }
   double at_number(std::string_view pointer) const { return at(pointer).to_number<double>(); }
   void tap(uint16_t edge, uint64_t battle, uint64_t at_s, uint64_t wait_us = kSecond / 2) {
@@ -50,6 +73,7 @@ class Report : public testing::Test {
 
   Scenario scenario_ = scenario_of("battles = {count = 2}");
   Evidence evidence_;
+  std::vector<PartRecord> parts_;
 };
 
 TEST_F(Report, ATapIsColdUnlessAnyPartWasReceivingItsRenditionFromItsEdge) {
@@ -113,12 +137,12 @@ TEST_F(Report, ARefusedTapIsAnInfiniteWaitWrittenAsNull) {
 }
 
 TEST_F(Report, EachLimitAndPromiseCanFailTheRun) {
-  const Evidence good = evidence_;
+  const auto good = std::pair(evidence_, parts_);
   const auto expect_failure = [&](const std::string& cause) {
-    EXPECT_THAT(summarize(make_report(scenario_, evidence_)), HasSubstr("Failed: " + cause));
+    EXPECT_THAT(summarize(report()), HasSubstr("Failed: " + cause));
     EXPECT_EQ(at("/passed"), false);
     EXPECT_EQ(at("/failures").as_array().size(), 1) << cause;
-    evidence_ = good;
+    std::tie(evidence_, parts_) = good;
   };
   const auto timings = [&]() -> check::Timings& { return second().record.timings; };
   tap(0, 0, 1, kSecond + kSecond / 50);
@@ -144,13 +168,13 @@ TEST_F(Report, EachLimitAndPromiseCanFailTheRun) {
   expect_failure("final_p99_s");
   evidence_.usage.segments_mixed = 2;
   expect_failure("mixed_per_watched");
-  second().record.battles[{}].pleas[{.kind = check::Plea::Kind::wait_for_picture, .until = 2020}] = 1;
+  second().record.battles[id(0)].pleas[{.kind = check::Plea::Kind::wait_for_picture, .until = 2020}] = 1;
   expect_failure("back_to_live_excess_s");
-  second().record.battles[{}].close = {.timed = 5000, .stated = 6100};
+  second().record.battles[id(0)].close = {.timed = 5000, .stated = 6100};
   expect_failure("close_delay_excess_s");
-  second().lateness.add(60ms);
+  second().notes.lateness.add(60ms);
   expect_failure("the generator fell behind");
-  second().record.battles[{}].indexes[0].copies.push_back({.hash = 1});
+  second().record.battles[id(0)].indexes[0].copies.push_back({.hash = 1});
   expect_failure("identical was broken");
   first().record.scores[check::Promise::identical] = second().record.scores[check::Promise::identical] = {};
   expect_failure("nothing checked identical");
@@ -172,8 +196,7 @@ TEST_F(Report, AFaultExplainsBridgesOnlyForItsEdgesItsBattlesAndItsTime) {
   evidence_.notices = {Fault{10s, {"edge1"}, {}, {}, 12s}, Fault{30s, {"mixer0"}, {{2}}}};
   const auto violations = [&](BattleNumber battle, uint32_t edge, WallMs at) {
     second().record.battles.clear();
-    second().record.battles[{{}, evidence_.ids[battle].nonce}].pleas[{check::Plea::Kind::bridge, at, at, edge,
-                                                                      edge}] = 1;
+    second().record.battles[id(battle)].pleas[{check::Plea::Kind::bridge, at, at, edge, edge}] = 1;
     return at_number("/promises/gapless/violations");
   };
   EXPECT_EQ(violations(0, 1, 16'000), 0);
@@ -186,8 +209,7 @@ TEST_F(Report, AFaultExplainsBridgesOnlyForItsEdgesItsBattlesAndItsTime) {
 
 TEST_F(Report, AFailedNodeMakesASpellOnlyForTheShardsThatItLed) {
   for (const LogNumber rank : {1, 2}) {
-    second().record.battles[{{1, 1, rank}, evidence_.ids[rank - 1].nonce}].close = {.timed = 20'000,
-                                                                                    .stated = 26'000};
+    second().record.battles[id(rank - 1)].close = {.timed = 20'000, .stated = 26'000};
   }
   evidence_.notices = {Fault{.at = 10s, .nodes = {"stage0"}, .led = {1}}};
   EXPECT_EQ(at_number("/close_delay_excess_s"), 5);
@@ -199,7 +221,7 @@ TEST_F(Report, AFailedNodeMakesASpellOnlyForTheShardsThatItLed) {
 }
 
 TEST_F(Report, AFailedRelayMakesASpellOnlyForTheBattlesThatItWatched) {
-  second().record.battles[{{}, evidence_.ids[0].nonce}].close = {.timed = 20'000, .stated = 28'000};
+  second().record.battles[id(0)].close = {.timed = 20'000, .stated = 28'000};
   evidence_.notices = {Fault{.at = 16s, .nodes = {"relay0"}, .watched = {2}}};
   EXPECT_EQ(at_number("/close_delay_excess_s"), 7);
   std::get<Fault>(evidence_.notices[0]).watched = {1};
@@ -207,7 +229,7 @@ TEST_F(Report, AFailedRelayMakesASpellOnlyForTheBattlesThatItWatched) {
 }
 
 TEST_F(Report, ALateCloseCountsInTheFinalsWaitWhichIsAlsoGivenWithoutIt) {
-  check::BattleRecord& battle = second().record.battles[{}];
+  check::BattleRecord& battle = second().record.battles[id(0)];
   battle.close = {.timed = 20'000, .stated = 25'000};
   battle.finals_shown.add(25'995, 0, 1);
   EXPECT_NEAR(at_number("/waits/final/max_s"), 6, 0.05);
@@ -225,23 +247,22 @@ TEST_F(Report, CountsEachExcuseByItsCause) {
   second().record.scores.leave_out(check::Excuse::outage, 4);
   EXPECT_EQ(at_number("/promises/bitrate/excused"), 3);
   EXPECT_EQ(at_number("/excuses/service_bar/outage"), 4);
-  EXPECT_THAT(summarize(make_report(scenario_, evidence_)),
-              HasSubstr("Excused for bitrate: own_link 2, blackout 1."));
+  EXPECT_THAT(summarize(report()), HasSubstr("Excused for bitrate: own_link 2, blackout 1."));
 }
 
 TEST_F(Report, SaysWhereEachKindOfViolationHappened) {
-  for (PartRecord& part : evidence_.parts) {
-    part.run.start_ms = 50'000;
-    part.run.edge_machines = {"m0", "m1"};
+  evidence_.docket.run.start_ms = 50'000;
+  for (PartRecord& part : parts_) {
     part.record.scores.violate(check::Promise::switching, std::to_string(part.part) + " s late", 2,
-                               {evidence_.ids[1], 57'300, 1});
+                               {id(1), 57'300, 1});
   }
   first().record.scores.violate(check::Promise::switching, "not answered");
   EXPECT_EQ(at("/where").as_array().size(), 2);
-  EXPECT_EQ(serialize(at("/where/0")),
-            R"({"promise":"switch","count":4,"example":"1 s late","machines":{"m1":4},"edges":{"edge1":4},)"
-            R"("battles":{"rank 2":4},"seconds":{"7 s":4}})");
-  EXPECT_THAT(summarize(make_report(scenario_, evidence_)), HasSubstr("machines: m1: 4"));
+  EXPECT_EQ(
+      serialize(at("/where/0")),
+      R"({"promise":"switch","count":4,"while_stolen":0,"example":"1 s late","machines":{"m1":4},"edges":{"edge1":4},)"
+      R"("battles":{"rank 2":4},"seconds":{"7 s":4}})");
+  EXPECT_THAT(summarize(report()), HasSubstr("machines: m1: 4"));
 }
 
 TEST_F(Report, NamesTheMachinesThatWereShortOfCpuAndStaysSmall) {
@@ -253,7 +274,7 @@ TEST_F(Report, NamesTheMachinesThatWereShortOfCpuAndStaysSmall) {
     }
   }
   EXPECT_EQ(at("/machines/short_of_cpu").as_object().size(), 1);
-  EXPECT_THAT(summarize(make_report(scenario_, evidence_)),
+  EXPECT_THAT(summarize(report()),
               HasSubstr("Short of CPU: m7, for 10 s between 30 and 39 s. Of its 8 cores, 3.5 were stolen"));
   EXPECT_LT(serialize(at("")).size(), 100'000);
 }
@@ -295,20 +316,140 @@ TEST_F(Report, AStormWhoseTapsNothingCheckedFails) {
   EXPECT_EQ(at("/failures/0"), "nothing checked switch");
 }
 
-TEST_F(Report, TheMergeTakesEachPartOfOneRunOnce) {
-  const Evidence good = evidence_;
-  const auto expect_refusal = [&](const std::string& cause) {
-    EXPECT_THAT([&] { at(""); }, testing::ThrowsMessage<Refusal>(HasSubstr(cause)));
-    evidence_ = good;
+TEST_F(Report, TheVerdictTakesEachPartOfOneRunOnce) {
+  const auto refuses = [](const std::string& cause) {
+    return testing::ThrowsMessage<Refusal>(HasSubstr(cause));
   };
-  evidence_.parts.pop_back();
-  expect_refusal("part 2 of 2 is missing");
   second().part = 1;
-  expect_refusal("part 1 is given twice");
-  second().run.start_ms = 1;
-  expect_refusal("different runs");
-  ++scenario_.hash;
-  expect_refusal("another scenario file or scale");
+  EXPECT_THAT([&] { report(); }, refuses("part 1 of 2 is given twice"));
+  parts_.pop_back();
+  EXPECT_THAT([&] { report(); }, refuses("part 2 of 2 is missing"));
+  first().run = evidence_.docket.run;
+  ++first().run.start_ms;
+  EXPECT_THAT([&] { judge_alone(parts_, evidence_.docket, {}); }, refuses("another run"));
+}
+
+// Neither part's record breaks a promise by itself. The parameter is the battle, and so its judge.
+class AcrossMachines : public Report, public testing::WithParamInterface<BattleNumber> {
+ protected:
+  check::BattleRecord& on(PartRecord& part) const { return part.record.battles[id(GetParam())]; }
+  check::IndexRecord& show(PartRecord& part, Index index, uint64_t count, WallMs at) const {
+    return on(part).indexes[index] = {
+               .header = {.index = index, .counts = {count}}, .first_received = at, .fresh_at = at};
+  }
+  void vote(PartRecord& part, WallMs at) const {
+    on(part).sent.add(at, 0, 1);
+    on(part).saved.add(at, 0, 1);
+  }
+  double broken(const std::string& promise) const {
+    return at_number("/promises/" + promise + "/violations");
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Judge, AcrossMachines, testing::Values(0, 1));
+
+TEST_P(AcrossMachines, CopiesAndHeadersMustBeIdentical) {
+  show(first(), 5, 0, 1000).copies = {{{1, 0}, 7}, {{2, 0}, 8}};
+  show(second(), 5, 0, 1000).copies = {{{2, 0}, 8}, {{3, 0}, 9}};
+  EXPECT_EQ(broken("identical"), 0);
+  EXPECT_EQ(at("/segments/watched"), 4);
+  on(second()).indexes[5].copies[0].hash = 6;
+  EXPECT_EQ(broken("identical"), 1);
+  on(second()).indexes[5].header.version = 2;
+  EXPECT_EQ(broken("identical"), 2);
+}
+
+TEST_P(AcrossMachines, TheFinalHasTheVotesOfAll) {
+  vote(first(), 1000);
+  vote(second(), 1000);
+  on(first()).finals = {{2}};
+  EXPECT_EQ(broken("votes"), 0);
+  on(first()).finals = {{1}};
+  EXPECT_EQ(broken("votes"), 1);
+}
+
+TEST_P(AcrossMachines, TheBarNeverFallsAndHasTheVotesOfAll) {
+  vote(first(), 1000);
+  show(first(), 5, 1, 2000);
+  show(second(), 6, 1, 2500);
+  EXPECT_EQ(broken("bar_monotonic"), 0);
+  show(second(), 6, 0, 2500);
+  EXPECT_EQ(broken("bar_monotonic"), 1);
+  vote(second(), 1000);
+  EXPECT_EQ(broken("bar_fresh"), 0);
+  show(first(), 7, 1, 4500);
+  EXPECT_EQ(broken("bar_fresh"), 1);
+}
+
+TEST_P(AcrossMachines, AVoteMayBeSentOnOneAndAnsweredOnAnother) {
+  first().record.votes_sent = 2;
+  second().record.votes_answered = 1;
+  EXPECT_EQ(at("/votes_unanswered"), 1);
+}
+
+TEST_P(AcrossMachines, ADialThatAnyMachineSawIgnoredMakesASpell) {
+  on(first()).close = {.timed = 20'000, .stated = 34'000, .edges = {{0, 1000}, {1, 1000}}};
+  evidence_.notices = {Fault{.at = 10s, .nodes = {"relay0"}, .watched = {1, 2}}};
+  EXPECT_EQ(at_number("/close_delay_excess_s"), 13);
+  first().record.ignored_dials[1].add(18'000, 18'000);
+  second().record.ignored_dials[0].add(20'000, 20'000);
+  EXPECT_EQ(at_number("/close_delay_excess_s"), 6);
+}
+
+TEST_P(AcrossMachines, OneInAHundredOfAllViewersMayStraggleAfterABlackout) {
+  for (PartRecord& part : parts_) {
+    part.record.faults = {{check::Fault::Kind::blackout, 10'000, 11'000}};
+    part.record.runs.add(1000, 0, 100);
+  }
+  const check::Plea wait{.kind = check::Plea::Kind::wait_for_picture, .from = 10'000, .until = 17'100};
+  on(first()).pleas[wait] = 2;
+  EXPECT_EQ(at_number("/back_to_live_excess_s"), 0);
+  on(second()).pleas[wait] = 1;
+  EXPECT_EQ(at_number("/back_to_live_excess_s"), 2);
+}
+
+TEST_F(Report, StolenCoresExplainAViolationAndDoNotExcuseIt) {
+  evidence_.machines = {{"m0"}, {.name = "m1", .seconds = {{7, {{"stolen_cores", 2}}}}}};
+  for (const check::Place& place : std::vector<check::Place>{{id(0), 7300, 1},
+                                                             {id(0), 9300, 1},
+                                                             {id(1), 7300},
+                                                             {id(1), 7300, 0},
+                                                             {id(0), 7300},
+                                                             {id(0), 6900, 1},
+                                                             {id(0), 10'000, 1}})
+    first().record.scores.violate(check::Promise::switching, "late", 1, place);
+  EXPECT_EQ(at("/where/0/while_stolen"), 3);
+  EXPECT_EQ(serialize(at("/promises/switch")), R"({"checked":2,"violations":7,"excused":0})");
+  EXPECT_EQ(at("/passed"), false);
+}
+
+TEST_F(Report, GivesVotesWaitsBySecondAndVerdictAndEachNodesBusyShare) {
+  evidence_.docket.run.start_ms = 50'000;
+  first().record.timings.votes_by_second[{57, Verdict::closed}].add(3s);
+  second().record.timings.votes_by_second[{57, Verdict::closed}].add(1s);
+  second().record.timings.votes_by_second[{58, Verdict::counted}].add(1ms);
+  evidence_.machines = {
+      {.name = "m1", .seconds = {{7, {{"busy_share_of_edge1", 0.9}}}, {8, {{"busy_share_of_edge1", 0.3}}}}}};
+  EXPECT_THAT(summarize(report()), HasSubstr("p99: 3 s for 2 closed at 7 s, 0.001 s for 1 counted at 8 s."));
+  EXPECT_THAT(summarize(report()), HasSubstr("edge1 on m1 0.9 at 7 s"));
+}
+
+TEST_F(Report, SaysWhenTheMachinesFinishedEachPhaseAndWhatTheirCoresDid) {
+  for (WallMs machine = 1; machine <= 10; ++machine) {
+    Timeline& timeline = evidence_.timelines[fmt::format("m{}", machine)];
+    const WallMs end = machine == 4 ? 31'000 : 1000 + 1000 * machine;
+    timeline.ends = {{RunPhase::meet, end}, {RunPhase::start_nodes, 33'000}};
+    timeline.spent = {{1000, {}}, {11'000, {.computing = 10, .sending = 30}}};
+    timeline.spent[31'000] = {.computing = 10, .sending = 30, .stolen = 40};
+    timeline.spent[33'000] = {.computing = 10, .sending = 30, .on_disk = 8, .stolen = 40};
+  }
+  EXPECT_EQ(at_number("/phases/0/half_s"), 6);
+  EXPECT_EQ(at_number("/phases/0/most_s"), 10);
+  EXPECT_EQ(at_number("/phases/0/last_s"), 30);
+  EXPECT_EQ(at_number("/phases/0/shares/sending"), 0.75);
+  EXPECT_EQ(at("/phases/0/last_machine"), "m4");
+  EXPECT_EQ(at_number("/phases/0/last_machines_shares/stolen"), 0.5);
+  EXPECT_EQ(at_number("/phases/1/last_s"), 2);
+  EXPECT_EQ(at_number("/phases/1/shares/on_disk"), 1);
 }
 
 // Each of the two edges has a region of its own.
@@ -316,7 +457,7 @@ class RegionsReport : public Report {
  protected:
   RegionsReport() {
     scenario_.regions = {2, 200ms};
-    for (PartRecord& part : evidence_.parts) part.run.edge_regions = {0, 1};
+    evidence_.docket.run.edge_regions = {0, 1};
     abroad().watched_us = 1;
   }
 
@@ -350,13 +491,13 @@ TEST_F(RegionsReport, EachSideIsJudgedByItself) {
 }
 
 TEST_F(RegionsReport, AWatchedSegmentCrossesToNodesAndStraightToViewers) {
-  first().watched_abroad = {{{1, 7}, 0}, {{1, 8}, 0}};
+  first().notes.watched_abroad = {{{1, 7}, 0}, {{1, 8}, 0}};
   EXPECT_THAT(failures(), HasSubstr("only 0 of 2 segments"));
   evidence_.usage.crossings = {{1, 7}, {1, 8}, {1, 9}, {1, 9}, {0, 7}};
   EXPECT_EQ(at_number("/crossings_per_segment"), 1);
   EXPECT_EQ(failures(), "[]");
   evidence_.usage.crossings.emplace_back(1, 7);
-  second().watched_abroad = {{{1, 8}, 2}};
+  second().notes.watched_abroad = {{{1, 8}, 2}};
   EXPECT_THAT(failures(), HasSubstr("crossings_per_segment is 2.5"));
 }
 

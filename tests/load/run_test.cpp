@@ -7,8 +7,11 @@
 #include <future>
 
 #include "base/files.h"
+#include "base/json_text.h"
 #include "fleet/local_cluster.h"
-#include "load/part_record.h"
+#include "jury.h"
+#include "load/battle_ids.h"
+#include "load/report.h"
 #include "scenarios.h"
 
 namespace duelcast::load {
@@ -278,6 +281,32 @@ class FleetRun : public LoadRun {
         DUELCAST_SOURCE_DIR, program, folder_.path().string(), shape));
   }
 
+  // The records that a rehearsal has left give one juror the report that all machines came to together.
+  void expect_the_same_of_one_juror(const json::value& report) const {
+    std::vector<PartRecord> parts;
+    for (const auto& file : std::filesystem::recursive_directory_iterator(folder_.path())) {
+      if (file.path().extension() == ".record") parts.push_back(PartRecord::unpack(read_whole_file(file)));
+    }
+    const Scenario scenario = read_scenario(folder_ / "test.toml", 1);
+    Evidence evidence{{parts.at(0).run, plan_battles(scenario)}};
+    std::map<CellNumber, Epoch> epochs;
+    for (const PartRecord& part : parts) {
+      for (const auto& [id, battle] : part.record.battles) epochs[id.shard.cell] = id.shard.epoch;
+    }
+    Docket& docket = evidence.docket;
+    docket.ids = BattleIds(*FleetFile::load(folder_ / "m1/fleet.toml").fleet(), docket.plan,
+                           first_key(scenario), epochs)
+                     .all();
+    docket.home_edges.resize(docket.ids.size());
+    evidence.notices = NoticeReader(folder_ / "m1/faults.jsonl").read();
+    evidence.judgement = judge_alone(parts, docket, evidence.notices);
+    const json::value alone = json::parse(json_text(make_report(scenario, evidence)));
+    for (const char* key : {"/promises", "/excuses", "/switches", "/switches_by_fault", "/waits",
+                            "/votes_by_second", "/votes_counted", "/segments/watched",
+                            "/back_to_live_excess_s", "/close_delay_excess_s", "/incidents"})
+      EXPECT_EQ(alone.at_pointer(key), report.at_pointer(key)) << key;
+  }
+
   std::string network_ = fmt::format("127.252.{}", getpid() % 256);
 };
 
@@ -288,6 +317,9 @@ TEST_F(FleetRun, NamespacesRehearseALostMachineACutAndAHalfCut) {
     {kind = "apart", at_s = 3, role = "tally", from = ["tally"], for_s = 1.5},
     {kind = "cut", at_s = 3, role = "edge", for_s = 2})");
   const json::value report = rehearse("--machines 5");
+  expect_the_same_of_one_juror(report);
+  EXPECT_EQ(report.at("phases").as_array().size(), kRunPhaseNames.size());
+  EXPECT_GT(report.at_pointer("/machines/busy_shares/relay0/mean").to_number<double>(), 0);
   EXPECT_EQ(report.at_pointer("/faults/0/nodes").as_array().size(), 5);
   EXPECT_EQ(report.at_pointer("/faults/1/nodes").as_array().size(), 2);
   const std::string incidents = serialize(report.at("incidents"));

@@ -34,6 +34,22 @@ bool takes_stage_leader(const Fault& fault) {
          (fault.kind == Fault::Kind::blackout && fault.battles.all);
 }
 
+// Adds the times at which it cuts a span to `cuts`.
+Spans dials_outside(const Spans& dials, const Spans& left_out, std::set<WallMs>& cuts) {
+  Spans kept;
+  for (const auto& [start, until] : dials.ends) {
+    WallMs from = start;
+    for (const auto& [first, last] : left_out.ends) {
+      if (from > until || last < from || first > until) continue;
+      if (first > from) kept.add(from, *cuts.insert(first - 1).first);
+      from = last + 1;
+      if (from <= until) cuts.insert(from);
+    }
+    if (from <= until) kept.add(from, until);
+  }
+  return kept;
+}
+
 }  // namespace
 
 Closing::Closing(const BattleId& id, const Record& record)
@@ -78,19 +94,20 @@ void Closing::find_zero() {
   }
 }
 
-Spans Closing::full_doors(const Record& record) const {
+Spans Closing::full_doors(const Record& record) {
   Spans ignored;
   for (const auto& [edge, first_used] : close_.edges) {
     const auto dials = record.ignored_dials.find(edge);
     if (dials == record.ignored_dials.end()) continue;
-    for (const auto& span : dials->second.ends) {
-      const auto failed = [&, edge = edge](const Fault& fault) {
-        return (fault.took(edge) || fault.kind == Fault::Kind::blackout) &&
-               fault.overlaps(span.first, span.second + kSkewMs);
-      };
-      if (span.first >= std::max(zero_, first_used) && std::ranges::none_of(faults_, failed))
-        ignored.add(span.first, span.second + kAfterLongSpellMs);
+    // Dials count from when the battle has reached zero and has used the edge, and only while that works.
+    Spans left_out;
+    if (const WallMs first = std::max(zero_, first_used); first > 0) left_out.add(0, first - 1);
+    for (const Fault& fault : faults_) {
+      if (fault.took(edge) || fault.kind == Fault::Kind::blackout)
+        left_out.add(fault.from - std::min(fault.from, kSkewMs), fault.until + to_ms(kAfterFault));
     }
+    for (const auto& [from, until] : dials_outside(dials->second, left_out, dial_cuts_).ends)
+      ignored.add(from, until + kAfterLongSpellMs);
   }
   // Dials that follow each other closely are one spell, since each spell earns time by itself.
   Spans full = record.turned_away;
@@ -155,9 +172,10 @@ WallMs Closing::on_time() const {
 // A spell that begins when the close should already have come earns nothing.
 WallMs Closing::earned_by_spells() const {
   WallMs latest = on_time();
+  const auto doubt = [this](WallMs end) { return dial_cuts_.contains(end) ? Record::kDialGapMs : 0; };
   for (const auto& [from, until] : spells_.ends) {
-    if (from > latest) break;
-    const WallMs length = until - from;
+    if (std::min(from + doubt(from), until) > latest) break;
+    const WallMs length = until - std::min(until, from + doubt(from) + doubt(until));
     const bool brief = length <= kShortSpellMs && until <= zero_;
     latest =
         std::min(latest + length + (brief ? kAfterShortSpellMs : kAfterLongSpellMs), due_ + kLatestCloseMs);

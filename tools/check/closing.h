@@ -1,6 +1,8 @@
 // When one battle closed, how late it was allowed to, and what that means for the votes around the close.
 #pragma once
 
+#include <set>
+
 #include "check/record.h"
 
 namespace duelcast::check {
@@ -18,7 +20,7 @@ class Closing {
  private:
   void find_close();
   void find_zero();
-  Spans full_doors(const Record& record) const;
+  Spans full_doors(const Record& record);
   void find_spells(const Spans& turned_away);
   // Whether it keeps the battle from some of its votes.
   bool stops_voting(const Fault& fault) const;
@@ -56,6 +58,8 @@ class Closing {
   WallMs came_ = 0;
   WallMs came_by_ = 0;
   Spans spells_;
+  // Where a span of ignored dials was cut. The nearest dial is taken to be as far from there as it can be.
+  std::set<WallMs> dial_cuts_;
 };
 
 }  // namespace duelcast::check

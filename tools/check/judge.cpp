@@ -226,6 +226,12 @@ class BattleJudge {
 }  // namespace
 
 Findings judge(const Record& record) {
+  Findings findings = judge_share(record);
+  findings.conclude();
+  return findings;
+}
+
+Findings judge_share(const Record& record) {
   Findings findings{.scores = record.scores,
                     .votes_counted = record.votes_counted,
                     .votes_unanswered = record.votes_sent - record.votes_answered,
@@ -234,16 +240,42 @@ Findings judge(const Record& record) {
                     .bytes_received = record.bytes_received,
                     .at_home = record.timings,
                     .abroad = record.abroad};
-  PleaJudge pleas(record.faults, findings.scores);
+  PleaJudge pleas(record.faults, findings.scores, findings.ways_back);
   for (const auto& [id, battle] : record.battles) {
     BattleJudge(record, id, findings).judge();
     pleas.hear(id, battle.pleas);
   }
-  findings.timings = findings.at_home;
-  for (const auto& [region, timings] : findings.abroad) findings.timings.merge(timings);
   const Totals runs(record.runs);
-  findings.way_back = pleas.way_back([&](WallMs at) { return runs.at_least(0, at) - runs.at_least(1, at); });
+  for (const Fault& fault : record.faults) {
+    if (fault.kind != Fault::Kind::blackout) continue;
+    WaysBack::Blackout& blackout = findings.ways_back.blackouts[fault.from];
+    blackout.begun = runs.at_least(0, fault.from);
+    blackout.ended = runs.at_least(1, fault.from);
+  }
   return findings;
+}
+
+// A vote may be sent in one share and answered in another. The unanswered ones then wrap round in that share,
+// and their sum is still right.
+void Findings::merge(const Findings& other) {
+  scores.merge(other.scores);
+  timings.merge(other.timings);
+  for (const auto count :
+       {&Findings::votes_counted, &Findings::votes_unanswered, &Findings::segments_watched,
+        &Findings::segments_received, &Findings::bridges_received, &Findings::bytes_received}) {
+    this->*count += other.*count;
+  }
+  close_delay.keep_worst(other.close_delay);
+  at_home.merge(other.at_home);
+  for (const auto& [region, more] : other.abroad) abroad[region].merge(more);
+  camera_within_region.merge(other.camera_within_region);
+  ways_back.merge(other.ways_back);
+}
+
+void Findings::conclude() {
+  timings.merge(at_home);
+  for (const auto& [region, more] : abroad) timings.merge(more);
+  way_back = ways_back.worst();
 }
 
 }  // namespace duelcast::check

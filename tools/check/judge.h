@@ -22,9 +22,18 @@ struct Findings {
   std::map<uint8_t, Timings> abroad;
   // With regions: in the battles that have nobody abroad.
   Histogram camera_within_region;
+  WaysBack ways_back;
+
+  // Of two shares.
+  void merge(const Findings& other);
+  // Fills in `timings` and `way_back`, once all shares are merged.
+  void conclude();
 };
 
 // Adds the checks that need everybody's record, so merge them all first.
 Findings judge(const Record& record);
+// The same for one of several records that hold a run between them. All have every fault, and every time at
+// which an edge turned a client away. All that is known of a battle is in one of them, but for its pleas.
+Findings judge_share(const Record& record);
 
 }  // namespace duelcast::check

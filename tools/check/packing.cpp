@@ -10,7 +10,7 @@
 namespace duelcast::check {
 namespace {
 
-constexpr uint8_t kRecordVersion = 7;
+constexpr uint8_t kRecordVersion = 8;
 
 // Whether `index` passes every check of the bar that the indexes around it pass.
 bool implied_by(const IndexRecord& before, const IndexRecord& index, const IndexRecord& after) {

@@ -81,7 +81,7 @@ void PleaJudge::judge_wait(const BattleId& battle, const Plea& wait, uint64_t vi
       "a viewer of {} on edge {} had no live picture for {} ms until {} ms, and was interrupted for the "
       "first {} ms",
       to_string(battle), wait.edge, wait.until - wait.from, wait.until, end - wait.from);
-  if (blackout == nullptr) return worst_.keep_worst({excess, std::move(example)});
+  if (blackout == nullptr) return ways_back_.without_blackout.keep_worst({excess, std::move(example)});
 
   // A wait that begins after the blackout has only what is left of the extra time.
   Plea whole = wait;
@@ -89,24 +89,36 @@ void PleaJudge::judge_wait(const BattleId& battle, const Plea& wait, uint64_t vi
   const Duration beyond = whole.excess(wait.from <= blackout->until ? end : blackout->until);
   scores_.leave_out(Excuse::blackout, viewers);
   if (beyond <= kCrowdExtra) return;
-  stragglers_[blackout->from].push_back({{std::min(excess, beyond - kCrowdExtra), std::move(example)},
-                                         std::min(excess, beyond - kStragglerExtra),
-                                         viewers});
+  auto& late = ways_back_.blackouts[blackout->from].late[{
+      std::min(excess, beyond - kCrowdExtra).count(), std::min(excess, beyond - kStragglerExtra).count()}];
+  late.viewers += viewers;
+  late.example = std::move(example);
 }
 
-Excess PleaJudge::way_back(const std::function<uint64_t(WallMs)>& watching) {
-  for (auto& [blackout, groups] : stragglers_) {
-    std::ranges::sort(groups, std::greater(), [](const Stragglers& group) { return group.as_crowd.excess; });
-    const uint64_t all = watching(blackout);
+void WaysBack::merge(const WaysBack& other) {
+  without_blackout.keep_worst(other.without_blackout);
+  for (const auto& [start, more] : other.blackouts) {
+    Blackout& blackout = blackouts[start];
+    blackout.begun += more.begun;
+    blackout.ended += more.ended;
+    for (const auto& [excess, group] : more.late)
+      blackout.late.try_emplace(excess, Stragglers{0, group.example}).first->second.viewers += group.viewers;
+  }
+}
+
+Excess WaysBack::worst() const {
+  Excess worst = without_blackout;
+  for (const auto& [start, blackout] : blackouts) {
+    const uint64_t all = blackout.begun - blackout.ended;
     uint64_t late = 0;
-    for (const auto& [as_crowd, as_stragglers, viewers] : groups) {
-      late += viewers;
-      worst_.keep_worst({late <= all / 100 ? as_stragglers : as_crowd.excess,
-                         fmt::format("{}, and {} of {} viewers were as late after that blackout",
-                                     as_crowd.example, late, all)});
+    for (const auto& [excess, group] : blackout.late) {
+      late += group.viewers;
+      worst.keep_worst({Duration(late <= all / 100 ? excess.second : excess.first),
+                        fmt::format("{}, and {} of {} viewers were as late after that blackout",
+                                    group.example, late, all)});
     }
   }
-  return worst_;
+  return worst;
 }
 
 }  // namespace duelcast::check

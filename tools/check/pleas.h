@@ -2,7 +2,6 @@
 // never, so it files a plea, and the judge holds that against the faults of the whole run.
 #pragma once
 
-#include <functional>
 #include <map>
 
 #include "check/faults.h"
@@ -60,32 +59,51 @@ struct Excess {
     cases = other.cases += cases;
     if (other.excess > excess) *this = std::move(other);
   }
+  void write(auto& out) const { out.put(std::tuple(excess.count(), example, cases)); }
+  void read(auto& in) {
+    excess = Duration(in.template get<Duration::rep>());
+    in.get(example);
+    in.get(cases);
+  }
+};
+
+// How the viewers came back to live. It merges in any order.
+struct WaysBack {
+  // Viewers who took longer after a blackout than the crowd may.
+  struct Stragglers {
+    uint64_t viewers = 0;
+    std::string example;
+  };
+  struct Blackout {
+    // Runs that had begun by its start, and runs that had ended.
+    uint64_t begun = 0;
+    uint64_t ended = 0;
+    // By their excess in microseconds, as the crowd and as stragglers.
+    std::map<std::pair<Duration::rep, Duration::rep>, Stragglers, std::greater<>> late;
+  };
+
+  Excess without_blackout;
+  // By their start.
+  std::map<WallMs, Blackout> blackouts;
+
+  void merge(const WaysBack& other);
+  Excess worst() const;
 };
 
 class PleaJudge {
  public:
-  PleaJudge(const std::vector<Fault>& faults, Scores& scores) : faults_(faults), scores_(scores) {}
+  PleaJudge(const std::vector<Fault>& faults, Scores& scores, WaysBack& ways_back)
+      : faults_(faults), scores_(scores), ways_back_(ways_back) {}
 
   void hear(const BattleId& battle, const Pleas& pleas);
-  // The worst way back to live, once all are heard. `watching` gives the number of viewers at a time.
-  Excess way_back(const std::function<uint64_t(WallMs)>& watching);
 
  private:
-  // Viewers who took longer after a blackout than the crowd may.
-  struct Stragglers {
-    Excess as_crowd;
-    Duration as_stragglers;
-    uint64_t viewers;
-  };
-
   bool interrupted_before(const Fault& slow, const BattleId& battle, const Plea& wait) const;
   void judge_wait(const BattleId& battle, const Plea& wait, uint64_t viewers);
 
   const std::vector<Fault>& faults_;
   Scores& scores_;
-  Excess worst_;
-  // By the blackout's start.
-  std::map<WallMs, std::vector<Stragglers>> stragglers_;
+  WaysBack& ways_back_;
 };
 
 }  // namespace duelcast::check

@@ -31,16 +31,21 @@ void Spread::merge(const Spread& other) {
   for (const auto& [battle, times] : other.battles) battles[battle] += times;
   for (const auto& [second, times] : other.seconds) seconds[second] += times;
   for (const auto& [edge, times] : other.edges) edges[edge] += times;
+  for (const auto& [spot, times] : other.spots) spots[spot] += times;
 }
 
 void Scores::violate(Promise promise, std::string example, uint64_t times, const Place& place) {
   Score& score = (*this)[promise];
   score.violations += times;
-  Spread spread{times, example};
-  if (place.battle) spread.battles[*place.battle] = times;
-  if (place.at != 0) spread.seconds[place.at / 1000] = times;
-  if (place.edge) spread.edges[*place.edge] = times;
-  score.kinds[without_numbers(example)].merge(spread);
+  Spread& spread = score.kinds[without_numbers(example)];
+  spread.count += times;
+  if (spread.example.empty()) spread.example = example;
+  if (place.battle) spread.battles[*place.battle] += times;
+  if (place.edge) spread.edges[*place.edge] += times;
+  if (place.at != 0) {
+    spread.seconds[place.at / 1000] += times;
+    spread.spots[{place.at / 1000, place.edge, place.edge ? std::nullopt : place.battle}] += times;
+  }
   if (score.examples.size() < kExamples) score.examples.push_back(std::move(example));
 }
 

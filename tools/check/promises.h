@@ -50,6 +50,15 @@ struct Place {
   std::optional<uint32_t> edge;
 };
 
+// A second of wall time at an edge, or in a battle if no edge is known.
+struct Spot {
+  uint64_t second = 0;
+  std::optional<uint32_t> edge;
+  std::optional<BattleId> battle;
+
+  auto operator<=>(const Spot&) const = default;
+};
+
 // How the violations of one kind are spread.
 struct Spread {
   uint64_t count = 0;
@@ -58,6 +67,7 @@ struct Spread {
   // By wall time.
   std::map<uint64_t, uint64_t> seconds;
   std::map<uint32_t, uint64_t> edges;
+  std::map<Spot, uint64_t> spots;
 
   void merge(const Spread& other);
 };

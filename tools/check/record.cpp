@@ -17,7 +17,14 @@ void merge_index(const BattleId& id, IndexRecord& index, const IndexRecord& othe
   index.fresh_at = std::max(index.fresh_at, other.fresh_at);
   index.cut_from = std::max(index.cut_from, other.cut_from);
   keep_earliest(index.first_bridged, other.first_bridged);
-  for (const Copy& copy : other.copies) add_copy(id, index, copy, scores);
+  // Records that have been packed list their copies in one order, so most are found without a search.
+  size_t next = 0;
+  for (const Copy& copy : other.copies) {
+    while (next < index.copies.size() && index.copies[next].layout < copy.layout) ++next;
+    if (next == index.copies.size() || index.copies[next] != copy) add_copy(id, index, copy, scores);
+  }
+  if (!std::ranges::is_sorted(index.copies, {}, &Copy::layout))
+    std::ranges::sort(index.copies, {}, &Copy::layout);
 }
 
 void merge_battle(const BattleId& id, BattleRecord& battle, const BattleRecord& other, Scores& scores) {
@@ -94,17 +101,19 @@ Sides Regions::sides(uint8_t viewer, const BattleId& battle) const {
   return {viewer, home->second, round_trip_ms};
 }
 
-void Record::merge(const Record& other) {
+void Record::merge(Record other) {
   scores.merge(other.scores);
   timings.merge(other.timings);
   for (const auto& [region, more] : other.abroad) abroad[region].merge(more);
   if (regions.of_cells.empty()) regions = other.regions;
+  // This leaves only the battles that both have.
+  battles.merge(other.battles);
   for (const auto& [id, battle] : other.battles) merge_battle(id, battles[id], battle, scores);
   for (const Fault& fault : other.faults) {
     if (std::ranges::find(faults, fault) == faults.end()) faults.push_back(fault);
   }
   turned_away.merge(other.turned_away);
-  for (const auto& [edge, spans] : other.ignored_dials) ignored_dials[edge].merge(spans);
+  for (const auto& [edge, spans] : other.ignored_dials) ignored_dials[edge].merge(spans, kDialGapMs);
   runs.merge(other.runs);
   votes_sent += other.votes_sent;
   votes_answered += other.votes_answered;

@@ -27,6 +27,8 @@ struct Series {
 struct Copy {
   Layout layout;
   uint32_t hash = 0;
+
+  bool operator==(const Copy&) const = default;
 };
 
 struct IndexRecord {
@@ -147,6 +149,8 @@ struct Regions {
 };
 
 struct Record {
+  static constexpr WallMs kDialGapMs = 100;
+
   Scores scores;
   // Of the viewers who live in their battle's region.
   Timings timings;
@@ -154,7 +158,8 @@ struct Record {
   std::vector<Fault> faults;
   // When an edge that works turned a valid client away.
   Spans turned_away;
-  // By edge: when it did not answer a dial, whether or not it worked.
+  // By edge: when it did not answer a dial, whether or not it worked. A span begins and ends with such a
+  // dial, and has one in every kDialGapMs.
   std::map<uint32_t, Spans> ignored_dials;
   // Runs that brought a segment. In place of the host it has 0 for their beginnings, and 1 for their ends.
   Series runs;
@@ -170,7 +175,7 @@ struct Record {
   std::map<uint8_t, Timings> abroad;
 
   Timings& timings_of(Sides sides) { return sides.abroad() ? abroad[sides.viewer] : timings; }
-  void merge(const Record& other);
+  void merge(Record other);
 };
 
 // Adds a copy to what is known of its index, and says whether its bytes are new. Other bytes for a known

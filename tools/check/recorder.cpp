@@ -115,7 +115,9 @@ void Recorder::vote_answered(Time now, const client::Cast& cast, VoteAnswer answ
   ++record_.votes_answered;
   const Vantage vantage = vantage_of(cast, standing);
   if (const auto wait = timed_part(cast.battle, cast.first_sent, now, vantage); wait && standing.timed) {
-    record_.timings_of(vantage.sides).vote_ack.add(*wait);
+    Timings& timings = record_.timings_of(vantage.sides);
+    timings.vote_ack.add(*wait);
+    timings.votes_by_second[{wall(cast.first_sent) / 1000, answer.verdict}].add(*wait);
   } else {
     record_.scores.leave_out(standing.timed ? Excuse::outage : Excuse::own_link);
   }

@@ -80,7 +80,7 @@ class Recorder {
   // An edge that works has ignored or refused a valid client.
   void turn_away(Time now) { record_.turned_away.add(wall(now), wall(now)); }
   void dial_ignored(client::EdgeNumber edge, Time when) {
-    record_.ignored_dials[edge].add(wall(when), wall(when));
+    record_.ignored_dials[edge].add(wall(when), wall(when), Record::kDialGapMs);
   }
 
   // For an outage, a lag or a spell: `from` is when it is in place, and `until` just before it is undone.

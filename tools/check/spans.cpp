@@ -4,9 +4,9 @@
 
 namespace duelcast::check {
 
-void Spans::add(WallMs from, WallMs until) {
-  auto later = ends.upper_bound(until);
-  while (later != ends.begin() && std::prev(later)->second >= from) {
+void Spans::add(WallMs from, WallMs until, WallMs gap) {
+  auto later = ends.upper_bound(until + gap);
+  while (later != ends.begin() && std::prev(later)->second + gap >= from) {
     const auto overlapped = std::prev(later);
     from = std::min(from, overlapped->first);
     until = std::max(until, overlapped->second);
@@ -15,8 +15,8 @@ void Spans::add(WallMs from, WallMs until) {
   ends.emplace_hint(later, from, until);
 }
 
-void Spans::merge(const Spans& other) {
-  for (const auto& [from, until] : other.ends) add(from, until);
+void Spans::merge(const Spans& other, WallMs gap) {
+  for (const auto& [from, until] : other.ends) add(from, until, gap);
 }
 
 }  // namespace duelcast::check

@@ -11,8 +11,9 @@ struct Spans {
   // Each one's end, by its beginning.
   std::map<WallMs, WallMs> ends;
 
-  void add(WallMs from, WallMs until);
-  void merge(const Spans& other);
+  // Those that are at most `gap` apart become one too.
+  void add(WallMs from, WallMs until, WallMs gap = 0);
+  void merge(const Spans& other, WallMs gap = 0);
 };
 
 }  // namespace duelcast::check

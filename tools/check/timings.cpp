@@ -43,6 +43,7 @@ void Timings::merge(const Timings& other) {
     (this->*group).merge(other.*group);
   }
   for (const auto& [fault, group] : other.fault_hit) fault_hit[fault].merge(group);
+  for (const auto& [sent, waits] : other.votes_by_second) votes_by_second[sent].merge(waits);
   for (const auto waits :
        {&Timings::join, &Timings::join_after_end, &Timings::camera_to_screen, &Timings::vote_ack,
         &Timings::final_on_screen, &Timings::final_after_close, &Timings::close_delay}) {

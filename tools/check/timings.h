@@ -59,6 +59,8 @@ struct Timings {
   Histogram join_after_end;
   Histogram camera_to_screen;
   Histogram vote_ack;
+  // The same, by the second of wall time in which each was first sent, and by its verdict.
+  std::map<std::pair<uint64_t, Verdict>, Histogram> votes_by_second;
   // These three are filled in by judge(). The second counts from when each close came, and the third is how
   // late that was.
   Histogram final_on_screen;

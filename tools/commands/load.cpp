@@ -57,14 +57,9 @@ void save(const boost::json::object& report, const LoadOptions& options) {
 }
 
 void report(const LoadOptions& options, const load::Scenario& scenario, load::RunResult result) {
-  // Judging a large run takes long and much memory. This is what is left if the process dies of it.
-  const load::Breakdown unjudged{"its records were not judged", scenario.duration};
-  boost::json::object report =
-      report_breakdown(scenario, result.breakdown.value_or(unjudged), result.evidence);
-  if (!result.breakdown) {
-    if (options.report.empty() || is_regular_file(options.report)) save(report, options);
-    report = load::make_report(scenario, std::move(result.evidence));
-  }
+  const boost::json::object report = result.breakdown
+                                         ? report_breakdown(scenario, *result.breakdown, result.evidence)
+                                         : load::make_report(scenario, std::move(result.evidence));
   const std::string summary = result.breakdown ? load::summarize_breakdown(report) : load::summarize(report);
   fmt::print("{}", summary);
   if (!options.out.empty()) replace_file(options.out / "summary.txt", summary);

@@ -11,7 +11,7 @@ struct Breakdown {
   std::optional<Duration> at;
 };
 
-// The evidence needs no parts.
+// The evidence needs no judgement.
 boost::json::object report_breakdown(const Scenario& scenario, const Breakdown& breakdown,
                                      const Evidence& evidence);
 std::string summarize_breakdown(const boost::json::object& report);

@@ -28,10 +28,18 @@ struct Context {
   std::vector<bool> far_edges;
   // Unknown until the part is prepared.
   Time zero = kNever;
+  uint64_t actions = 0;
+  uint64_t late_actions = 0;
 
   // 0 until time 0.
   Duration elapsed(Time now) const { return now > zero ? now - zero : Duration::zero(); }
-  void note(const std::string& incident) { ++record.incidents[incident]; }
+  // An action has been performed so long after its time.
+  void performed(Duration late) {
+    record.notes.lateness.add(late);
+    ++actions;
+    if (late > kOnTime) ++late_actions;
+  }
+  void note(const std::string& incident) { ++record.notes.incidents[incident]; }
 };
 
 }  // namespace duelcast::load

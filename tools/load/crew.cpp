@@ -17,6 +17,7 @@ constexpr Duration kAbandonLimit = 15s;
 constexpr Duration kLongestStep = 60s;
 // For the slowest machines, once the others have answered.
 constexpr Duration kStragglersWait = 500ms;
+constexpr Duration kNameLaggardsEvery = 3s;
 constexpr size_t kErrorsShown = 5;
 
 Meeting meeting_of(Site& site) {
@@ -120,9 +121,25 @@ Crew::Round Crew::go_round(const Order& order, const std::set<std::string>& mach
   with_each([&](Member& member) { member.send(message); });
   take(site_.obey(order), round);
   const Time deadline = steady_now() + patience;
-  with_each([&](Member& member) {
-    while (member.answers_due > 0) take(member, member.line.receive(deadline - steady_now()), round);
-  });
+  for (Time next_word = steady_now() + kNameLaggardsEvery;; site_.idle(2ms)) {
+    const Time now = steady_now();
+    with_each([&](Member& member) {
+      while (member.answers_due > 0) {
+        const auto answer = member.line.receive_if_whole();
+        if (!answer && now > deadline) throw std::runtime_error("no word came in time");
+        if (!answer) return;
+        take(member, *answer, round);
+      }
+    });
+    std::vector<std::string> laggards;
+    for (const auto& [name, member] : members_) {
+      if (member.answers_due > 0 && (machines.empty() || machines.contains(name))) laggards.push_back(name);
+    }
+    if (laggards.empty()) break;
+    if (now < next_word) continue;
+    spdlog::info("waiting for {}", in_short(laggards));
+    next_word = now + kNameLaggardsEvery;
+  }
   return round;
 }
 
@@ -149,7 +166,7 @@ void follow_orders(Site& site) {
   const Duration patience = site.options().patience();
   ControlLine line = meeting_of(site).call(io, site.options().machine);
   try {
-    for (Order order; !std::holds_alternative<order::Finish>(order);) {
+    for (Order order; !std::holds_alternative<order::Judge>(order);) {
       order = wire::decode<Order>(std::string_view(line.receive(2 * patience + kLongestStep)));
       line.send(wire::encode(site.obey(order)));
       if (std::holds_alternative<order::Abandon>(order))

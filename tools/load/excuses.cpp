@@ -1,5 +1,7 @@
 #include "load/excuses.h"
 
+#include "load/battle_ids.h"
+
 namespace duelcast::load {
 
 using FaultKind = check::Fault::Kind;
@@ -34,15 +36,11 @@ class Ways {
 
 // Each battle that shares a stage shard with one that held any of these ranks at that time.
 check::Scope shards_of(const std::vector<Rank>& ranks, Duration at, const std::vector<PlannedBattle>& plan,
-                       const std::vector<uint64_t>& nonces, const check::Record& record) {
-  std::set<uint64_t> held;
-  for (const Rank rank : ranks) held.insert(nonces.at(battle_at(plan, rank, at)));
+                       const std::vector<BattleId>& ids) {
   std::set<LogId> shards;
-  for (const auto& [id, battle] : record.battles) {
-    if (held.contains(id.nonce)) shards.insert(id.shard);
-  }
+  for (const Rank rank : ranks) shards.insert(ids.at(battle_at(plan, rank, at)).shard);
   check::Scope scope{.all = false};
-  for (const auto& [id, battle] : record.battles) {
+  for (const BattleId& id : ids) {
     if (shards.contains(id.shard)) scope.nonces.push_back(id.nonce);
   }
   std::ranges::sort(scope.nonces);
@@ -136,7 +134,8 @@ check::Scope scope_of(const std::optional<std::vector<Rank>>& ranks, std::vector
 
 void add_faults(const std::vector<Notice>& notices, WallMs start_ms,
                 const std::vector<std::string>& edge_names, const std::vector<PlannedBattle>& plan,
-                const std::vector<uint64_t>& nonces, check::Record& record) {
+                const std::vector<BattleId>& ids, std::vector<check::Fault>& faults) {
+  const std::vector<uint64_t> nonces = nonces_of(ids);
   for (const Notice& notice : notices) {
     const auto* fault = std::get_if<Fault>(&notice);
     if (fault == nullptr) continue;
@@ -150,34 +149,32 @@ void add_faults(const std::vector<Notice>& notices, WallMs start_ms,
       if (edge != edge_names.end()) edges.push_back(edge - edge_names.begin());
     }
     if (fault->slow) {
-      record.faults.push_back({FaultKind::slow, from, until(from),
-                               scope_of(fault->ranks, fault->stage_cells, plan, nonces), edges,
-                               fault->region});
+      faults.push_back({FaultKind::slow, from, until(from),
+                        scope_of(fault->ranks, fault->stage_cells, plan, nonces), edges, fault->region});
       continue;
     }
     // The work of a node that stays down has gone to others, so it touches no battle for long.
     if (edges.size() < fault->nodes.size()) {
-      record.faults.push_back({FaultKind::minority,
-                               from,
-                               until(from),
-                               scope_of(fault->ranks, fault->stage_cells, plan, nonces),
-                               {},
-                               fault->region});
+      faults.push_back({FaultKind::minority,
+                        from,
+                        until(from),
+                        scope_of(fault->ranks, fault->stage_cells, plan, nonces),
+                        {},
+                        fault->region});
     }
-    record.faults.push_back({FaultKind::minority, from, until(check::kStillOpen), {.all = false}, edges});
+    faults.push_back({FaultKind::minority, from, until(check::kStillOpen), {.all = false}, edges});
     if (!fault->watched.empty()) {
-      record.faults.push_back(
+      faults.push_back(
           {FaultKind::watcher, from, until(check::kStillOpen), scope_of(fault->watched, {}, plan, nonces)});
     }
     // No client can tell when a new leader has taken over.
     if (fault->led.empty()) continue;
     const WallMs led_again =
         std::min(until(check::kStillOpen), from + check::to_ms(check::kMinorityInterrupts));
-    record.faults.push_back(
-        {FaultKind::spell, from, led_again, shards_of(fault->led, fault->at, plan, nonces, record)});
+    faults.push_back({FaultKind::spell, from, led_again, shards_of(fault->led, fault->at, plan, ids)});
     if (fault->staged.empty()) continue;
-    record.faults.push_back({FaultKind::no_stage_leader, from, led_again,
-                             shards_of(fault->staged, fault->at, plan, nonces, record)});
+    faults.push_back(
+        {FaultKind::no_stage_leader, from, led_again, shards_of(fault->staged, fault->at, plan, ids)});
   }
 }
 

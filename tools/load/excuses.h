@@ -24,9 +24,9 @@ bool asks_for_outage(const Event& event);
 check::Scope scope_of(const std::optional<std::vector<Rank>>& ranks, std::vector<CellNumber> stage_cells,
                       const std::vector<PlannedBattle>& plan, const std::vector<uint64_t>& nonces);
 
-// Adds the failures of nodes to a merged record. The parts have recorded the outages.
+// Adds the failures of nodes to the outages that the parts have recorded. `ids` are by battle.
 void add_faults(const std::vector<Notice>& notices, WallMs start_ms,
                 const std::vector<std::string>& edge_names, const std::vector<PlannedBattle>& plan,
-                const std::vector<uint64_t>& nonces, check::Record& record);
+                const std::vector<BattleId>& ids, std::vector<check::Fault>& faults);
 
 }  // namespace duelcast::load

@@ -7,23 +7,45 @@
 #include <fstream>
 
 #include "base/files.h"
+#include "base/wire.h"
 #include "load/machine_meter.h"
 
 namespace duelcast::load {
 namespace {
 
 constexpr int kEffort = 9;
+constexpr int kQuickEffort = 1;
+// No deflate stream grows by more.
+constexpr uint64_t kMostExpansion = 1032;
 constexpr size_t kLinesOfANode = 600;
 
-}  // namespace
-
-std::string gzip(std::string_view plain) {
+std::string gzip_with(int effort, std::string_view plain) {
   const std::unique_ptr<libdeflate_compressor, void (*)(libdeflate_compressor*)> compressor(
-      libdeflate_alloc_compressor(kEffort), libdeflate_free_compressor);
+      libdeflate_alloc_compressor(effort), libdeflate_free_compressor);
   std::string packed(libdeflate_gzip_compress_bound(compressor.get(), plain.size()), 0);
   packed.resize(
       libdeflate_gzip_compress(compressor.get(), plain.data(), plain.size(), packed.data(), packed.size()));
   return packed;
+}
+
+}  // namespace
+
+std::string gzip(std::string_view plain) { return gzip_with(kEffort, plain); }
+
+std::string squeeze(std::string_view plain) {
+  return wire::encode(uint64_t{plain.size()}, gzip_with(kQuickEffort, plain));
+}
+
+std::string expand(std::string_view squeezed) {
+  const auto [size, packed] = wire::decode<std::pair<uint64_t, std::string_view>>(squeezed);
+  const std::unique_ptr<libdeflate_decompressor, void (*)(libdeflate_decompressor*)> decompressor(
+      libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
+  std::string plain(std::min(size, kMostExpansion * packed.size()), 0);
+  if (libdeflate_gzip_decompress(decompressor.get(), packed.data(), packed.size(), plain.data(), plain.size(),
+                                 nullptr) != LIBDEFLATE_SUCCESS) {
+    throw Refusal(Code::malformed, "it is damaged");
+  }
+  return plain;
 }
 
 // A log's line begins with its time and its node.

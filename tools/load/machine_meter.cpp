@@ -1,8 +1,6 @@
 #include "load/machine_meter.h"
 
 #include <fmt/format.h>
-#include <sched.h>
-#include <unistd.h>
 
 #include <boost/json.hpp>
 #include <condition_variable>
@@ -13,6 +11,7 @@
 #include "client/net/network.h"
 #include "fleet/admin_client.h"
 #include "load/machine_usage.h"
+#include "load/timeline.h"
 
 namespace duelcast::load {
 namespace {
@@ -58,30 +57,6 @@ std::array<double, 12> row_of(const char* table, const std::string& label) {
   return numbers;
 }
 
-// Of the cores that this process may use.
-Reading core_seconds() {
-  cpu_set_t usable;
-  sched_getaffinity(0, sizeof usable, &usable);
-  const auto ticks = static_cast<double>(sysconf(_SC_CLK_TCK));
-  Reading sums;
-  std::ifstream file("/proc/stat");
-  std::string line;
-  std::getline(file, line);
-  while (std::getline(file, line) && line.starts_with("cpu")) {
-    std::istringstream row(line.substr(3));
-    size_t core = 0;
-    std::array<double, 8> spent{};
-    row >> core;
-    for (double& number : spent) row >> number;
-    if (!CPU_ISSET(core, &usable)) continue;
-    const auto [user, nice, system, idle, disk, irq, softirq, steal] = spent;
-    sums["busy_cores"] += (user + nice + system + irq + softirq) / ticks;
-    sums["idle_cores"] += (idle + disk) / ticks;
-    sums["stolen_cores"] += steal / ticks;
-  }
-  return sums;
-}
-
 // Lets a thread sleep for the span. False if it was told to stop.
 bool pause_for(Duration span, const std::stop_token& stop) {
   std::mutex mutex;
@@ -114,9 +89,31 @@ Reading MachineMeter::totals() const {
                  {"packets_dropped", link[3] + link[11]},
                  {"tcp_dials", tcp[4]},
                  {"tcp_resent", tcp[11]}};
-  all.merge(core_seconds());
+  const CoreTime cores = CoreTime::now();
+  all["busy_cores"] = cores.computing + cores.sending;
+  all["idle_cores"] = cores.waiting + cores.on_disk;
+  all["stolen_cores"] = cores.stolen;
   all.merge(options_.totals());
   return all;
+}
+
+void MachineMeter::follow(std::map<std::string, pid_t> processes) {
+  const std::scoped_lock lock(mutex_);
+  processes_ = std::move(processes);
+}
+
+// A process is busy while its main thread runs or waits for a core. The kernel knows that of a silent node
+// too.
+void MachineMeter::add_processes(double passed_s, Reading& figures) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, pid] : processes_) {
+    double ran_ns = 0;
+    double waited_ns = 0;
+    if (!(std::ifstream(fmt::format("/proc/{}/schedstat", pid)) >> ran_ns >> waited_ns)) continue;
+    const double busy_s = (ran_ns + waited_ns) * 1e-9;
+    figures[std::string(kBusyShareOf) + name] =
+        std::min(1.0, (busy_s - std::exchange(last_busy_s_[pid], busy_s)) / passed_s);
+  }
 }
 
 // What a node did in a second in which it gave no answer is counted in a later one.
@@ -150,6 +147,7 @@ void MachineMeter::run(const std::stop_token& stop) {
     const double passed_s = to_seconds(now - before);
     Reading figures = totals();
     for (auto& [key, value] : figures) value = (value - std::exchange(last[key], value)) / passed_s;
+    add_processes(passed_s, figures);
     add_nodes(passed_s, figures);
     boost::json::object line{{"wall_s", 0}, {"figures", rounded(figures)}};
     if (packets_) line["packets"] = rounded(packets_->take());

@@ -28,19 +28,24 @@ class MachineMeter {
 
   MachineMeter(const FleetFile& fleet, Options options);
 
+  // From now on, the figures have the busy share of each of these processes, by its name.
+  void follow(std::map<std::string, pid_t> processes);
   // Those since the last call, by their start.
   std::map<int64_t, Reading> take_seconds();
 
  private:
   void run(const std::stop_token& stop);
   Reading totals() const;
+  void add_processes(double passed_s, Reading& figures);
   void add_nodes(double passed_s, Reading& figures);
 
   const FleetFile& fleet_;
   Options options_;
   std::map<std::string, Reading> last_metrics_;
   std::optional<PacketWatch> packets_;
+  std::map<pid_t, double> last_busy_s_;
   std::mutex mutex_;
+  std::map<std::string, pid_t> processes_;
   std::map<int64_t, Reading> seconds_;
   std::jthread thread_;
 };

@@ -1,5 +1,7 @@
 #include "load/machine_usage.h"
 
+#include <fmt/format.h>
+
 #include <boost/json.hpp>
 #include <cmath>
 
@@ -13,12 +15,9 @@ constexpr int64_t kTenths = 10;
 constexpr size_t kMostMachinesBySecond = 24;
 // With less than this share of its cores idle, a machine's work waits for them.
 constexpr double kLeastIdle = 1.0 / 8;
-
-json::value rounded(double value) {
-  if (!std::isfinite(value)) return nullptr;
-  const double steps = value < 1 ? 1000 : value < 100 ? 100 : 1;
-  return std::round(value * steps) / steps;
-}
+constexpr double kLeastStolen = 0.5;
+// A violation may show so long after its cause.
+constexpr int64_t kAftermathS = 2;
 
 // A list for each figure, with null for a second that lacks it.
 json::object columns_of(const std::map<int64_t, Reading>& seconds) {
@@ -27,6 +26,7 @@ json::object columns_of(const std::map<int64_t, Reading>& seconds) {
   json::object columns{{"from_s", first}};
   for (const auto& [second, figures] : seconds) {
     for (const auto& [key, value] : figures) {
+      if (key.starts_with(kBusyShareOf)) continue;
       if (!columns.contains(key)) columns[key] = json::array(seconds.rbegin()->first - first + 1);
       columns[key].as_array()[second - first] = rounded(value);
     }
@@ -41,7 +41,9 @@ std::map<int64_t, Reading> mean_seconds(const std::vector<MachineUsage>& machine
     for (const auto& [second, figures] : machine.seconds) {
       Reading& sum = seconds[second];
       ++sum["machines"];
-      for (const auto& [key, value] : figures) sum[key] += value;
+      for (const auto& [key, value] : figures) {
+        if (!key.starts_with(kBusyShareOf)) sum[key] += value;
+      }
     }
   }
   for (auto& [second, sum] : seconds) {
@@ -54,7 +56,10 @@ std::map<int64_t, Reading> most_seconds(const std::vector<MachineUsage>& machine
   std::map<int64_t, Reading> seconds;
   for (const MachineUsage& machine : machines) {
     for (const auto& [second, figures] : machine.seconds) {
-      for (const auto& [key, value] : figures) seconds[second][key] = std::max(seconds[second][key], value);
+      Reading& most = seconds[second];
+      for (const auto& [key, value] : figures) {
+        if (!key.starts_with(kBusyShareOf)) most[key] = std::max(most[key], value);
+      }
     }
   }
   return seconds;
@@ -91,7 +96,69 @@ json::object short_of_cpu(const std::vector<MachineUsage>& machines, int64_t end
   return named;
 }
 
+// Of each node and part, from time 0 to `end`.
+json::object busy_shares(const std::vector<MachineUsage>& machines, int64_t end) {
+  json::object all;
+  for (const MachineUsage& machine : machines) {
+    std::map<std::string_view, Reading> processes;
+    for (auto second = machine.seconds.lower_bound(0); second != machine.seconds.lower_bound(end); ++second) {
+      for (const auto& [key, share] : second->second) {
+        if (!key.starts_with(kBusyShareOf)) continue;
+        Reading& own = processes[std::string_view(key).substr(kBusyShareOf.size())];
+        own["mean"] += share / static_cast<double>(end);
+        if (share > own["most"]) own["most_at_s"] = static_cast<double>(second->first);
+        own["most"] = std::max(own["most"], share);
+      }
+    }
+    for (const auto& [name, own] : processes)
+      (all[name] = load::rounded(own)).as_object()["machine"] = machine.name;
+  }
+  return all;
+}
+
+// The generator's actions, those of them that were late, and those of these that met stolen cores.
+Reading late_actions(const std::vector<MachineUsage>& machines) {
+  Reading sums = {{"all", 0}, {"late", 0}, {"late_while_stolen", 0}};
+  for (const MachineUsage& machine : machines) {
+    for (const auto& [second, figures] : machine.seconds) {
+      const double late = machine.mean({"late_actions"}, second, second + 1);
+      sums["all"] += machine.mean({"actions"}, second, second + 1);
+      sums["late"] += late;
+      if (machine.was_stolen_from(second)) sums["late_while_stolen"] += late;
+    }
+  }
+  return sums;
+}
+
 }  // namespace
+
+json::value rounded(double value) {
+  if (!std::isfinite(value)) return nullptr;
+  const double steps = value < 1 ? 1000 : value < 100 ? 100 : 1;
+  return std::round(value * steps) / steps;
+}
+
+bool MachineUsage::was_stolen_from(int64_t second) const {
+  for (int64_t earlier = second - kAftermathS; earlier <= second; ++earlier) {
+    if (mean({"stolen_cores"}, earlier, earlier + 1) >= kLeastStolen) return true;
+  }
+  return false;
+}
+
+std::string progress_of(const std::map<std::string, MachineUsage>& machines) {
+  Reading sums;
+  for (const auto& [name, machine] : machines) {
+    if (machine.seconds.empty()) continue;
+    for (const auto& [key, value] : machine.seconds.rbegin()->second) sums[key] += value;
+  }
+  if (sums.empty()) return "";
+  return fmt::format(
+      "{}{:.0f} pictures and {:.0f} late actions a second, {:.1f} cores busy, {:.1f} idle and {:.1f} stolen",
+      sums.contains("edge_viewers")
+          ? fmt::format("{:.0f} viewers, {:.0f} bridges, ", sums["edge_viewers"], sums["edge_bridges"])
+          : "",
+      sums["pictures"], sums["late_actions"], sums["busy_cores"], sums["idle_cores"], sums["stolen_cores"]);
+}
 
 json::object rounded(const Reading& figures) {
   json::object object;
@@ -154,6 +221,8 @@ json::object report_machines(const std::vector<MachineUsage>& machines, Duration
           {"mean", rounded(mean)},
           {"most", rounded(most)},
           {"short_of_cpu", short_of_cpu(machines, end)},
+          {"busy_shares", busy_shares(machines, end)},
+          {"actions", rounded(late_actions(machines))},
           {"packets_per_s_by_tenth", json::value_from(course)},
           {"by_second", columns_of(mean_seconds(machines))},
           {"most_by_second", columns_of(most_seconds(machines))},

@@ -8,6 +8,9 @@
 
 namespace duelcast::load {
 
+// Before the name of a node or a part, among a second's figures.
+inline constexpr std::string_view kBusyShareOf = "busy_share_of_";
+
 struct MachineUsage {
   std::string name;
   // Of its nodes, at the last close.
@@ -21,6 +24,8 @@ struct MachineUsage {
 
   // Of the seconds that it has from `first` to before `end`, or 0.
   double mean(std::initializer_list<std::string_view> summed, int64_t first, int64_t end) const;
+  // Whether other guests took half a core or more of it, in that second or one of the two before.
+  bool was_stolen_from(int64_t second) const;
   // Both ways together.
   double packets_per_s(int64_t first, int64_t end) const {
     return mean({"packets_in", "packets_out"}, first, end);
@@ -29,7 +34,11 @@ struct MachineUsage {
 
 Reading waits_of(const check::Timings& timings, const check::Histogram& lateness);
 
+// One line on what the machines did in the last second that each has told of. Empty if none has.
+std::string progress_of(const std::map<std::string, MachineUsage>& machines);
+
 // To the digits that matter, with null for what is infinite.
+boost::json::value rounded(double value);
 boost::json::object rounded(const Reading& figures);
 
 // Each machine and their mean, from time 0 to `duration` and second by second. It names those that were short

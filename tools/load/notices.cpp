@@ -56,15 +56,22 @@ json::object to_json(const RegionHealth& health) {
   return {{"at_s", to_seconds(health.at)}, {"region", health.region}, {"lost", health.lost}};
 }
 
+Duration duration_of(const json::value& seconds) {
+  constexpr double kMostSeconds = 1e9;
+  const auto count = seconds.to_number<double>();
+  if (!(std::abs(count) <= kMostSeconds)) throw std::invalid_argument("a time is out of range");
+  return from_seconds(count);
+}
+
 Notice from_json(const json::object& line) {
   if (line.contains("start_ms")) return Start{line.at("start_ms").to_number<WallMs>()};
   if (!line.contains("at_s")) throw std::invalid_argument("it needs start_ms or at_s");
-  const Duration at = from_seconds(line.at("at_s").to_number<double>());
+  const Duration at = duration_of(line.at("at_s"));
   if (line.contains("lost"))
     return RegionHealth{at, line.at("region").to_number<Region>(), line.at("lost").as_bool()};
   if (line.contains("failed")) {
     Fault fault{at, json::value_to<std::vector<std::string>>(line.at("failed"))};
-    if (line.contains("until_s")) fault.until = from_seconds(line.at("until_s").to_number<double>());
+    if (line.contains("until_s")) fault.until = duration_of(line.at("until_s"));
     if (line.contains("led")) fault.led = json::value_to<std::vector<Rank>>(line.at("led"));
     if (line.contains("staged")) fault.staged = json::value_to<std::vector<Rank>>(line.at("staged"));
     if (line.contains("watched")) fault.watched = json::value_to<std::vector<Rank>>(line.at("watched"));
@@ -98,6 +105,8 @@ std::string line_of(const Notice& notice) {
   return json_text(std::visit([](auto& kind) { return to_json(kind); }, notice)) + '\n';
 }
 
+Notice notice_of(const std::string& line) { return from_json(parse_json(line).as_object()); }
+
 // One write, so that a reader never meets half a line.
 void append_line(const std::filesystem::path& file, const std::string& line) {
   std::ofstream stream(file, std::ios::app);
@@ -115,7 +124,7 @@ std::vector<Notice> NoticeReader::read() {
     ++lines_;
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
     try {
-      notices.push_back(from_json(parse_json(line).as_object()));
+      notices.push_back(notice_of(line));
     } catch (const std::exception& error) {
       throw Refusal(Code::malformed, fmt::format("{}:{}: {}", file_.string(), lines_, error.what()));
     }

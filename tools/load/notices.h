@@ -60,6 +60,8 @@ using Notice = std::variant<Start, Fault, OutageChange, RegionHealth>;
 std::vector<OutageChange> hiccups_of(const Scenario& scenario);
 
 std::string line_of(const Notice& notice);
+// Throws if it is none.
+Notice notice_of(const std::string& line);
 void append_line(const std::filesystem::path& file, const std::string& line);
 
 class NoticeReader {

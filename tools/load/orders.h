@@ -6,6 +6,7 @@
 
 #include "load/firewall.h"
 #include "load/machine_usage.h"
+#include "load/timeline.h"
 #include "load/victims.h"
 
 namespace duelcast::load {
@@ -90,7 +91,16 @@ struct Isolate {
 };
 // No viewer travels any more, so the parts that rest may finish.
 struct Dismiss {};
+// The last three give the verdict. Each machine stops its nodes, and merges its parts' records.
 struct Finish {};
+// The machines send each other what they saw of each other's battles.
+struct Trade {};
+struct Judge {
+  // See Juror::common.
+  std::string common;
+  // As their lines.
+  std::vector<std::string> notices;
+};
 // Ends the parts and the nodes of a run that has broken down.
 struct Abandon {};
 
@@ -99,7 +109,7 @@ struct Abandon {};
 using Order = std::variant<order::Clear, order::StartNodes, order::AwaitNodes, order::StartParts, order::Look,
                            order::SetZero, order::CopyDisks, order::Tell, order::Sample, order::Meter,
                            order::Survey, order::Weigh, order::Slow, order::Change, order::Isolate,
-                           order::Dismiss, order::Finish, order::Abandon>;
+                           order::Dismiss, order::Finish, order::Trade, order::Judge, order::Abandon>;
 
 struct Answer {
   // Why the order could not be carried out, or empty.
@@ -111,11 +121,16 @@ struct Answer {
   std::optional<PartsState> parts;
   // To Survey.
   Loads loads;
-  // To Finish. The records are as their files.
-  std::vector<std::string> records;
+  // To Finish.
   FleetUsage usage;
   // Also to Abandon.
   std::vector<std::string> failures;
+  // To Trade, what its juror has in common with the others, and to Judge its judgement.
+  std::string packed;
+  // To Trade: what it sent to the others.
+  uint64_t traded_bytes = 0;
+  // To Judge.
+  Timeline timeline;
 };
 
 }  // namespace duelcast::load

@@ -42,20 +42,6 @@ std::pair<double, double> own_times() {
   return {static_cast<double>(std::clock()) / CLOCKS_PER_SEC, waited_ns * 1e-9};
 }
 
-RunIdentity identity_of(const Scenario& scenario, const FleetFile& fleet, Share share) {
-  RunIdentity run{.scenario_hash = scenario.hash,
-                  .parts = share.territory.parts(),
-                  .segment_ms = scenario.media.segment_ms};
-  for (const NodeEntry& node : fleet.nodes) {
-    ++run.nodes[node.member.role];
-    if (node.member.role != Role::edge) continue;
-    if (scenario.has_regions()) run.edge_regions.push_back(share.territory.region_of(run.edge_names.size()));
-    run.edge_names.push_back(node.member.name);
-    run.edge_machines.push_back(node.machine);
-  }
-  return run;
-}
-
 std::vector<bool> edges_away_from(const FleetFile& fleet, const std::string& machine) {
   std::vector<bool> away;
   for (const NodeEntry& node : fleet.nodes) {
@@ -84,7 +70,7 @@ class Part {
         platform_(network_, fleet, scenario, schedule_.battles(), options.share, options.ids,
                   edges_away_from(fleet, options.machine)),
         recorder_(steady_now(), client::wall_now() + options.clock_offset / 1ms, key_),
-        record_{.run = identity_of(scenario, fleet, options.share), .part = options.share.part + 1},
+        record_{.run = identity_of(scenario, fleet, options.share.territory), .part = options.share.part + 1},
         phones_(scenario.has_phones() ? std::make_unique<PhoneNetwork>(scenario.viewers, options.share.part)
                                       : nullptr),
         context_{scenario,      schedule_.battles(),
@@ -129,7 +115,7 @@ class Part {
     wind_down();
     prune_record();
     if (const uint64_t late = phones_ ? phones_->late_packets() : 0) {
-      record_.incidents["packets that the generator passed on over 50 ms late"] = late;
+      record_.notes.incidents["packets that the generator passed on over 50 ms late"] = late;
     }
     record_.record = std::move(recorder_.record());
     return std::move(record_);
@@ -162,6 +148,8 @@ class Part {
     renewed_ = now;
     board_.alive = std::chrono::steady_clock::now();
     board_.lacked_descriptors = network_.lacked_descriptors();
+    board_.actions = context_.actions;
+    board_.late_actions = context_.late_actions;
     board_.cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
     board_.pictures = recorder_.record().segments_received - recorder_.record().bridges_received;
   }
@@ -178,7 +166,7 @@ class Part {
         if (options_.one_setup) return true;
         throw std::runtime_error(fmt::format("the setup is stuck{}: {} of {} {}. Incidents: {}",
                                              network_.lacked_descriptors() ? " for want of descriptors" : "",
-                                             ready, total, what, record_.incidents));
+                                             ready, total, what, record_.notes.incidents));
       }
       return ready >= total || now >= context_.zero;
     });
@@ -287,12 +275,12 @@ class Part {
       return began >= context_.zero + scenario.duration;
     });
     const auto after = own_times();
-    record_.cpu_s = after.first - before.first;
-    record_.starved_s = after.second - before.second;
+    record_.notes.cpu_s = after.first - before.first;
+    record_.notes.starved_s = after.second - before.second;
   }
 
   void perform(Time now, const Action& action) {
-    record_.lateness.add(now - (context_.zero + action.at));
+    context_.performed(now - (context_.zero + action.at));
     if (action.kind == Action::Kind::close) return battles_.close(action.battle);
     if (action.kind != Action::Kind::drop_host) return pool_.perform(now, action);
     battles_.drop_host(action.battle, action.host, context_.zero + action.until);
@@ -386,6 +374,19 @@ class Part {
 };
 
 }  // namespace
+
+RunIdentity identity_of(const Scenario& scenario, const FleetFile& fleet, const Territory& territory) {
+  RunIdentity run{
+      .scenario_hash = scenario.hash, .parts = territory.parts(), .segment_ms = scenario.media.segment_ms};
+  for (const NodeEntry& node : fleet.nodes) {
+    ++run.nodes[node.member.role];
+    if (node.member.role != Role::edge) continue;
+    if (scenario.has_regions()) run.edge_regions.push_back(territory.region_of(run.edge_names.size()));
+    run.edge_names.push_back(node.member.name);
+    run.edge_machines.push_back(node.machine);
+  }
+  return run;
+}
 
 PartRecord play_part(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options,
                      PartBoard& board) {

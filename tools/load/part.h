@@ -47,12 +47,17 @@ struct PartBoard {
   std::atomic<std::chrono::steady_clock::time_point> alive = std::chrono::steady_clock::now();
   std::atomic<double> cpu_s = 0;
   std::atomic<uint64_t> pictures = 0;
+  std::atomic<uint64_t> actions = 0;
+  std::atomic<uint64_t> late_actions = 0;
   std::atomic<bool> lacked_descriptors = false;
   std::atomic<bool> was_stuck = false;
 };
 
 // How far the clock of the fleet's first node is ahead of this machine's. Throws if it does not answer.
 Duration measure_clock_offset(const FleetFile& fleet);
+
+// It lacks time 0.
+RunIdentity identity_of(const Scenario& scenario, const FleetFile& fleet, const Territory& territory);
 
 // Throws if the setup fails.
 PartRecord play_part(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options,

@@ -15,6 +15,8 @@ class PartProcess {
   PartProcess& operator=(const PartProcess&) = delete;
   ~PartProcess();
 
+  uint32_t number() const { return number_; }
+  pid_t pid() const { return pid_; }
   PartBoard& board() { return *board_; }
   // Throws if it has failed, or has shown no sign of life for so long.
   Progress progress(Duration patience);

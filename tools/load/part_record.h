@@ -1,4 +1,4 @@
-// All that one part hands to the merge.
+// All that one part hands to its machine's juror.
 #pragma once
 
 #include "check/record.h"
@@ -25,16 +25,15 @@ struct RunIdentity {
   bool operator==(const RunIdentity&) const = default;
 };
 
+// The generator must perform 99% of its actions within this of their time.
+inline constexpr Duration kOnTime = 50ms;
+
 inline constexpr const char* kHeldTaps = "taps held until there was a run";
 inline constexpr const char* kDepartures = "viewers who went to another part";
 inline constexpr const char* kWelcomes = "viewers who came from another part";
 
-struct PartRecord {
-  RunIdentity run;
-  // From 1.
-  uint32_t part = 1;
-  check::Record record;
-  TapLog taps;
+// What parts note beside the checks' record.
+struct PartNotes {
   // How long after its scheduled time each action was performed.
   check::Histogram lateness;
   // What the service bar does not judge but a reader wants to know, such as lost connections, by name.
@@ -47,7 +46,20 @@ struct PartRecord {
   // What its viewers abroad received, and how often that came straight from another region's edge.
   std::map<Entry, uint64_t> watched_abroad{};
 
-  std::string pack() const;
+  void merge(const PartNotes& other);
+};
+
+struct PartRecord {
+  RunIdentity run;
+  // From 1.
+  uint32_t part = 1;
+  check::Record record;
+  TapLog taps;
+  PartNotes notes;
+
+  // It keeps its own `run` and `part`.
+  void merge(PartRecord other);
+  std::string pack() &&;
   // Throws Refusal.
   static PartRecord unpack(std::string_view bytes);
 };

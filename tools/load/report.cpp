@@ -5,9 +5,7 @@
 #include <boost/json.hpp>
 #include <cmath>
 
-#include "check/judge.h"
-#include "load/battle_ids.h"
-#include "load/excuses.h"
+#include "contracts/protocol/battle_json.h"
 #include "load/limits.h"
 #include "load/recovery.h"
 #include "load/whereabouts.h"
@@ -18,7 +16,6 @@ namespace {
 namespace json = boost::json;
 using check::Promise;
 
-constexpr double kOnTimeS = 0.05;
 constexpr double kLeastAutoShare = 0.9;
 constexpr double kMostUntraced = 0.1;
 // A scenario exercises what it expects to happen so often by chance.
@@ -77,74 +74,63 @@ json::object by_role(const std::map<Role, Number>& values) {
   return object;
 }
 
-void require_one_run(const Scenario& scenario, std::vector<PartRecord>& parts) {
-  const auto require = [](bool holds, const std::string& problem) {
-    if (!holds) throw Refusal(Code::malformed, problem);
-  };
-  require(!parts.empty(), "there is no record to merge");
-  std::ranges::sort(parts, {}, &PartRecord::part);
-  const RunIdentity& run = parts.front().run;
-  require(run.scenario_hash == scenario.hash, "the records are of another scenario file or scale");
-  for (size_t i = 0; i < std::max<size_t>(run.parts, parts.size()); ++i) {
-    require(i >= parts.size() || parts[i].run == run, "the records are of different runs");
-    require(i >= parts.size() || parts[i].part > i, fmt::format("part {} is given twice", i));
-    require(i < parts.size() && parts[i].part == i + 1,
-            fmt::format("part {} of {} is missing", i + 1, run.parts));
+// A list for each verdict, with a row for each second from time 0 in which such a vote was first sent.
+json::object votes_by_second(const check::Timings& timings, WallMs zero) {
+  json::object verdicts;
+  for (const auto& [sent, waits] : timings.votes_by_second) {
+    json::value& rows = verdicts[name_of(sent.second)];
+    if (rows.is_null()) rows.emplace_array();
+    rows.as_array().emplace_back(to_json(waits)).as_object()["at_s"] =
+        static_cast<int64_t>(sent.first - zero / 1000);
   }
+  return verdicts;
 }
 
-PartRecord merge(std::vector<PartRecord> parts) {
-  PartRecord all = std::move(parts.front());
-  for (PartRecord& next : std::span(parts).subspan(1)) {
-    const PartRecord part = std::move(next);
-    all.record.merge(part.record);
-    std::ranges::copy(part.taps.taps, std::back_inserter(all.taps.taps));
-    std::ranges::copy(part.taps.receptions, std::back_inserter(all.taps.receptions));
-    all.lateness.merge(part.lateness);
-    for (const auto& [incident, count] : part.incidents) all.incidents[incident] += count;
-    for (const auto& [entry, straight] : part.watched_abroad) all.watched_abroad[entry] += straight;
-    all.segments_across += part.segments_across;
-    all.cpu_s += part.cpu_s;
-    all.starved_s += part.starved_s;
+void require_all_parts(uint32_t count, const std::vector<uint32_t>& parts) {
+  for (uint32_t part = 1; part <= count; ++part) {
+    const auto times = std::ranges::count(parts, part);
+    if (times != 1) {
+      throw Refusal(Code::malformed,
+                    fmt::format("part {} of {} is {}", part, count, times == 0 ? "missing" : "given twice"));
+    }
   }
-  return all;
 }
 
 class Reporter {
  public:
   Reporter(const Scenario& scenario, Evidence evidence)
       : scenario_(scenario),
-        all_(merge(std::move(evidence.parts))),
+        run_(evidence.docket.run),
+        notes_(std::move(evidence.judgement.notes)),
         usage_(std::move(evidence.usage)),
         machines_(std::move(evidence.machines)),
-        failures_(std::move(evidence.failures)) {
+        failures_(std::move(evidence.failures)),
+        findings_(std::move(evidence.judgement.findings)),
+        regional_(std::move(evidence.judgement.regional)),
+        where_(report_whereabouts(findings_.scores, evidence.docket, machines_)),
+        phases_(report_phases(evidence.timelines, run_.start_ms)),
+        traded_bytes_(evidence.traded_bytes) {
     for (const Notice& notice : evidence.notices) {
       if (const auto* fault = std::get_if<Fault>(&notice)) faults_.push_back(*fault);
     }
     struck_ = std::ranges::any_of(
         evidence.notices, [](const Notice& notice) { return !std::holds_alternative<Start>(notice); });
     if (scenario.has_faults() && !struck_) failures_.emplace_back("no fault of the scenario was carried out");
-    const std::vector<PlannedBattle> plan = plan_battles(scenario);
-    add_faults(evidence.notices, all_.run.start_ms, all_.run.edge_names, plan, nonces_of(evidence.ids),
-               all_.record);
-    findings_ = check::judge(all_.record);
-    regional_ =
-        group_taps(std::move(all_.taps), evidence.notices, all_.run, plan, evidence.ids, findings_.timings);
-    where_ = report_whereabouts(findings_.scores, all_.run, plan, evidence.ids);
+    findings_.conclude();
   }
 
   json::object report() {
     report_ = {{"passed", false},
-               {"generator_kept_up", p99(all_.lateness) <= kOnTimeS},
+               {"generator_kept_up", p99(notes_.lateness) <= to_seconds(kOnTime)},
                {"scale", scenario_.scale},
                {"viewers", scenario_.viewers.count},
                {"battles", scenario_.battles.count},
                {"votes_counted", findings_.votes_counted}};
-    if (p99(all_.lateness) > kOnTimeS) {
+    if (p99(notes_.lateness) > to_seconds(kOnTime)) {
       failures_.push_back(
           fmt::format("the generator fell behind: 1% of its actions were {:.3f} s late or more, which also "
                       "spoils every check of time",
-                      p99(all_.lateness)));
+                      p99(notes_.lateness)));
     }
     require_travellers();
     add_service_bar();
@@ -170,7 +156,7 @@ class Reporter {
   }
 
   void require_travellers() {
-    auto incidents = all_.incidents;
+    auto incidents = notes_.incidents;
     if (const auto lost = incidents[kDepartures] - incidents[kWelcomes])
       failures_.push_back(fmt::format("the generator lost {} viewers between its parts", lost));
   }
@@ -253,7 +239,7 @@ class Reporter {
   }
 
   json::object add_crossings(double limit) {
-    std::map<Entry, uint64_t>& watched = all_.watched_abroad;
+    std::map<Entry, uint64_t>& watched = notes_.watched_abroad;
     uint64_t straight = 0;
     for (const auto& [entry, times] : watched) straight += times;
     uint64_t crossings = straight;
@@ -312,9 +298,9 @@ class Reporter {
   }
 
   bool exercised(Promise promise) {
-    if (promise == Promise::identical) return all_.run.nodes[Role::mixer] > 1;
+    if (promise == Promise::identical) return run_.nodes[Role::mixer] > 1;
     if (promise != Promise::switching) return true;
-    return all_.incidents.contains(kHeldTaps) || findings_.timings.all.count > 0 ||
+    return notes_.incidents.contains(kHeldTaps) || findings_.timings.all.count > 0 ||
            !findings_.timings.fault_hit.empty() || has(Event::Kind::storm);
   }
 
@@ -379,10 +365,10 @@ class Reporter {
   }
 
   void add_network() {
-    report_["across_network_share"] = share(all_.segments_across, findings_.segments_received);
+    report_["across_network_share"] = share(notes_.segments_across, findings_.segments_received);
     std::map<Role, double> links;
     std::map<Role, double> pings;
-    for (const auto& [role, nodes] : all_.run.nodes) {
+    for (const auto& [role, nodes] : run_.nodes) {
       links[role] = usage_.links[role] / static_cast<double>(nodes);
       pings[role] = usage_.pings[role] / static_cast<double>(nodes) / to_seconds(scenario_.duration);
     }
@@ -422,18 +408,21 @@ class Reporter {
                         {"final", to_json(timings.final_on_screen)},
                         {"final_after_close", to_json(timings.final_after_close)},
                         {"close_delay", to_json(timings.close_delay)}};
+    report_["votes_by_second"] = votes_by_second(timings, run_.start_ms);
+    report_["phases"] = phases_;
     report_["limits"] = limits_;
     report_["duration_s"] = to_seconds(scenario_.duration);
     report_["media"] = {{"profile", scenario_.profile},
                         {"rungs_bits_per_s", json::value_from(media.rung_bits_per_s)},
                         {"codec", media.codec == CodecKind::h264 ? "h264" : "synthetic"},
                         {"mix_cpu_ms", media.mix_cpu_us / 1000.0},
-                        {"segment_ms", all_.run.segment_ms}};
-    report_["nodes"] = by_role(all_.run.nodes);
-    report_["generator"] = {{"parts", all_.run.parts},
-                            {"cpu_s", all_.cpu_s},
-                            {"waited_for_cpu_s", all_.starved_s},
-                            {"lateness", to_json(all_.lateness)}};
+                        {"segment_ms", run_.segment_ms}};
+    report_["nodes"] = by_role(run_.nodes);
+    report_["generator"] = {{"parts", run_.parts},
+                            {"cpu_s", notes_.cpu_s},
+                            {"waited_for_cpu_s", notes_.starved_s},
+                            {"traded_bytes", traded_bytes_},
+                            {"lateness", to_json(notes_.lateness)}};
     json::array faults;
     std::map<Duration, std::vector<std::string>> victims;
     for (const Fault& fault : faults_) std::ranges::copy(fault.nodes, std::back_inserter(victims[fault.at]));
@@ -441,11 +430,12 @@ class Reporter {
       faults.push_back({{"at_s", to_seconds(at)}, {"nodes", json::value_from(nodes)}});
     }
     report_["faults"] = faults;
-    report_["incidents"] = json::value_from(all_.incidents);
+    report_["incidents"] = json::value_from(notes_.incidents);
   }
 
   const Scenario& scenario_;
-  PartRecord all_;
+  RunIdentity run_;
+  PartNotes notes_;
   FleetUsage usage_;
   std::vector<MachineUsage> machines_;
   std::vector<std::string> failures_;
@@ -455,6 +445,8 @@ class Reporter {
   check::Findings findings_;
   RegionalTaps regional_;
   json::array where_;
+  json::array phases_;
+  uint64_t traded_bytes_;
   json::object report_;
   json::object limits_;
 };
@@ -462,7 +454,7 @@ class Reporter {
 }  // namespace
 
 json::object make_report(const Scenario& scenario, Evidence evidence) {
-  require_one_run(scenario, evidence.parts);
+  require_all_parts(evidence.docket.run.parts, evidence.judgement.parts);
   return Reporter(scenario, std::move(evidence)).report();
 }
 

@@ -2,25 +2,28 @@
 
 #include <boost/json/object.hpp>
 
+#include "load/juror.h"
 #include "load/machine_usage.h"
-#include "load/part_record.h"
+#include "load/timeline.h"
 
 namespace duelcast::load {
 
 // All that is known of a run once it is over.
 struct Evidence {
-  std::vector<PartRecord> parts;
+  Docket docket;
+  // Of all jurors.
+  Judgement judgement;
   std::vector<Notice> notices;
   FleetUsage usage;
-  // None for a local run.
   std::vector<MachineUsage> machines;
   // What fails the run apart from the records, such as a fault that could not be carried out.
   std::vector<std::string> failures;
-  // By battle.
-  std::vector<BattleId> ids;
+  // By machine.
+  std::map<std::string, Timeline> timelines;
+  uint64_t traded_bytes = 0;
 };
 
-// Merges and judges. Throws Refusal unless the parts are all those of one run of this scenario.
+// Holds the judgement against the service bar. Throws Refusal unless it has each part of the run once.
 boost::json::object make_report(const Scenario& scenario, Evidence evidence);
 
 // The report in a few lines.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "check/packing.h"
 #include "contracts/protocol/battle_json.h"
 #include "fleet/admin_client.h"
 #include "load/faults.h"
@@ -19,6 +20,7 @@ constexpr Duration kRest = 50ms;
 // While the run goes on, the machines are asked so seldom that it costs them nothing.
 constexpr Duration kLookEvery = 1s;
 constexpr Duration kFleetRest = 250ms;
+constexpr Duration kProgressEvery = 5s;
 constexpr Duration kFoundingLimit = 60s;
 
 std::map<CellNumber, Epoch> read_epochs(const FleetFile& fleet) {
@@ -76,13 +78,13 @@ class Conductor {
     run_until(scenario_.duration);
     crew_.ask_in_time(order::Meter{false});
     await_parts();
-    spdlog::info("all parts have finished, {:.1f} s after time 0", to_seconds(elapsed()));
+    announce("all parts have finished");
     return gather();
   }
 
   // The parts are not looked at in one instant, so only two equal looks show that nobody is on a road.
   void await_parts() {
-    for (PartsState parts, before; (parts = crew_.look()).progress != Progress::finished; before = parts) {
+    for (PartsState parts, before; (parts = look()).progress != Progress::finished; before = parts) {
       if (parts.at_rest() && parts == before) crew_.ask_in_time(order::Dismiss{});
       if (elapsed() > scenario_.calm_from() + kLongestWindDown + options_.patience())
         throw std::runtime_error("some parts never finished");
@@ -107,7 +109,7 @@ class Conductor {
   std::vector<MachineUsage> machines_since(WallMs origin) const {
     std::vector<MachineUsage> machines;
     for (const auto& [name, told] : crew_.machines()) {
-      MachineUsage& machine = machines.emplace_back(MachineUsage{name, told.links, told.pings});
+      MachineUsage& machine = machines.emplace_back(MachineUsage{name});
       for (const auto& [second, figures] : told.seconds)
         machine.seconds[second - static_cast<int64_t>(origin / 1000)] = figures;
     }
@@ -139,7 +141,7 @@ class Conductor {
   bool set_up(int slack) {
     start();
     PartsState parts;
-    for (; (parts = crew_.look()).progress < Progress::prepared; site_.idle(rest())) {
+    for (; (parts = look()).progress < Progress::prepared; site_.idle(rest())) {
     }
     const size_t count = options_.local() ? options_.parts : options_.fleet.edge_urls().size();
     const std::optional<Duration> least = setup_time(scenario_, count, options_.local());
@@ -152,13 +154,13 @@ class Conductor {
     if (setup > Platform::kLongestSetup / 2) throw std::runtime_error("the setup takes too long");
     fix_zero(setup + kLeadIn);
     spdlog::info("the timed battles have {:.1f} s to seat their viewers", to_seconds(setup));
-    for (; crew_.look().progress < Progress::seated; site_.idle(rest())) {
+    for (; look().progress < Progress::seated; site_.idle(rest())) {
       if (elapsed() > -kLeadIn / 2) return false;
     }
     // From time 0 on, a part no longer waits for its viewers.
     if (elapsed() >= 0s) return false;
     spdlog::info("all viewers are seated, {:.1f} s before time 0", -to_seconds(elapsed()));
-    for (; elapsed() < -kLeadIn - kLookEvery; crew_.look()) site_.idle(kLookEvery);
+    for (; elapsed() < -kLeadIn - kLookEvery; look()) site_.idle(kLookEvery);
     site_.idle(-elapsed() - kLeadIn);
     faults_.copy_disks();
     return true;
@@ -178,7 +180,7 @@ class Conductor {
       faults_.advance([this] { return elapsed(); });
       const Duration next = std::min(faults_.next_due(), until);
       if (elapsed() >= next_look && elapsed() + kLookEvery < next) {
-        crew_.look();
+        look();
         next_look = elapsed() + kLookEvery;
       }
       site_.idle(std::min(next - elapsed(), kRest));
@@ -186,28 +188,57 @@ class Conductor {
   }
 
   Evidence gather() {
-    Evidence evidence{.notices = faults_.notices(), .failures = faults_.failures(), .ids = site_.ids().all()};
+    Evidence evidence{.docket = site_.docket(), .notices = faults_.notices(), .failures = faults_.failures()};
     std::ranges::copy(failures_, std::back_inserter(evidence.failures));
     std::ranges::copy(hiccups_of(scenario_), std::back_inserter(evidence.notices));
-    std::map<std::string, Reading> waits;
+    std::map<std::string, FleetUsage> usages;
     for (Answer& answer : crew_.ask(order::Finish{})) {
-      check::Timings timings;
-      check::Histogram lateness;
+      usages[answer.machine.name] = {.pings = answer.usage.pings, .links = answer.usage.links};
       evidence.usage.add(answer.usage);
       std::ranges::move(answer.failures, std::back_inserter(evidence.failures));
-      for (std::string& record : answer.records) {
-        PartRecord& part = evidence.parts.emplace_back(PartRecord::unpack(std::exchange(record, {})));
-        timings.merge(part.record.timings);
-        for (const auto& [region, abroad] : part.record.abroad) timings.merge(abroad);
-        lateness.merge(part.lateness);
-        // The parts have much in common, and a thousand whole ones would fill the memory.
-        if (evidence.parts.size() > 1) evidence.parts.front().record.merge(std::exchange(part.record, {}));
-      }
-      waits[answer.machine.name] = waits_of(timings, lateness);
     }
+    announce("each machine has merged its records");
+    check::Record common;
+    for (const Answer& answer : crew_.ask(order::Trade{})) {
+      common.merge(check::decode_record(answer.packed));
+      evidence.traded_bytes += answer.traded_bytes;
+    }
+    announce(
+        fmt::format("the machines have traded {:.1f} MB", 1e-6 * static_cast<double>(evidence.traded_bytes)));
+    order::Judge judge{check::encode_record(std::move(common))};
+    std::ranges::transform(evidence.notices, std::back_inserter(judge.notices), line_of);
+    std::map<std::string, Reading> waits;
+    for (Answer& answer : crew_.ask(judge)) {
+      const Judgement judgement = Judgement::unpack(answer.packed);
+      check::Timings timings = judgement.findings.at_home;
+      for (const auto& [region, abroad] : judgement.findings.abroad) timings.merge(abroad);
+      waits[answer.machine.name] = waits_of(timings, judgement.notes.lateness);
+      evidence.judgement.merge(judgement);
+      evidence.timelines[answer.machine.name] = std::move(answer.timeline);
+    }
+    announce("all battles are judged");
     evidence.machines = machines_since(zero_ms_);
-    for (MachineUsage& machine : evidence.machines) machine.waits = waits[machine.name];
+    for (MachineUsage& machine : evidence.machines) {
+      machine.waits = waits[machine.name];
+      for (const auto& [role, links] : usages[machine.name].links) machine.links += links;
+      for (const auto& [role, pings] : usages[machine.name].pings) machine.pings += pings;
+    }
     return evidence;
+  }
+
+  void announce(std::string_view news) const {
+    spdlog::info("{}, {:.1f} s after time 0", news, to_seconds(elapsed()));
+  }
+
+  PartsState look() {
+    const PartsState parts = crew_.look();
+    if (steady_now() < next_progress_) return parts;
+    next_progress_ = steady_now() + kProgressEvery;
+    const std::string figures = progress_of(crew_.machines());
+    if (!figures.empty())
+      spdlog::info("{}: {}", zero_ms_ == 0 ? "setup" : fmt::format("{:.0f} s", to_seconds(elapsed())),
+                   figures);
+    return parts;
   }
 
   const Scenario& scenario_;
@@ -216,6 +247,7 @@ class Conductor {
   Crew crew_;
   Faults faults_;
   std::vector<std::string> failures_;
+  Time next_progress_;
   Time zero_;
   // 0 until it is fixed.
   WallMs zero_ms_ = 0;

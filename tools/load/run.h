@@ -40,7 +40,7 @@ struct RunOptions {
 };
 
 struct RunResult {
-  // It has no parts after a breakdown.
+  // It has no judgement after a breakdown.
   Evidence evidence;
   std::optional<Breakdown> breakdown;
 };

@@ -80,7 +80,7 @@ void ScriptedHost::send_chunk(Time now) {
   // The delay that the scenario gives a late host is left out of the time from camera to screen.
   const Media& media = context_.scenario.media;
   host_.send_chunk(context_.recorder.capture(battle, number_, media, send_at_ - media.segment(), size_));
-  if (send_at_ >= context_.zero) context_.record.lateness.add(now - send_at_);
+  if (send_at_ >= context_.zero) context_.performed(now - send_at_);
 }
 
 void ScriptedHost::drop(Time until) {

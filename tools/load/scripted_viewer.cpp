@@ -262,7 +262,7 @@ void ScriptedViewer::on_vote_answered(Time now, const client::Cast& cast, VoteAn
 
 void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
   if (!std::exchange(served_, true) && !is_guest_) ++pool_.served_;
-  if (context_.far_edges[viewer_.edge()]) ++context_.record.segments_across;
+  if (context_.far_edges[viewer_.edge()]) ++context_.record.notes.segments_across;
   if (witness_.sides().abroad()) note_watched_abroad(segment);
   if (state_ == State::moving) return;
   wish_.reset();
@@ -280,7 +280,7 @@ void ScriptedViewer::note_watched_abroad(const client::Arrival& segment) {
   // The loss of its region has left it no other way.
   if (straight && context_.platform.was_lost(region_)) return;
   const Rendition rendition{viewer_.battle(), segment.chained ? segment.layout.chain() : segment.layout};
-  context_.record.watched_abroad[{region_, delivery::Crossings::key_of(rendition, segment.index)}] +=
+  context_.record.notes.watched_abroad[{region_, delivery::Crossings::key_of(rendition, segment.index)}] +=
       straight ? 1 : 0;
 }
 

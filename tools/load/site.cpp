@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include "base/wire.h"
+#include "check/packing.h"
 #include "load/interfaces.h"
 
 namespace duelcast::load {
@@ -27,6 +28,7 @@ Site::Site(const Scenario& scenario, const RunOptions& options)
     if (options.local() || node.machine == options.machine) nodes_.push_back(node.member.name);
   }
   if (scenario.has_regions()) ocean_.emplace(scenario);
+  timeline_.keep_up();
 }
 
 uint64_t Site::digest() const {
@@ -48,6 +50,7 @@ Answer Site::obey(const Order& order) {
 }
 
 void Site::idle(Duration span) {
+  timeline_.keep_up();
   if (stop_.wait(std::max(span, Duration::zero()))) throw Interrupted();
 }
 
@@ -63,6 +66,8 @@ void Site::clear() {
 }
 
 void Site::take(const order::Clear& /*order*/, Answer& answer) {
+  timeline_.finish(RunPhase::meet);
+  timeline_.begin_again();
   clear();
   answer.parts = PartsState{Progress::starting};
 }
@@ -88,6 +93,7 @@ void Site::take(const order::AwaitNodes& /*order*/, Answer& /*answer*/) {
   lower_edges();
   meter_.emplace(options_.fleet, nodes_,
                  [this](const std::string& name) { return cluster_ ? cluster_->pid(name) : 0; });
+  timeline_.finish(RunPhase::start_nodes);
 }
 
 void Site::take(const order::StartParts& order, Answer& /*answer*/) {
@@ -99,6 +105,9 @@ void Site::take(const order::StartParts& order, Answer& /*answer*/) {
                                               ? std::vector<std::string>(options_.parts)
                                               : plan_roster(scenario_, fleet, *ids_, options_.roster);
   const Territory territory(scenario_, plan_, fleet, *ids_, roster.size());
+  docket_ = {identity_of(scenario_, fleet, territory), plan_, ids_->all()};
+  for (BattleNumber battle = 0; battle < plan_.size(); ++battle)
+    docket_.home_edges.push_back(territory.home_edge(battle));
   replace_file(notices(), "");
   std::vector<std::string> far_docks = docks();
   std::string own_dock;
@@ -136,6 +145,15 @@ void Site::take(const order::StartParts& order, Answer& /*answer*/) {
                                    .totals = [this] { return parts_totals(); },
                                    .file = options_.folder / kSecondsFile,
                                    .watch_packets = options_.watch_packets});
+  meter_processes();
+}
+
+void Site::meter_processes() {
+  std::map<std::string, pid_t> processes;
+  for (const std::string& name : cluster_ ? nodes_ : std::vector<std::string>())
+    processes[name] = cluster_->pid(name);
+  for (const PartProcess& part : parts_) processes[fmt::format("part{}", part.number())] = part.pid();
+  machine_meter_->follow(std::move(processes));
 }
 
 // By edge. There are none where viewers must meet the network themselves.
@@ -185,6 +203,8 @@ Reading Site::parts_totals() {
   for (PartProcess& part : parts_) {
     totals["generator_cores"] += part.board().cpu_s;
     totals["pictures"] += static_cast<double>(part.board().pictures);
+    totals["actions"] += static_cast<double>(part.board().actions);
+    totals["late_actions"] += static_cast<double>(part.board().late_actions);
   }
   return totals;
 }
@@ -203,10 +223,16 @@ void Site::take(const order::Look& /*order*/, Answer& answer) {
     all.add({part.progress(options_.patience()), board.preparing_s, board.departures, board.welcomes});
   }
   answer.parts = all;
+  if (all.progress >= Progress::prepared) timeline_.finish(RunPhase::seat);
+  if (docket_.run.start_ms == 0) return;
+  if (all.progress >= Progress::seated) timeline_.finish(RunPhase::seat_timed);
+  if (all.progress >= Progress::resting) timeline_.finish(RunPhase::settle);
+  if (all.progress >= Progress::finished) timeline_.finish(RunPhase::pack);
 }
 
 void Site::take(const order::SetZero& order, Answer& /*answer*/) {
   for (PartProcess& part : parts_) part.board().zero_ms = order.wall_ms;
+  docket_.run.start_ms = order.wall_ms;
   if (hiccups_)
     hiccups_->start(client::steady_now() + 1ms * static_cast<int64_t>(order.wall_ms - wall_now()));
 }
@@ -228,6 +254,7 @@ void Site::take(const order::Tell& order, Answer& /*answer*/) { append_line(noti
 void Site::take(const order::Sample& order, Answer& /*answer*/) { meter_->sample(own(order.nodes)); }
 
 void Site::take(const order::Meter& order, Answer& /*answer*/) {
+  timeline_.finish(order.running ? RunPhase::lead_in : RunPhase::play);
   meter_->sample(healthy());
   meter_->set_running(order.running);
 }
@@ -297,6 +324,7 @@ void Site::take(const order::Change& order, Answer& /*answer*/) {
     if (!own({name}).empty()) cluster_->start(name);
   }
   lower_edges();
+  meter_processes();
   for (const std::string& name : own(order.resume)) cluster_->pause(name, false);
 }
 
@@ -308,8 +336,6 @@ void Site::take(const order::Finish& /*order*/, Answer& answer) {
   meter_->sample(healthy());
   answer.usage = meter_->usage();
   if (ocean_) answer.usage.late_packets = ocean_->late_packets();
-  for (const auto& [role, links] : answer.usage.links) answer.machine.links += links;
-  for (const auto& [role, pings] : answer.usage.pings) answer.machine.pings += pings;
   note_dead_nodes(answer);
   for (const std::string& failure : hiccups_ ? hiccups_->failures() : std::vector<std::string>())
     answer.failures.push_back(answer.machine.name + ": " + failure);
@@ -319,8 +345,56 @@ void Site::take(const order::Finish& /*order*/, Answer& answer) {
     if (part.board().lacked_descriptors)
       answer.failures.push_back(answer.machine.name + ": a part ran out of descriptors");
     if (part.board().was_stuck) answer.failures.push_back(answer.machine.name + ": a part's setup was stuck");
-    answer.records.push_back(part.record());
   }
+  // The verdict gets the machine's cores and its link. A node that is paused logs no lost links.
+  machine_meter_.reset();
+  throttles_.clear();
+  for (const std::string& name : cluster_ ? nodes_ : std::vector<std::string>()) cluster_->pause(name);
+  for (const PartProcess& part : parts_) {
+    juror_.add(PartRecord::unpack(part.record()));
+    idle();
+  }
+  if (!options_.local()) {
+    post_.emplace(options_.machine, options_.fleet.secrets.node + std::to_string(docket_.run.start_ms),
+                  docket_.judges().contains(options_.machine) ? std::optional(post_of(options_.machine))
+                                                              : std::nullopt);
+  }
+  timeline_.finish(RunPhase::merge);
+}
+
+// The machines have met by then, so that port is free.
+Post::Endpoint Site::post_of(const std::string& machine) const {
+  const auto node = std::ranges::find(options_.fleet.nodes, machine, &NodeEntry::machine);
+  return {boost::asio::ip::make_address(node->address), options_.port};
+}
+
+void Site::take(const order::Trade& /*order*/, Answer& answer) {
+  if (post_) {
+    std::vector<std::pair<Post::Endpoint, std::string>> parcels;
+    for (auto& [judge, parcel] : juror_.deal()) {
+      answer.traded_bytes += parcel.size();
+      parcels.emplace_back(post_of(judge), std::move(parcel));
+    }
+    std::set<std::string> senders;
+    if (docket_.judges().contains(options_.machine)) senders = options_.machines();
+    senders.erase(options_.machine);
+    for (const std::string& parcel :
+         post_->trade(parcels, senders, options_.patience(), [this] { idle(); })) {
+      juror_.receive(parcel);
+      idle();
+    }
+  }
+  answer.packed = check::encode_record(juror_.common());
+  timeline_.finish(RunPhase::trade);
+}
+
+void Site::take(const order::Judge& order, Answer& answer) {
+  replace_file(options_.folder / "faults.jsonl", fmt::to_string(fmt::join(order.notices, "")));
+  std::vector<Notice> notices;
+  std::ranges::transform(order.notices, std::back_inserter(notices), notice_of);
+  answer.packed = juror_.judge(check::decode_record(order.common), notices).pack();
+  timeline_.finish(RunPhase::judge);
+  answer.timeline = timeline_.shifted(clock_offset_);
 }
 
 void Site::take(const order::Abandon& /*order*/, Answer& answer) {

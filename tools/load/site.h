@@ -6,11 +6,13 @@
 #include "fleet/local_cluster.h"
 #include "load/dock.h"
 #include "load/hiccups.h"
+#include "load/juror.h"
 #include "load/line.h"
 #include "load/machine_meter.h"
 #include "load/ocean.h"
 #include "load/orders.h"
 #include "load/part_process.h"
+#include "load/post.h"
 #include "load/run.h"
 #include "load/throttle.h"
 
@@ -27,7 +29,7 @@ class Site {
   // By the clock of the fleet's first node, once the parts have started.
   WallMs wall_now() const { return client::wall_now() + clock_offset_ / 1ms; }
   // Once the parts have started.
-  const BattleIds& ids() const { return *ids_; }
+  const Docket& docket() const { return docket_; }
 
   Answer obey(const Order& order);
   // Call it at least ten times a second. It throws Interrupted.
@@ -57,6 +59,8 @@ class Site {
   void take(const order::Isolate& order, Answer& /*answer*/) { ocean_.value().isolate(order.regions); }
   void take(const order::Dismiss& order, Answer& answer);
   void take(const order::Finish& order, Answer& answer);
+  void take(const order::Trade& order, Answer& answer);
+  void take(const order::Judge& order, Answer& answer);
   void take(const order::Abandon& order, Answer& answer);
 
   // Leaves the process with one thread, and no child.
@@ -64,6 +68,9 @@ class Site {
   std::vector<std::string> docks() const;
   std::vector<boost::asio::ip::tcp::endpoint> roads(const std::vector<std::string>& roster) const;
   void lower_edges();
+  // Has the meter follow the nodes and parts that run now.
+  void meter_processes();
+  Post::Endpoint post_of(const std::string& machine) const;
   void note_dead_nodes(Answer& answer);
   Reading parts_totals();
   std::string interface() const;
@@ -94,6 +101,10 @@ class Site {
   std::optional<Dock> dock_;
   std::optional<Hiccups> hiccups_;
   std::optional<MachineMeter> machine_meter_;
+  Timeline timeline_;
+  Docket docket_;
+  Juror juror_{docket_, options_.machine};
+  std::optional<Post> post_;
 };
 
 }  // namespace duelcast::load

@@ -68,6 +68,45 @@ std::string summarize_machines(const json::object& report) {
   return text;
 }
 
+// "edge7 on m2 0.93 at 31 s", for the busiest few of all nodes and parts.
+std::string busiest(const json::object& shares) {
+  std::multimap<double, std::string, std::greater<>> by_share;
+  for (const auto& [name, own] : shares) {
+    const json::value* at = own.as_object().if_contains("most_at_s");
+    if (at == nullptr) continue;
+    by_share.emplace(own.at("most").to_number<double>(),
+                     fmt::format("{} on {} {} at {} s", std::string(name), show(own.at("machine")),
+                                 show(own.at("most")), show(*at)));
+  }
+  return fmt::to_string(fmt::join(by_share | std::views::values | std::views::take(kMachinesShown), ", "));
+}
+
+// "12 s counted 1.2 s of 3000", for the few seconds and verdicts whose votes waited longest.
+std::string slowest_votes(const json::object& verdicts) {
+  std::multimap<double, std::string, std::greater<>> by_wait;
+  for (const auto& [verdict, rows] : verdicts) {
+    for (const json::value& row : rows.as_array()) {
+      by_wait.emplace(row.at("p99_s").to_number<double>(),
+                      fmt::format("{} s for {} {} at {} s", show(row.at("p99_s")), show(row.at("count")),
+                                  std::string(verdict), show(row.at("at_s"))));
+    }
+  }
+  return fmt::to_string(fmt::join(by_wait | std::views::values | std::views::take(kMachinesShown / 2), ", "));
+}
+
+std::string summarize_phases(const json::array& phases) {
+  constexpr std::string_view kRow = "{:<12}{:>8}{:>8}{:>8}{:>11}{:>9}{:>9}{:>9}{:>8}  {}\n";
+  std::string text = fmt::format(kRow, "Phase", "half s", "90% s", "last s", "computing", "sending",
+                                 "on disk", "waiting", "stolen", "last machine");
+  for (const json::value& phase : phases) {
+    const auto at = [&phase](std::string_view pointer) { return show(phase.at_pointer(pointer)); };
+    text += fmt::format(kRow, at("/phase"), at("/half_s"), at("/most_s"), at("/last_s"),
+                        at("/shares/computing"), at("/shares/sending"), at("/shares/on_disk"),
+                        at("/shares/waiting"), at("/shares/stolen"), at("/last_machine"));
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string summarize(const json::object& report) {
@@ -129,13 +168,21 @@ std::string summarize(const json::object& report) {
   }
   fmt::format_to(out, "\nCPU seconds: {}. Viewers per core: {}.\n", show_all(report.at("cpu_s")),
                  at("/viewers_per_core"));
-  if (report.contains("machines")) text += summarize_machines(report);
+  fmt::format_to(out, "Slowest votes, p99: {}.\n", slowest_votes(report.at("votes_by_second").as_object()));
+  if (report.contains("machines")) {
+    fmt::format_to(out, "Highest busy shares: {}.\n",
+                   busiest(root.at_pointer("/machines/busy_shares").as_object()));
+    text += summarize_machines(report);
+    fmt::format_to(out, "The generator's actions: {}.\n", show_all(root.at_pointer("/machines/actions")));
+  }
   fmt::format_to(out, "Generator: {} parts, {} CPU seconds, {} s waiting for a core, p99 lateness {} s.\n",
                  at("/generator/parts"), at("/generator/cpu_s"), at("/generator/waited_for_cpu_s"),
                  at("/generator/lateness/p99_s"));
+  text += "\n" + summarize_phases(report.at("phases").as_array()) + "\n";
   for (const json::value& kind : report.at("where").as_array()) {
-    fmt::format_to(out, "{}: {} ({} of that kind)\n", show(kind.at("promise")), show(kind.at("example")),
-                   show(kind.at("count")));
+    fmt::format_to(out, "{}: {} ({} of that kind, {} while cores were stolen there)\n",
+                   show(kind.at("promise")), show(kind.at("example")), show(kind.at("count")),
+                   show(kind.at("while_stolen")));
     for (const std::string_view key : {"machines", "edges", "battles", "seconds"}) {
       if (!kind.at(key).as_object().empty())
         fmt::format_to(out, "  {}: {}\n", key, show_all(kind.at(key), ": "));

@@ -1,5 +1,6 @@
 // Whether a tap was cold, or hit by a fault, depends on what other parts saw. So a part only logs its taps
-// and what its viewers received, and the merge puts the taps in their groups. Times count from time 0.
+// and what its viewers received, and the battle's judge puts the taps in their groups. Times count from time
+// 0.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -84,17 +85,28 @@ struct TapsByWarmth {
   check::Timings warm;
   check::Timings chained;
   check::Timings cold;
+
+  void merge(const TapsByWarmth& other) {
+    warm.merge(other.warm);
+    chained.merge(other.chained);
+    cold.merge(other.cold);
+  }
 };
 
 struct RegionalTaps {
   TapsByWarmth at_home;
   TapsByWarmth abroad;
+
+  void merge(const RegionalTaps& other) {
+    at_home.merge(other.at_home);
+    abroad.merge(other.abroad);
+  }
 };
 
 struct RunIdentity;
 
-// Adds the taps of a whole run to `timings`, and with regions to the result too. The fault groups are keyed
-// by milliseconds from time 0.
+// The log has all taps and receptions of its battles. Adds the taps to `timings`, and with regions to the
+// result too. The fault groups are keyed by milliseconds from time 0.
 RegionalTaps group_taps(TapLog log, const std::vector<Notice>& notices, const RunIdentity& run,
                         const std::vector<PlannedBattle>& plan, const std::vector<BattleId>& ids,
                         check::Timings& timings);

@@ -26,6 +26,10 @@ class Territory {
   Seat seat_of(BattleNumber battle, uint64_t draw) const;
   // The part that creates and feeds the rank's battles.
   uint32_t owner_of(Rank rank) const { return owners_[rank - 1]; }
+  // The first of the edges over which the battle is spread, in its own region.
+  uint16_t home_edge(BattleNumber battle) const {
+    return spreads_[size_t{battle} * regions_.count + regions_.of_rank(ranks_[battle])].front();
+  }
   // Whether only that part can have viewers of the rank.
   bool unshared(Rank rank) const { return unshared_[rank - 1]; }
   // The numbers of the region's edges, the part's own first and then by distance.

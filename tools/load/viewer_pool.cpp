@@ -128,7 +128,7 @@ void ViewerPool::send_off() {
     roads_->send(*edge, packed);
     viewers_.erase(arrival.slot);
     travelled_.insert(context_.plan[arrival.battle].rank);
-    context_.record.incidents[kDepartures] = ++departures_;
+    context_.record.notes.incidents[kDepartures] = ++departures_;
   }
 }
 
@@ -141,7 +141,7 @@ void ViewerPool::welcome(std::string_view packed) {
   arrival.slot = agenda_->adopt(actions);
   luggage(*(viewers_[arrival.slot] = std::make_shared<ScriptedViewer>(*this, arrival)));
   travelled_.insert(context_.plan[arrival.battle].rank);
-  context_.record.incidents[kWelcomes] = ++welcomes_;
+  context_.record.notes.incidents[kWelcomes] = ++welcomes_;
 }
 
 void ViewerPool::wind_down(Time now, bool overdue) {

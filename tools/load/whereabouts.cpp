@@ -25,13 +25,51 @@ json::object worst(const auto& places, const auto& name_of) {
   return shown;
 }
 
+// A violation is on the machine of its edge, or else on its battle's home.
+class Thefts {
+ public:
+  Thefts(const Docket& docket, const std::vector<MachineUsage>& machines) : run_(docket.run) {
+    for (const MachineUsage& machine : machines) machines_[machine.name] = &machine;
+    for (BattleNumber battle = 0; battle < docket.ids.size(); ++battle)
+      homes_[docket.ids[battle]] = docket.home_edges[battle];
+  }
+
+  uint64_t met_by(const check::Spread& spread) const {
+    uint64_t met = 0;
+    for (const auto& [spot, times] : spread.spots) {
+      const MachineUsage* machine = machine_of(spot);
+      if (machine != nullptr &&
+          machine->was_stolen_from(static_cast<int64_t>(spot.second - run_.start_ms / 1000)))
+        met += times;
+    }
+    return met;
+  }
+
+ private:
+  const MachineUsage* machine_of(const check::Spot& spot) const {
+    if (machines_.size() == 1) return machines_.begin()->second;
+    const auto home = spot.battle ? homes_.find(*spot.battle) : homes_.end();
+    const uint32_t edge = home == homes_.end() ? spot.edge.value_or(UINT32_MAX) : home->second;
+    const auto found =
+        edge < run_.edge_machines.size() ? machines_.find(run_.edge_machines[edge]) : machines_.end();
+    return found == machines_.end() ? nullptr : found->second;
+  }
+
+  const RunIdentity& run_;
+  std::map<std::string, const MachineUsage*> machines_;
+  std::map<BattleId, uint32_t> homes_;
+};
+
 }  // namespace
 
-json::array report_whereabouts(const check::Scores& scores, const RunIdentity& run,
-                               const std::vector<PlannedBattle>& plan, const std::vector<BattleId>& ids) {
+json::array report_whereabouts(const check::Scores& scores, const Docket& docket,
+                               const std::vector<MachineUsage>& machines) {
+  const RunIdentity& run = docket.run;
+  const std::vector<BattleId>& ids = docket.ids;
+  const Thefts thefts(docket, machines);
   std::map<BattleId, std::string> ranks;
   for (BattleNumber battle = 0; battle < ids.size(); ++battle)
-    ranks[ids[battle]] = "rank " + std::to_string(plan[battle].rank);
+    ranks[ids[battle]] = "rank " + std::to_string(docket.plan[battle].rank);
   const auto among = [](const std::vector<std::string>& names) {
     return [&names](uint32_t edge) { return edge < names.size() ? names[edge] : ""; };
   };
@@ -43,6 +81,7 @@ json::array report_whereabouts(const check::Scores& scores, const RunIdentity& r
     for (const auto& [kind, spread] : scores[promise].kinds) {
       kinds.push_back({{"promise", name_of(promise)},
                        {"count", spread.count},
+                       {"while_stolen", thefts.met_by(spread)},
                        {"example", spread.example},
                        {"machines", worst(spread.edges, among(run.edge_machines))},
                        {"edges", worst(spread.edges, among(run.edge_names))},

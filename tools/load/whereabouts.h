@@ -2,14 +2,14 @@
 
 #include <boost/json/array.hpp>
 
-#include "load/part_record.h"
+#include "load/juror.h"
+#include "load/machine_usage.h"
 
 namespace duelcast::load {
 
-// For each kind of violation, the machines, edges, ranks and seconds that had the most of it. `ids` are by
-// battle.
-boost::json::array report_whereabouts(const check::Scores& scores, const RunIdentity& run,
-                                      const std::vector<PlannedBattle>& plan,
-                                      const std::vector<BattleId>& ids);
+// For each kind of violation, the machines, edges, ranks and seconds that had the most of it, and how much of
+// it came while cores were being stolen there.
+boost::json::array report_whereabouts(const check::Scores& scores, const Docket& docket,
+                                      const std::vector<MachineUsage>& machines);
 
 }  // namespace duelcast::load
