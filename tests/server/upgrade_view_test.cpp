@@ -24,15 +24,20 @@ class UpgradeStatus : public testing::Test {
 
   FleetFile file;
   const boost::json::object down{{"error", "refused"}};
-  const boost::json::object old{{"version", "0.9.0"}, {"format", 9}, {"newest_format", 9}};
-  const boost::json::object patched{{"version", "0.9.1"}, {"format", 9}, {"newest_format", 9}};
-  const boost::json::object next{{"version", "0.10.0"}, {"format", 9}, {"newest_format", 10}};
-  const boost::json::object raised{{"version", "0.10.0"}, {"format", 10}, {"newest_format", 10}};
+  const boost::json::object old{
+      {"version", "0.9.0"}, {"format", kOldestFormat}, {"newest_format", kOldestFormat}};
+  const boost::json::object patched{
+      {"version", "0.9.1"}, {"format", kOldestFormat}, {"newest_format", kOldestFormat}};
+  const boost::json::object next{
+      {"version", DUELCAST_VERSION}, {"format", kOldestFormat}, {"newest_format", kFormat}};
+  const boost::json::object raised{
+      {"version", DUELCAST_VERSION}, {"format", kFormat}, {"newest_format", kFormat}};
 };
 
 TEST_F(UpgradeStatus, OffersOnlyASafeRestart) {
   const UpgradeView canary = view({next, old, old});
-  EXPECT_THAT(canary.text(true, {}), HasSubstr("to 0.10.0. Machines on an earlier release: 2 of 3. m2 may"));
+  EXPECT_THAT(canary.text(true, {}),
+              HasSubstr("to " DUELCAST_VERSION ". Machines on an earlier release: 2 of 3. m2 may"));
   EXPECT_THAT(canary.text(true, {"stage2"}), HasSubstr("m3 may restart next"));
   EXPECT_THAT(canary.text(true, {"stage2", "stage3"}), HasSubstr("UNSAFE"));
   EXPECT_THAT(canary.text(false, {}), HasSubstr("Restart none"));
@@ -40,7 +45,8 @@ TEST_F(UpgradeStatus, OffersOnlyASafeRestart) {
 
 TEST_F(UpgradeStatus, AReleaseWithTheSameFormatNeedsNoFinalizing) {
   EXPECT_THAT(view({patched, patched, old}).text(true, {}), HasSubstr("m3 may restart next"));
-  EXPECT_EQ(view({patched, patched, patched}).text(true, {}), "the fleet has format 9\n");
+  EXPECT_EQ(view({patched, patched, patched}).text(true, {}),
+            "the fleet has format " + std::to_string(kOldestFormat) + "\n");
 }
 
 TEST_F(UpgradeStatus, FinalizingBeginsOnlyWithAllNodesAndGoesOnWithoutSome) {
