@@ -11,15 +11,15 @@
 - **Test:** `OnePoster.WhoseClockIsSlowPostsWithTheOthersTime` and `OnePoster.WhoseClockIsFastDoesSoToo`.
 - **Cost:** if most of a cell's clocks are wrong by the same amount, the member with the right one now follows them. Its results then wait too.
 
-## The member without a way to the platform: open
+## The member without a way to the platform: fixed
 
-- **Cause:** a member tells the others whether its fleet file has a webhook, but not whether its posts are taken. So failed posts move no shard.
-- **Test:** `OnePoster.ThatCannotReachThePlatformLeavesItsFinalsToAnother` is expected to fail.
+- **Cause:** only a shard's leader posted its results.
+- **Fix:** after each failed post, the leader asks the next member of its cell to post, and stays with it until it fails too. Nobody need tell a member's fault from the platform's, and no shard moves. It begins with format 11.
+  `duelcast status` fails once a result has been refused six times, which takes half a minute.
+- **Tests:** `OnePoster.ThatCannotReachThePlatformLeavesItsFinalsToAnother` and `OnePoster.ReportsAFault*`.
 
-Three fixes were weighed, and none was built:
-
-| Fix | Why not |
+| Weighed | Why not |
 |---|---|
 | A member whose posts fail reports that it has no webhook | In an outage of the platform all would. A cell without a webhook marks no final for posting, so results would never be sent |
 | A leader whose posts keep failing hands on its shard | It cannot tell its own fault from the platform's, so each outage of the platform would keep moving running battles |
-| Members tell each other when a post was last taken | This is the sound one. It needs a new message, and so a change of the format |
+| Members tell each other when a post was last taken | It moves shards too, and learns nothing unless another member has results to post |

@@ -60,6 +60,7 @@ class Leader {
     watchers_.forget(peer);
     callers_.erase(callers_.lower_bound({peer, 0}), callers_.upper_bound({peer, UINT16_MAX}));
   }
+  size_t stuck_finals() const { return announcer_.stuck(); }
   // Has every client of this term ask again, which it would not do if this node were elected again.
   void resign() {
     for (const auto& [caller, farewell] : callers_) farewell();

@@ -89,7 +89,8 @@ TEST_F(Finals, TheWebhookIsRetriedWithBackoffAcrossAFailoverAndThenNeverAgain) {
   const BattleId id = create();
   must(id, command::End{});
   wait_for([&] { return calls.size() == 4; });
-  EXPECT_EQ(calls[3] - calls[0], 7s);
+  // Two of them were made by other members, a hop away.
+  EXPECT_NEAR((calls[3] - calls[0]) / 1ms, 7000, 10);
   // Long enough for the battle to leave memory.
   sim.run_for(140s);
   EXPECT_EQ(sim.node(leader(id)).metrics().value("stage_battles"), 0);
@@ -108,11 +109,12 @@ TEST_F(Finals, TheWebhookIsRetriedWithBackoffAcrossAFailoverAndThenNeverAgain) {
 // The leader of one battle's shard has a way of its own to the platform.
 class OnePoster : public StageTest {
  protected:
-  void expect_the_final_taken(const std::function<bool(const Stage&)>& takes_its_post) {
+  void expect_the_final_taken(const std::function<bool(const Stage&)>& takes_its_post,
+                              Duration patience = 90s) {
     for (const NodeId member : sim.fleet().with_role(Role::stage)) {
       sim.crash(member);
       const Notifier notifier = [=, this](const Battle& /*battle*/, const std::function<void(bool)>& done) {
-        const bool takes = member != odd || takes_its_post(*stages.at(member));
+        const bool takes = !platform_is_down && (member != odd || takes_its_post(*stages.at(member)));
         taken = taken || takes;
         done(takes);
       };
@@ -127,8 +129,15 @@ class OnePoster : public StageTest {
     ASSERT_EQ(leader(id), odd);
     must(id, command::End{});
     wait_for_final(id);
-    sim.run_for(90s);
+    sim.run_for(patience);
     EXPECT_TRUE(taken) << "the final still waits";
+  }
+  std::string faults() {
+    std::string all;
+    for (const auto& [member, stage] : stages) {
+      for (const Part* part : sim.node(member).parts()) all += part->fault();
+    }
+    return all;
   }
   bool is_recent(const Stage& stage) const {
     return std::max(stage.wall_ms(), sim.wall_ms()) - std::min(stage.wall_ms(), sim.wall_ms()) < 5000;
@@ -137,6 +146,7 @@ class OnePoster : public StageTest {
   std::map<NodeId, const Stage*> stages;
   NodeId odd = NodeId::none;
   std::chrono::milliseconds step{};
+  bool platform_is_down = false;
   bool taken = false;
 };
 
@@ -151,8 +161,18 @@ TEST_F(OnePoster, WhoseClockIsFastDoesSoToo) {
 }
 
 TEST_F(OnePoster, ThatCannotReachThePlatformLeavesItsFinalsToAnother) {
-  EXPECT_KNOWN_BUG(expect_the_final_taken([](const Stage& /*stage*/) { return false; }),
-                   "the final still waits");
+  expect_the_final_taken([](const Stage& /*stage*/) { return false; });
+  EXPECT_EQ(faults(), "");
+}
+
+TEST_F(OnePoster, ReportsAFaultWhileNoMemberGetsItsFinalTaken) {
+  platform_is_down = true;
+  sim.after(80s, [this] {
+    EXPECT_THAT(faults(), testing::HasSubstr("the webhook keeps failing to take 1 of its results"));
+    platform_is_down = false;
+  });
+  expect_the_final_taken([](const Stage& /*stage*/) { return true; }, 180s);
+  EXPECT_EQ(faults(), "");
 }
 
 TEST_F(Finals, ATallyCellThatLostItsDisksGivesNoNumber) {

@@ -752,10 +752,12 @@ TEST_F(OldFiles, ALeaderWithoutTheWebhookLeavesItsFinalsToAMemberThatHasIt) {
   wait_for([&] { return leader(id) == stale; });
   sim.run_for(5s);
   final_of(id);
-  EXPECT_THAT(posted, testing::IsEmpty());
-  drain_others(false);
   wait_for([&] { return !posted.empty(); });
+  sim.run_for(1s);
+  EXPECT_EQ(leader(id), stale);
+  drain_others(false);
   sim.run_for(10s);
+  EXPECT_EQ(posted.size(), 1);
   EXPECT_NE(leader(id), stale);
 }
 

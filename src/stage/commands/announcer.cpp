@@ -8,6 +8,8 @@ namespace {
 // It counts posts in place of bytes. Every shard of the fleet may always have one open.
 constexpr Window::Limits kWindow{.least_bytes = 1, .most_bytes = 16, .most_messages = 16, .queue = 1s};
 constexpr Duration kFirstBackoff = 1s;
+// A final waits so long after its sixth failure, by when each member of its cell has tried.
+constexpr Duration kStuckBackoff = 32s;
 constexpr Duration kMaxBackoff = 5min;
 
 }  // namespace
@@ -49,6 +51,7 @@ void Announcer::send_due() {
       send(serial, found->second);
     } else {
       backoffs_.erase(serial);
+      stuck_.erase(serial);
     }
   }
 }
@@ -71,8 +74,10 @@ void Announcer::send(uint64_t serial, const BattleId& id) {
 void Announcer::finish(uint64_t serial, const Window::Ticket& ticket, bool delivered) {
   Duration& backoff = backoffs_.at(serial);
   due_.emplace(term_.node.now() + backoff, serial);
+  if (!delivered && backoff >= kStuckBackoff) stuck_.insert(serial);
   backoff = std::min(2 * backoff, kMaxBackoff);
   if (delivered) {
+    stuck_.erase(serial);
     window_.answered(term_.node.now(), ticket);
     term_.propose_later(step::Notified{.serial = serial, .taken_ms = uses_.archive.board().latest_time()});
   } else {

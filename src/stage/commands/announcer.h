@@ -21,6 +21,8 @@ class Announcer : public Observer {
   void on_change(const Staged& staged) override;
   void on_unnotified(uint64_t serial) override { add(serial); }
   void on_given_up(const BattleId& battle) override;
+  // The finals whose posts have failed for half a minute or more.
+  size_t stuck() const { return stuck_.size(); }
 
  private:
   void add(uint64_t serial);
@@ -33,6 +35,7 @@ class Announcer : public Observer {
   // The finals in hand by serial, each with its wait after the next failure.
   std::map<uint64_t, Duration> backoffs_;
   std::set<std::pair<Time, uint64_t>> due_;
+  std::set<uint64_t> stuck_;
   Window window_;
   uint64_t& failures_;
   uint64_t& given_up_;
