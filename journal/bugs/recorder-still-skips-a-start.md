@@ -10,8 +10,9 @@
 - **Test:** `tests/bugs/operator/recorder-reads-a-late-answer.py`.
 - **Cost:** if the next stage's clock is ahead, the file can have more of its lobby, by as long as that request took.
 
-## A slow stage: open
+## A slow stage: named
 
 - **Cause:** the short battle was already over when the recorder came to it, so its own clock cannot tell when that ended. The stages' clocks then decide alone.
 - **Not built:** stepping back to the earliest possible end. With right clocks too, that would put pictures of the lobby into the file that its audience never saw.
-- **Test:** `tests/bugs/operator/recorder-skips-a-slow-stages-start.py` is expected to fail.
+- **Fix:** the command names the segments from that earliest time on as left out, since it cannot know whether they were shown.
+- **Test:** `tests/bugs/operator/recorder-skips-a-slow-stages-start.py`.

@@ -163,6 +163,16 @@ class Recorder {
     return newest.index - std::min<Index>(newest.index, since / period);
   }
 
+  // After a battle that was already over, only the two stages' clocks say when the next one's audience came.
+  // Going back to the earliest possible time would record a lobby that nobody has seen.
+  void name_possible_gap(const CutHeader& newest, Index first, Duration period) const {
+    const auto most_since = static_cast<Index>((client::steady_now() - last_cut_from_) / period);
+    const Index earliest = newest.index - std::min(newest.index, most_since);
+    if (last_was_over_ && earliest < first)
+      say(fmt::format("Segments {} to {} were left out, and may have been shown if the stages' clocks differ",
+                      earliest, first - 1));
+  }
+
   // It includes the distance between the stage's clock and this machine's.
   static Duration age_of(WallMs cut_ms) {
     return client::steady_now().time_since_epoch() - static_cast<int64_t>(cut_ms) * 1ms;
@@ -176,6 +186,8 @@ class Recorder {
     // The answer may have waited, and every later one with it.
     const Duration age_when_asked = asked.time_since_epoch() - static_cast<int64_t>(newest->cut_ms) * 1ms;
     Index unwritten = first_index(*newest, media.segment());
+    name_possible_gap(*newest, unwritten, media.segment());
+    last_was_over_ = newest->has(CutHeader::kLast);
     Duration least_age = age_of(newest->cut_ms);
     size_t behind = newest->index - unwritten;
     std::deque<Fetch> fetches;
@@ -199,9 +211,8 @@ class Recorder {
       least_age = std::min(least_age, age);
       last_cut_by_ = Time(static_cast<int64_t>(last_cut_ms_) * 1ms + least_age);
       // No cut of a battle that was already over arrives fresh, so it may have ended much earlier.
-      last_cut_from_ = newest->has(CutHeader::kLast)
-                           ? std::min(last_cut_from_, last_cut_by_)
-                           : last_cut_by_ - std::max(least_age - age_when_asked, 0us);
+      last_cut_from_ = last_was_over_ ? std::min(last_cut_from_, last_cut_by_)
+                                      : last_cut_by_ - std::max(least_age - age_when_asked, 0us);
       if (segment.header.has(CutHeader::kLast)) return unwritten;
       behind = (age - least_age) / media.segment();
     }
@@ -230,6 +241,8 @@ class Recorder {
   // That cut was made between these times of this machine.
   Time last_cut_from_;
   Time last_cut_by_;
+  // The last battle had ended before its recording began.
+  bool last_was_over_ = false;
 };
 
 void record(const RecordOptions& options) {

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """A recorder is paused while its battle ends, a short one follows, and a third begins on a stage whose clock is behind. All their
-pictures can still be had. CONTROL=1: that clock is right."""
-# KNOWN BUG: and the whole file has
+pictures can still be had, so each must be in the file or be named as left out. CONTROL=1: that clock is right."""
 import signal
 from recording import check_hand_over, end, start_recorder
 from rig import CONTROL, main
@@ -24,7 +23,7 @@ def case(fleet):
         pass
     fleet.insist("PUT", f"battles/{short}", fleet.BATTLE | LOBBY)
     end(fleet, first, next=short)
-    return check_hand_over(fleet, recorder, short, last, True)
+    return check_hand_over(fleet, recorder, short, last, True, clocks_differ=not CONTROL)
 
 
 main(case)

@@ -21,8 +21,9 @@ def seconds_of(fleet, battle):
     return (copy["newest_index"] or 0) * copy["media"]["segment_ms"] / 1000
 
 
-def check_hand_over(fleet, recorder, short, last, in_the_pause):
-    """The recorder is paused, and `short` hands over to `last`. The file must be as long as the audience has seen those two."""
+def check_hand_over(fleet, recorder, short, last, in_the_pause, clocks_differ=False):
+    """The recorder is paused, and `short` hands over to `last`. The file must be as long as the audience has seen those two.
+    If the stages' clocks differ, segments that the recorder names as left out count too."""
     time.sleep(1)
     if in_the_pause:
         end(fleet, short, next=last)
@@ -36,8 +37,15 @@ def check_hand_over(fleet, recorder, short, last, in_the_pause):
     time.sleep(1)
     seen = seconds_of(fleet, last) - began + seconds_of(fleet, short)
     end(fleet, last)
-    wrote = float(re.search(r"Wrote ([\d.]+) s", recorder.stdout.read())[1])
-    return wrote >= seen, f"the audience saw {seen} s after the first battle, and the whole file has {wrote} s"
+    said = recorder.stdout.read()
+    wrote = float(re.search(r"Wrote ([\d.]+) s", said)[1])
+    gaps = re.findall(r"Segments (\d+) to (\d+) were left out", said) if clocks_differ else []
+    segment_s = fleet.insist("GET", f"battles/{last}")["media"]["segment_ms"] / 1000
+    named = sum(int(to) + 1 - int(first) for first, to in gaps) * segment_s
+    return (
+        wrote + named >= seen,
+        f"the audience saw {seen} s after the first battle, the whole file has {wrote} s, and {named} s are named as left out",
+    )
 
 
 def record_on_two_stages(fleet, seconds_ahead):
