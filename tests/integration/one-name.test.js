@@ -1,4 +1,4 @@
-// All edges behind one name, with the recipes of docs/operations.md.
+// All edges behind one name, with the recipes of examples/proxies.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { randomUUID } from "node:crypto";

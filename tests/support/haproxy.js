@@ -1,11 +1,14 @@
-import { readFileSync, writeFileSync } from "node:fs";
+import { writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { freePort, listens } from "./nginx.js";
+import { freePort, listens, readRecipe } from "./nginx.js";
 
-/** The manual's recipe for HAProxy, for the first two edges. With their `authority`, they have TLS. */
-export function haproxyRecipe(cluster, authority) {
-  const manual = readFileSync(new URL("../../docs/operations.md", import.meta.url), "utf8");
-  const [, plain, more] = manual.match(/```haproxy\n(.*?)```.*?```haproxy\n(.*?)```/s);
+/**
+ * The recipe for HAProxy, for the first two edges. With their `authority`, they have TLS. HAProxy does not start with
+ * more `connections` than its limit of open files allows.
+ */
+export function haproxyRecipe(cluster, authority, connections = 500) {
+  const plain = readRecipe("haproxy.cfg").replace(/(?<=DUELCAST_CONNECTIONS )\d+/, connections);
+  const more = readRecipe("haproxy-tls.cfg");
   const withTls = plain.replace("defaults\n", `$&${more}`).replace("/etc/ssl/certs/ca-certificates.crt", authority);
   return (authority ? withTls : plain).replace(
     /10\.0\.0\.(\d):7000/g,
@@ -18,7 +21,7 @@ export async function startHaproxy(cluster, recipe) {
   const port = await freePort();
   const address = `127.0.0.1:${port}`;
   const path = join(cluster.folder, "haproxy.cfg");
-  writeFileSync(path, `global\n  maxconn 500\n  log stdout local0\n${recipe.replace(/bind .*/, `bind ${address}`)}`);
+  writeFileSync(path, `global\n  log stdout local0\n${recipe.replace(/bind .*/, `bind ${address}`)}`);
   let log = "";
   cluster.spawn("/usr/sbin/haproxy", ["-db", "-f", path]).stdout.on("data", (text) => {
     log += text;

@@ -2,6 +2,7 @@ import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { connect, createServer } from "node:net";
 import { join } from "node:path";
+import { fileURLToPath } from "node:url";
 import { until } from "./cluster.js";
 
 export async function freePort() {
@@ -42,10 +43,12 @@ export async function startNginx(cluster, { http = "access_log off;", server }) 
   return url;
 }
 
-/** The recipe for one name as the manual prints it, for the first two edges. With their `authority`, they have TLS. */
+export const recipePath = (name) => fileURLToPath(new URL(`../../examples/proxies/${name}`, import.meta.url));
+export const readRecipe = (name) => readFileSync(recipePath(name), "utf8");
+
+/** The recipe for one name, for the first two edges. With their `authority`, they have TLS. */
 export function oneNameRecipe(cluster, authority) {
-  const manual = readFileSync(new URL("../../docs/operations.md", import.meta.url), "utf8");
-  const [, plain, more] = manual.match(/## Edges behind one name.*?```nginx\n(.*?)```.*?```nginx\n(.*?)```/s);
+  const [plain, more] = ["nginx.conf", "nginx-tls.conf"].map(readRecipe);
   const withTls = plain.replaceAll("proxy_pass http:", "proxy_pass https:").replace("server {\n", `$&${more}`);
   return (authority ? withTls.replace("/etc/ssl/certs/ca-certificates.crt", authority) : plain)
     .replace(/10\.0\.0\.(\d):7000/g, (_, number) => new URL(cluster.edges[number - 1]).host)

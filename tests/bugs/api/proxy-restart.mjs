@@ -36,10 +36,14 @@ async function startFleet(fleet) {
 
 /** Scales the recipe as the manual says, for so many cores and clients without TLS. Slower cores give more of their time. */
 async function startProxy(cores, slowness = 1) {
-  const recipe = haproxyRecipe({ edges: ["https://10.0.0.1:7000", "https://10.0.0.2:7000"] }, `${folder}/fleet-ca.crt`)
+  const recipe = haproxyRecipe(
+    { edges: ["https://10.0.0.1:7000", "https://10.0.0.2:7000"] },
+    `${folder}/fleet-ca.crt`,
+    2000,
+  )
     .replace(/bind .*/, `bind ${new URL(NAME).host}`)
     .replace(/(?<=(maxsessrate|backlog) )\d+/g, (n) => Math.round((2 * n * cores) / RECIPE_CORES));
-  fs.writeFileSync(`${folder}/haproxy.cfg`, `global\n  maxconn 2000\n  nbthread 1\n${recipe}`);
+  fs.writeFileSync(`${folder}/haproxy.cfg`, `global\n  nbthread 1\n${recipe}`);
   const [command, ...args] = ["/usr/sbin/haproxy", "-db", "-f", `${folder}/haproxy.cfg`];
   const proxy =
     cores < 1

@@ -1,4 +1,4 @@
-"""The manual's proxy recipes in front of a cluster's first two edges, and cuts between them and their callers."""
+"""The proxy recipes in front of a cluster's first two edges, and cuts between them and their callers."""
 import os, re, socket, subprocess, tempfile
 from rig import CONTROL, drop, nft, wait
 
@@ -15,9 +15,8 @@ def heal():
         nft("delete table ip faults")
 
 
-def recipe_of(kind, word):
-    recipe = re.search(rf"```{kind}\n([^`]*{word} edges[^`]*)```", open("docs/operations.md").read())[1]
-    return recipe.replace("10.0.0.", "127.3.0.")
+def recipe_of(name):
+    return open(f"examples/proxies/{name}").read().replace("10.0.0.", "127.3.0.")
 
 
 def certificate(cluster):
@@ -29,9 +28,9 @@ def certificate(cluster):
     return path
 
 
-def lines_for_tls(cluster, first_words):
-    """The manual's lines for edges with TLS, if those have the cluster's certificate."""
-    lines = re.search(f"{first_words}[^`]*", open("docs/operations.md").read())[0]
+def lines_for_tls(cluster, name):
+    """The recipe's lines for edges with TLS, if those have the cluster's certificate."""
+    lines = recipe_of(name)
     return lines.replace("/etc/ssl/certs/ca-certificates.crt", certificate(cluster)).replace("live.example", "live")
 
 
@@ -46,11 +45,11 @@ def launch(command, path, text, address):
 def start_nginx(cluster, tls=False, address=PROXY, edge_tls=False):
     f = tempfile.mkdtemp(dir=cluster.folder)
     more = " ssl; ssl_certificate {0}; ssl_certificate_key {0}".format(certificate(cluster)) if tls else ""
-    recipe = recipe_of("nginx", "upstream").replace("/var/log/nginx", f)
+    recipe = recipe_of("nginx.conf").replace("/var/log/nginx", f)
     recipe = recipe.replace("server {", "server { listen %s:%d%s;" % (*address, more))
     if edge_tls:
         recipe = recipe.replace("proxy_pass http:", "proxy_pass https:")
-        recipe = recipe.replace("server {", "server {\n" + lines_for_tls(cluster, "proxy_ssl_verify on"))
+        recipe = recipe.replace("server {", "server {\n" + lines_for_tls(cluster, "nginx-tls.conf"))
     temp = "".join(f"{kind}_temp_path {f}/{kind};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     head = f"daemon off; master_process off; user root; pid {f}/pid; events {{}}"
     text = f"{head} http {{ access_log off; {temp}\n{recipe} }}"
@@ -59,7 +58,7 @@ def start_nginx(cluster, tls=False, address=PROXY, edge_tls=False):
 
 def start_haproxy(cluster, tls=False, address=PROXY, edge_tls=False):
     bind = "bind %s:%d" % address + (f" ssl crt {certificate(cluster)}" if tls else "")
-    text = "global\n  maxconn 500\n" + re.sub("bind .*", bind, recipe_of("haproxy", "backend"))
+    text = re.sub(r"CONNECTIONS \d+", "CONNECTIONS 500", re.sub("bind .*", bind, recipe_of("haproxy.cfg")))
     if edge_tls:  # each thread has a TLS session of its own
-        text = text.replace("defaults\n", "  nbthread 1\ndefaults\n" + lines_for_tls(cluster, "default-server ssl"))
+        text = text.replace("defaults\n", "  nbthread 1\ndefaults\n" + lines_for_tls(cluster, "haproxy-tls.cfg"))
     return launch(["haproxy", "-q", "-db", "-f"], f"{cluster.folder}/haproxy-{address[1]}.cfg", text, address)
