@@ -85,7 +85,8 @@ TEST_F(Hls, AllViewersShareOneSetOfCacheableAddresses) {
   EXPECT_EQ(call("GET", entry(), viewer)["Cache-Control"], "no-store");
 
   const Response playlist = call("GET", folder + "live.m3u8", "");
-  EXPECT_EQ(playlist["Cache-Control"], "public, max-age=0, s-maxage=1");
+  const std::string for_a_second = "public, max-age=0, s-maxage=1, stale-while-revalidate=0";
+  EXPECT_EQ(playlist["Cache-Control"], for_a_second);
   EXPECT_THAT(playlist.body(), Not(HasSubstr("ENDLIST")));
   const std::vector<std::string> names = addresses_in(playlist.body());
   ASSERT_EQ(names.size(), 14);
@@ -93,7 +94,7 @@ TEST_F(Hls, AllViewersShareOneSetOfCacheableAddresses) {
   EXPECT_THAT(playlist.body(), HasSubstr(fmt::format("MEDIA-SEQUENCE:{}\n", first)));
   for (Index index = first; index < first + names.size(); ++index) {
     const Response fragment = call("GET", folder + names[index - first], "");
-    EXPECT_THAT(std::string(fragment["Cache-Control"]), AllOf(HasSubstr("public"), HasSubstr("immutable")));
+    EXPECT_EQ(fragment["Cache-Control"], for_a_second);
     const Bytes whole(call("GET", fmt::format("{}/segments/seat1.portrait0/{}", battle, index)).body());
     EXPECT_EQ(fragment.body(), wire::decode<Segment>(whole.slice(1)).tracks.at(0).data.view());
   }

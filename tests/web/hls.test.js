@@ -28,8 +28,8 @@ function startCache() {
   return startNginx(cluster, { http, server });
 }
 
-const playlist = (origin, viewer) =>
-  `${origin}/v1/battles/${battle}/hls/seat1.portrait0.m3u8?token=${cluster.token({ role: "viewer", battle, sub: viewer })}`;
+const playlist = (origin, sub, id = battle) =>
+  `${origin}/v1/battles/${id}/hls/seat1.portrait0.m3u8?token=${cluster.token({ role: "viewer", battle: id, sub })}`;
 
 /** Decodes four seconds, and gives each frame's checksum by its number on the timeline. */
 async function decode(url) {
@@ -66,10 +66,26 @@ test("ffmpeg decodes the same consecutive frames from an edge and through the ca
 
   // Two viewers with their own tokens cost the edge each segment once.
   const log = readFileSync(join(cluster.folder, "duelcast-hls.log"), "utf8");
-  const missed = log.match(/^MISS .*\.m4s$/gm);
+  const missed = log.match(/(?<=^(?:MISS|EXPIRED) ).*\.m4s$/gm);
   assert.equal(new Set(missed).size, missed.length);
   assert.match(log, /^HIT .*\.m4s$/m);
   assert.doesNotMatch(log, /token/);
+});
+
+test("the cache serves neither playlist nor segment 2 s after a take-down, and fetches no segment twice", async () => {
+  const own = await cluster.create(["Cy", "Di"], { media: { codec: "h264", fps: FPS } });
+  const lastIn = async (url) => new URL((await (await fetch(url)).text()).trim().split("\n").at(-1), url);
+  const list = await lastIn(playlist(cache, "one", own));
+  const segment = await lastIn(list);
+  const size = async () => (await (await fetch(segment)).arrayBuffer()).byteLength;
+  const first = await size();
+  await sleep(2100);
+  assert.equal(await size(), first);
+  const log = () => readFileSync(join(cluster.folder, "duelcast-hls.log"), "utf8");
+  await until("the log's line", () => log().includes(`REVALIDATED 200 ${segment.pathname}`));
+  await cluster.call("POST", `battles/${own}/take-down`);
+  await sleep(2100);
+  for (const url of [list, segment]) assert.equal((await fetch(url)).status, 410);
 });
 
 test("joins do not queue behind each other in the cache", async () => {

@@ -2,6 +2,7 @@
 // for every viewer and so can be cached. A host gets addresses of its own.
 #include <fmt/format.h>
 
+#include "base/hash.h"
 #include "common/media/h264/geometry.h"
 #include "contracts/model/segment.h"
 #include "edge/api/call.h"
@@ -11,8 +12,11 @@ namespace duelcast::api {
 namespace {
 
 constexpr const char* kPlaylistType = "application/vnd.apple.mpegurl";
-// Long enough for every live player. It is also how long a cache can show a battle that was taken down.
+// For init segments, which show nothing.
 constexpr const char* kImmutable = "public, max-age=60, immutable";
+// A take-down must reach every viewer of a shared cache, so that asks again each second. Without the last
+// words, Varnish would serve its old copy meanwhile.
+constexpr const char* kForASecond = "public, max-age=0, s-maxage=1, stale-while-revalidate=0";
 // Proxies and players give up on a playlist that takes much longer.
 constexpr Duration kRepeatAfter = 1s;
 // How long a request waits for an outage's end.
@@ -95,7 +99,7 @@ void unless_withdrawn(Edge& edge, const Battle& battle, Layout layout,
 HttpResponse media_playlist(const Battle& battle, const Playlist& playlist, TrackKind kind) {
   return {.content_type = kPlaylistType,
           .body = Bytes(playlist.text(battle, kind)),
-          .cache_control = "public, max-age=0, s-maxage=1"};
+          .cache_control = kForASecond};
 }
 
 void entry(const Call& call) {
@@ -202,12 +206,17 @@ void signed_sound_init(const Call& call) {
 template <TrackKind kKind>
 void fragment(const Call& call) {
   const Index index = parse_whole("the index", call.arguments[3], 0, kMaxIndex);
-  const auto answer = [respond = call.respond](const Edge::Fetched& fetched) {
+  const std::string shown(call.request.header("If-None-Match"));
+  const auto answer = [respond = call.respond, shown](const Edge::Fetched& fetched) {
     for (const Track& track : wire::decode<Segment>(fetched.segment.slice(1)).tracks) {
       if (track.kind != kKind) continue;
-      return respond({.content_type = kKind == TrackKind::video ? "video/mp4" : "audio/mp4",
-                      .body = track.data,
-                      .cache_control = kImmutable});
+      const std::string tag = fmt::format("\"{:x}\"", hash64(track.data.view()));
+      const bool held = shown.ends_with(tag);
+      return respond(HttpResponse{.status = held ? 304U : 200U,
+                                  .content_type = kKind == TrackKind::video ? "video/mp4" : "audio/mp4",
+                                  .body = held ? Bytes() : track.data,
+                                  .cache_control = kForASecond}
+                         .with_header("ETag", tag));
     }
     throw Refusal(Code::not_found, "the segment has no such track");
   };

@@ -26,7 +26,8 @@ std::string head_of(const HttpResponse& response, bool keep_alive, std::string_v
   if (!response.upgrade) {
     const auto out = std::back_inserter(head);
     fmt::format_to(out, "Date: {:%a, %d %b %Y %H:%M:%S} GMT\r\n", fmt::gmtime(std::time(nullptr)));
-    if (response.status != 204) fmt::format_to(out, "Content-Length: {}\r\n", response.body.size());
+    if (response.status != 204 && response.status != 304)
+      fmt::format_to(out, "Content-Length: {}\r\n", response.body.size());
     if (!response.content_type.empty()) fmt::format_to(out, "Content-Type: {}\r\n", response.content_type);
     fmt::format_to(out, "Cache-Control: {}\r\nConnection: {}\r\n{}", response.cache_control,
                    keep_alive ? "keep-alive" : "close", shared_headers);
