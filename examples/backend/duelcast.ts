@@ -39,7 +39,15 @@ export function claimOf({ outcome, signed_off }: Battle): string {
 /** `sub` is the user's ID. Her renewed tokens then belong to one voter, and other viewers' limits are their own. */
 export type Claims = { role: "viewer" | "spectator" | "host"; room: string; sub: string };
 
+export interface Gift {
+  /** Store it with the payment. */
+  id: string;
+  host: string;
+  points: number;
+}
+
 const ATTEMPTS_PER_WARNING = 40;
+const ATTEMPTS_PER_LOOK = 4;
 const MAX_WEBHOOK_AGE_S = 300;
 
 export class Duelcast {
@@ -50,8 +58,8 @@ export class Duelcast {
     private readonly platformKey: string,
   ) {}
 
-  async call<Answer>(method: string, path: string, body?: object): Promise<Answer> {
-    return JSON.parse(String(await this.callForBytes(method, path, body)));
+  async call<Answer>(method: string, path: string, body?: object, beforeRetry?: () => Promise<void>): Promise<Answer> {
+    return JSON.parse(String(await this.callForBytes(method, path, body, beforeRetry)));
   }
 
   /**
@@ -60,7 +68,7 @@ export class Duelcast {
    * A call that could undo another is refused until it shows the battle's ETag, which the refusal brings. An attempt
    * that was given up has an older one, and so cannot undo a later call. Await each change before you make the next.
    */
-  async callForBytes(method: string, path: string, body?: object): Promise<Buffer> {
+  async callForBytes(method: string, path: string, body?: object, beforeRetry?: () => Promise<void>): Promise<Buffer> {
     const headers = new Headers({ Authorization: `Bearer ${this.platformKey}` });
     for (let attempt = 1; ; attempt++) {
       const edge = this.edge;
@@ -87,8 +95,26 @@ export class Duelcast {
       if (status < 500 && status !== 429) throw new Error(`${method} ${path} failed: ${bytes}`, { cause: status });
       if (attempt % ATTEMPTS_PER_WARNING === 0) console.error(`${method} ${path} still fails: ${bytes}`);
       this.edge = (edge + 1) % this.edges.length;
-      await sleep(250);
+      await Promise.all([sleep(250), attempt % ATTEMPTS_PER_LOOK === 0 && beforeRetry?.()]);
     }
+  }
+
+  /**
+   * Gives the gift's fate, and so must be awaited before the sign-off. A gift whose host is still not seated at zero
+   * would get no verdict until the close, so it is withdrawn. So is one that was refused, which makes sure of that.
+   */
+  async gift(battle: string, gift: Gift): Promise<"counted" | "refund" | "unknown"> {
+    type Answer = { verdict: string; host: string | null; points: number | null };
+    const needHost = async () => {
+      const { hosts, time_left_s } = await this.call<Battle>("GET", `battles/${battle}`);
+      if (time_left_s === 0 && !hosts.some(({ id }) => id === gift.host)) throw new Error("no host has this ID");
+    };
+    const { verdict, host, points } = await this.call<Answer>("POST", `battles/${battle}/votes`, gift, needHost).catch(
+      () => this.call<Answer>("DELETE", `battles/${battle}/gifts/${gift.id}`),
+    );
+    if (verdict === "expired") return "unknown";
+    // An ID counts only for the host and the points of its first use.
+    return host === gift.host && points === gift.points ? "counted" : "refund";
   }
 
   /** With `after`, the battle is mixed on the machine to which its audience is connected already. */

@@ -38,7 +38,7 @@ const match = {
 };
 
 const gift = (battle: string, host: string, points: number) =>
-  duelcast.call("POST", `battles/${battle}/votes`, { id: randomUUID(), host, points });
+  duelcast.gift(battle, { id: randomUUID(), host, points });
 
 /** Says that every gift has its verdict. Added time voids it. */
 const signOff = (battle: string, added_s = 0) => duelcast.call("POST", `battles/${battle}/sign-off`, { added_s });

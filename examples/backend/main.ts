@@ -53,10 +53,9 @@ async function create(number: number, id: string, after?: string): Promise<Round
 async function start(round: Round) {
   const { number, battle, gift } = round;
   round.next = await duelcast.nameNext(battle, round.next);
-  const vote = { id: gift, host: "ana", points: 100 * number };
-  const { verdict } = await duelcast.call<{ verdict: string }>("POST", `battles/${battle}/votes`, vote);
-  console.log(`Round ${number} is battle ${battle}. Ana's gift: ${verdict}`);
-  // That was its only gift. A real back end signs off once it has stopped selling, and every gift has its verdict.
+  const fate = await duelcast.gift(battle, { id: gift, host: "ana", points: 100 * number });
+  console.log(`Round ${number} is battle ${battle}. Ana's gift: ${fate}`);
+  // That was its only gift. A real back end signs off once it has stopped selling, and every gift has its fate.
   await duelcast.call("POST", `battles/${battle}/sign-off`, {});
 }
 

@@ -183,7 +183,9 @@ inline VoteAnswer LaneState::decide(const Step& step, const tally::EntryHead& he
     if ((round & Spill::kLookOnly) != 0) return VoteAnswer{Verdict::retry};
     if (vote.objection == Objection::impossible_host) return VoteAnswer{Verdict::unknown_host};
     // `retry` would tell the close that votes are being held up.
-    if (!refusals_.has_room(box.poll, vote.sender)) return VoteAnswer{Verdict::rate_limited};
+    const bool room = vote.gift != 0 && format_ >= 11 ? refusals_.has_room_to_withdraw(box.poll)
+                                                      : refusals_.has_room(box.poll, vote.sender);
+    if (!room) return VoteAnswer{Verdict::rate_limited};
     refusals_.add(box.poll, {vote.id, vote.host, vote.objection, vote.sender});
     box.has_refusals = true;
   }

@@ -33,6 +33,11 @@ bool Refusals::has_room(const Poll& poll, uint32_t sender) const {
   return own->second < left / kViewerShares;
 }
 
+bool Refusals::has_room_to_withdraw(const Poll& poll) const {
+  const auto battle = battles_.find(poll);
+  return (battle != battles_.end() ? battle->second.all.size() : 0) < kMost - size_;
+}
+
 void Refusals::add(const Poll& poll, const tally::Refused& refused) {
   OfBattle& battle = battles_[poll];
   const uint32_t bound = refused.objection == Objection::other_room ? refused.sender : 0;

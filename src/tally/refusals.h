@@ -19,6 +19,8 @@ class Refusals {
   // The verdict of an earlier refusal that also holds for this copy.
   std::optional<Verdict> find(const Poll& poll, const Vote& vote) const;
   bool has_room(const Poll& poll, uint32_t sender) const;
+  // The platform withdraws gifts in room that no flood of refused votes can take.
+  bool has_room_to_withdraw(const Poll& poll) const;
   void add(const Poll& poll, const tally::Refused& refused);
   void drop(const Poll& poll);
   // In the order in which they were added.

@@ -83,6 +83,7 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
   EXPECT_EQ(ok("GET", battle + "/gifts").at_pointer("/gifts/0/host"), "c/é");
   EXPECT_EQ(ok("GET", battle + "/events").at_pointer("/events/1/name"), "glove");
   EXPECT_EQ(ok("GET", battle + "/gifts/" + to_string(VoteId{1, 0xab})).at("points"), 500);
+  EXPECT_EQ(ok("DELETE", battle + "/gifts/" + to_string(VoteId{2, 0xab})).at("verdict"), "withdrawn");
   EXPECT_EQ(ok("POST", "/v1/battles/" + rematch + "/take-down").at("taken_down"), true);
 
   for (const auto& operation : api.operations()) {
@@ -168,11 +169,10 @@ TEST_F(Door, ABulkBatchOverSeveralBattlesIsAnsweredInOrderWhateverIsWrongInIt) {
               (Answers{{Verdict::counted, 0}, {Verdict::counted, 1}, {Verdict::counted, 1}}));
   }
   const BattleId unknown{first.shard, first.nonce + 1};
-  EXPECT_EQ(cast({{first, {{1, 1}}, {1}}, {unknown, {{3, 1}}, {0}}, {second, {{3, 1}, {3, 2}}, {9, 0}}}),
-            (Answers{{Verdict::already_counted, 0},
-                     {Verdict::unknown_battle},
-                     {Verdict::unknown_host},
-                     {Verdict::counted, 0}}));
+  EXPECT_EQ(
+      cast({{first, {{1, 1}}, {1}}, {unknown, {{3, 1}}, {0}}, {second, {{3, 1}, {3, 2}}, {9, 0}}}),
+      (Answers{
+          {Verdict::already_counted, 0}, {Verdict::retry}, {Verdict::unknown_host}, {Verdict::counted, 0}}));
 }
 
 TEST_F(Door, AnIdThatIsSentAgainWithOtherPointsIsToldWhatItCounted) {
@@ -335,7 +335,7 @@ TEST_F(Door, BadCallsNameTheirCause) {
       {"POST", battle + "/end", R"({"next": "x"})", "400 malformed: next: a battle ID"},
       {"POST", battle + "/votes", "", "400 malformed: id is required"},
       {"POST", battle + "/votes", vote_body(1, "cy"), "404 unknown_host"},
-      {"POST", unknown + "/votes", vote_body(1, "bo"), "404 unknown_battle"},
+      {"POST", unknown + "/votes", vote_body(1, "bo"), "503 unavailable: this edge knows no battle"},
       {"POST", battle + "/votes", vote_body(1, "bo", R"(, "points": 0)"), "400 malformed: points must be"},
       {"POST", battle + "/votes", vote_body(1, "bo", R"(, "points": 4294967296)"),
        "400 malformed: points must be"},

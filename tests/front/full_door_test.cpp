@@ -114,6 +114,22 @@ TEST_F(AFullEdge, SharesItsPlacesAmongTokensAndEvictsNoTokensOnlySocket) {
   EXPECT_EQ(handshake("/v1/votes", kKey), 101);
 }
 
+TEST_F(AFullEdge, GivesAVoterATurnAmongTokensThatKeepDialling) {
+  loop.tick = [this] { sim.run_for(1us); };
+  std::vector<std::string> tokens;
+  while (tokens.size() < kExtraPlaces / 2) tokens.push_back(token({.room = std::to_string(tokens.size())}));
+  for (const std::string& each : tokens) ASSERT_EQ(handshake("/v1/watch", each), 101);
+  peers.clear();
+  loop.until([this] { return connections() == 1; });
+  for (const std::string& each : tokens) ASSERT_EQ(handshake("/v1/watch", each), 101);
+  ASSERT_EQ(handshake("/v1/watch", own), 101);
+  Peer& voter = peers.back();
+  for (const std::string& each : tokens) handshake("/v1/watch", each);
+  loop.tick = [this] { sim.run_for(1ms); };
+  voter.send(client_frame(protocol::encode(protocol::CastVote{1, id_of(battle), {1, 1}, 1})));
+  EXPECT_EQ(next<protocol::VoteAnswers>(voter).items.at(0).answer.verdict, Verdict::counted);
+}
+
 TEST_F(AFullEdge, KeepsPlacesForThePlatformAndForRequests) {
   // The viewers' sockets stay, since the fleet's time hardly moves.
   const auto tick = std::exchange(loop.tick, [this] { sim.run_for(1us); });

@@ -127,10 +127,56 @@ TEST_F(Door, ACountedIdIsNotRefusedIfItsRepeatNamesAHostWhoCanNeverBeSeated) {
   EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/2/points"), 6);
 }
 
-TEST_F(Door, AGiftForAMistypedHostIsRefusedBeforeTheClose) {
-  EXPECT_KNOWN_BUG(
-      EXPECT_THAT(refusal("POST", create() + "/votes", kKey, gift_for("anna")), testing::StartsWith("404")),
-      "503 unavailable");
+std::string the_gift(const std::string& battle) { return battle + "/gifts/" + to_string(VoteId{1, 0}); }
+
+TEST_F(Door, AGiftForAMistypedHostIsSettledBeforeTheClose) {
+  const std::string battle = create(R"("voting_s": 2, "await_sign_off": true)");
+  EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift_for("anna")), testing::StartsWith("503"));
+  const boost::json::value withdrawn{{"verdict", "withdrawn"}, {"host", nullptr}, {"points", nullptr}};
+  EXPECT_EQ(ok("DELETE", the_gift(battle)), withdrawn);
+  // No copy counts, whichever host it names.
+  ok("PUT", battle + "/hosts/anna", kKey, "{}");
+  for (const char* host : {"anna", "ana"}) {
+    EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift_for(host)),
+                testing::StartsWith("403 forbidden: a gift with this ID was withdrawn"));
+  }
+  ok("POST", battle + "/sign-off", kKey, "{}");
+  for (const Duration wait : {0s, 10s, 130s}) {
+    sim.run_for(wait);
+    EXPECT_EQ(ok("DELETE", the_gift(battle)), withdrawn);
+  }
+  EXPECT_EQ(ok("GET", battle).at("outcome"), "exact");
+  EXPECT_EQ(ok("GET", battle + "/gifts").at("gifts"), boost::json::array());
+}
+
+TEST_F(Door, AGiftThatHasCountedCannotBeWithdrawn) {
+  const std::string battle = create(R"("voting_s": 2)");
+  ok("POST", battle + "/votes", kKey, gift_for("bo"));
+  for (const Duration wait : {0s, 10s, 130s}) {
+    sim.run_for(wait);
+    EXPECT_EQ(ok("DELETE", the_gift(battle)),
+              boost::json::value({{"verdict", "already_counted"}, {"host", "bo"}, {"points", 5}}));
+  }
+  EXPECT_EQ(ok("GET", battle).at_pointer("/hosts/1/gift_points"), 5);
+}
+
+TEST_F(Door, AGiftThatIsWithdrawnInTheLobbyDoesNotCountByACopyThatItsLinkHeldUp) {
+  const std::string battle = create(R"("start": "manual")");
+  const std::string request = request_text("POST", battle + "/votes", kKey, gift_for("bo"));
+  Peer slow(loop, door->endpoint());
+  slow.send(request.substr(0, 10));
+  EXPECT_EQ(ok("DELETE", the_gift(battle)).at("verdict"), "withdrawn");
+  ok("POST", battle + "/start");
+  EXPECT_EQ(slow.call(request.substr(10)).result_int(), 403);
+}
+
+TEST_F(Door, OnlyThePlatformWithdrawsGiftsAndNoFreeVoteWithThem) {
+  const std::string battle = create();
+  const std::string viewer = token({id_of(battle)});
+  EXPECT_THAT(refusal("DELETE", the_gift(battle), viewer), testing::StartsWith("403"));
+  ok("DELETE", the_gift(battle));
+  const std::string vote = fmt::format(R"({{"id": "{}", "host": "bo"}})", to_string(VoteId{1, 0}));
+  EXPECT_EQ(ok("POST", battle + "/votes", viewer, vote).at("verdict"), "counted");
 }
 
 TEST_F(Door, ASignOffNeedNotWaitForAGiftWhoseHostIsNeverSeated) {
@@ -174,7 +220,8 @@ TEST_F(Door, AFreeVoteThatCountedOnceItsHostWasCorrectedIsNotRefusedAfterTheClos
 TEST_F(Door, AGiftThatOvertookItsBattlesCreationCountsWhenItIsSentAgain) {
   const std::string battle = "/v1/battles/" + std::string(ok("POST", "/v1/battle-ids").at("id").as_string());
   EXPECT_THAT(refusal("POST", battle + "/votes", kKey, gift_for("bo")),
-              testing::StartsWith("404 unknown_battle"));
+              testing::StartsWith("503 unavailable: this edge knows no battle with this ID so far"));
+  EXPECT_THAT(refusal("DELETE", the_gift(battle)), testing::StartsWith("404 unknown_battle"));
   ok("PUT", battle, kKey, R"({"hosts": [{"id": "ana"}, {"id": "bo"}]})");
   EXPECT_EQ(ok("POST", battle + "/votes", kKey, gift_for("bo")).at("verdict"), "counted");
 }

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "front/door.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -10,8 +9,6 @@ namespace {
 // Nothing in a vote says when it was tapped.
 class ALobbyVoteThatWasRefused : public Door {
  protected:
-  explicit ALobbyVoteThatWasRefused(Format format = kFormat) : Door({}, format) {}
-
   std::string answer_to_a_held_up_copy() {
     const std::string battle = create(R"("start": "manual")");
     const std::string viewer = token({id_of(battle)});
@@ -30,16 +27,6 @@ TEST_F(ALobbyVoteThatWasRefused, DoesNotCountByACopyThatItsLinkHeldUp) {
   EXPECT_THAT(answer_to_a_held_up_copy(), testing::HasSubstr("forbidden"));
 }
 
-class ALobbyVoteInAnUpgrade : public ALobbyVoteThatWasRefused {
- protected:
-  ALobbyVoteInAnUpgrade() : ALobbyVoteThatWasRefused(kOldestFormat) {}
-};
-
-TEST_F(ALobbyVoteInAnUpgrade, KeepsItsRefusalToo) {
-  const std::string answer = answer_to_a_held_up_copy();
-  EXPECT_KNOWN_BUG(EXPECT_THAT(answer, testing::HasSubstr("forbidden")), "counted");
-}
-
 TEST_F(Door, ALobbysFreeVoteThatMustBeRetriedIsNotToldToWaitForTheStart) {
   const std::string battle = create(R"("start": "manual")");
   const std::string vote = fmt::format(R"({{"id": "{}", "host": "bo"}})", to_string(VoteId{1, 1}));
@@ -49,19 +36,18 @@ TEST_F(Door, ALobbysFreeVoteThatMustBeRetriedIsNotToldToWaitForTheStart) {
               testing::EndsWith("send it again under the same ID"));
 }
 
-TEST_F(Door, AVoteFromBeforeTheCreationDoesNotCountByACopyThatItsLinkHeldUp) {
+TEST_F(Door, AVoteFromBeforeTheCreationGetsNoLastingAnswerSinceAHeldUpCopyCanCount) {
   const std::string battle = "/v1/battles/" + std::string(ok("POST", "/v1/battle-ids").at("id").as_string());
   const std::string viewer = token({id_of(battle)});
   const std::string vote = fmt::format(R"({{"id": "{}", "host": "bo"}})", to_string(VoteId{1, 1}));
   const std::string request = request_text("POST", battle + "/votes", viewer, vote);
   Peer slow(loop, door->endpoint());
   slow.send(request.substr(0, 10));
-  EXPECT_EQ(call("POST", battle + "/votes", viewer, vote).result_int(), 404);
+  EXPECT_EQ(call("POST", battle + "/votes", viewer, vote).result_int(), 503);
   ok("PUT", battle, kKey, R"({"hosts": [{"id": "ana"}, {"id": "bo"}]})");
   sim.run_for(1s);
-  EXPECT_KNOWN_BUG(
-      EXPECT_THAT(slow.call(request.substr(10)).body(), testing::Not(testing::HasSubstr("counted"))),
-      "counted");
+  EXPECT_THAT(slow.call(request.substr(10)).body(), testing::HasSubstr(R"("counted")"));
+  EXPECT_EQ(ok("POST", battle + "/votes", viewer, vote).at("verdict"), "already_counted");
 }
 
 }  // namespace

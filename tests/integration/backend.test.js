@@ -1,6 +1,7 @@
 // The example back end against a real cluster.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { cpSync } from "node:fs";
 import { createServer } from "node:http";
@@ -83,6 +84,19 @@ test("an attempt that timed out at a paused edge does not undo the back end's ne
   }
   await sleep(1000);
   assert.equal(await blanked("GET", ""), true);
+});
+
+test("a gift for a mistyped host is refunded, and holds up neither the sign-off nor the close", async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.stop());
+  await cluster.start("--cell-size", "1");
+  const duelcast = new Duelcast(cluster.edges, cluster.fleet.secrets.platform_keys[0]);
+  const battle = await cluster.create(["Ana", "Bo"], { voting_s: 1, await_sign_off: true });
+  const gifts = ["host0", "hots1"].map((host) => duelcast.gift(battle, { id: randomUUID(), host, points: 5 }));
+  assert.deepEqual(await Promise.all(gifts), ["counted", "refund"]);
+  await duelcast.call("POST", `battles/${battle}/sign-off`, {});
+  const { outcome, signed_off } = await duelcast.until(battle, (read) => read.outcome !== "pending");
+  assert.deepEqual([outcome, signed_off], ["exact", true]);
 });
 
 test("a call outlasts an outage of every edge, but not a lasting refusal", async (t) => {

@@ -206,7 +206,12 @@ TEST_P(Authority, WhatTrulyDoesNotExistIsRefusedAtOnce) {
   EXPECT_EQ(fetch(kThirdSeat), Code::unknown_layout);
   EXPECT_EQ(read(battle, {.room = "elsewhere"}), Code::forbidden);
   EXPECT_EQ(cluster.switch_to(*here, kThirdSeat), Code::unknown_layout);
-  for (const BattleId& id : {BattleId{battle.shard, 7}, BattleId{}, parse_battle_id(std::string(32, 'f'))}) {
+  // This one can still be created, and a copy of the vote could then count.
+  EXPECT_EQ(vote({battle.shard, 7}, {{1, 1}, 0}), Verdict::retry);
+  EXPECT_EQ(run({battle.shard, 7}), Code::unknown_battle);
+  BattleId of_another_epoch = battle;
+  of_another_epoch.shard.epoch ^= 1U;
+  for (const BattleId& id : {of_another_epoch, BattleId{}, parse_battle_id(std::string(32, 'f'))}) {
     EXPECT_EQ(vote(id, {{1, 1}, 0}), Verdict::unknown_battle);
     EXPECT_EQ(run(id), Code::unknown_battle);
   }

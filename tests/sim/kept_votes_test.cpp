@@ -353,5 +353,57 @@ TEST_F(AFirstVote, IsKeptThoughHundredsOfViewersFloodItsEdgeInAnOutage) {
   EXPECT_EQ(points(0), 1);
 }
 
+// Its votes and requests fill all the rooms in which an edge keeps those for battles that it lacks.
+TEST(ADeadStageCell, ShutsOutNoFirstVoteOrGiftOfAnother) {
+  Shape shape = kSmallCluster;
+  shape.stage_cells = 2;
+  Cluster cluster(shape);
+  const BattleId battle = cluster.create();
+  cluster.run_for(Battles::kKeep + 2s);
+  const auto edges = cluster.with_role(Role::edge);
+  const NodeId id = *std::ranges::find_if(
+      edges, [&](NodeId each) { return cluster.edge(each)->edge.copy_of(battle) == nullptr; });
+  Edge& edge = cluster.edge(id)->edge;
+  const auto pause = [&](CellNumber cell, bool paused) {
+    for (const NodeId member : cluster.sim().fleet().find_cell(cell)->members)
+      cluster.sim().pause(member, paused);
+  };
+  const auto at_edge = [&](const std::function<void()>& action) {
+    cluster.sim().after(1ms, id, action);
+    cluster.run_for(2ms);
+  };
+  const auto dead = [&](uint64_t number) {
+    return BattleId{{battle.shard.epoch, static_cast<CellNumber>(3 - battle.shard.cell), 0},
+                    1 + number % 200};
+  };
+  pause(dead(0).shard.cell, true);
+  at_edge([&] {
+    for (uint64_t number = 0; number < 250'000; ++number) {
+      const Grant grant{.battle = dead(number), .token = 1 + number, .person = 1 + number};
+      edge.vote(
+          dead(number), {{number, 1}}, [](VoteAnswer) {}, &grant);
+      edge.battle(dead(number), nullptr, {}, [](const auto&) {});
+    }
+  });
+  std::optional<Verdict> verdict;
+  at_edge([&] { edge.vote(battle, {{1, 1}, 0, 100}, [&](VoteAnswer answer) { verdict = answer.verdict; }); });
+  cluster.await("the gift's answer", [&] { return verdict.has_value(); });
+  EXPECT_EQ(verdict, Verdict::counted);
+
+  // The edge forgets the battle, and its own stage then has a hiccup.
+  cluster.run_for(Battles::kKeep + 10s);
+  ASSERT_EQ(edge.copy_of(battle), nullptr);
+  pause(battle.shard.cell, true);
+  const Grant voter{.battle = battle, .token = 1'000'000, .person = 1'000'000};
+  at_edge([&] {
+    edge.vote(
+        battle, {{2, 2}, 1}, [](VoteAnswer) {}, &voter);
+  });
+  cluster.run_for(3s);
+  pause(battle.shard.cell, false);
+  cluster.run_for(6s);
+  EXPECT_EQ((*cluster.command(battle, command::Read{}))->points.at(1).total(), 1);
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -38,15 +38,17 @@ TEST(Forwarding, VotesThatWaitForOneCellLeaveRoomForAnothers) {
   BatchWriter writer;
   writer.add({VoteRig::kShard, 1}, {});
   const Bytes batch = writer.take();
-  const auto refused = [&](CellNumber cell, size_t votes) {
+  const auto refused = [&](CellNumber cell, size_t votes, const LogId& shard = VoteRig::kShard) {
     const auto answered = std::make_shared<bool>();
-    merger.add({{VoteRig::kShard, {7, cell, 0}}}, batch.view(), votes, tally::Start::direct, false,
+    merger.add({{shard, {7, cell, 0}}}, batch.view(), votes, tally::Start::direct, false,
                [answered](auto /*answers*/) { *answered = true; });
     return *answered;
   };
   EXPECT_FALSE(refused(102, BatchMerger::kMaxWaitingVotes));
   EXPECT_TRUE(refused(102, 1));
   EXPECT_FALSE(refused(103, 1));
+  // It may be the stage that holds them up.
+  EXPECT_FALSE(refused(102, 1, {7, 2, 0}));
 }
 
 // Only the shard's own seal comes with the lane's spills.

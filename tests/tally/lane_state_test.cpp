@@ -217,6 +217,8 @@ TEST(LaneState, AFloodOfRefusedVotesShutsOutOnlyItsSender) {
   EXPECT_EQ(cast(state, banned(++id, 2)), Verdict::forbidden);
   for (++id; cast(state, banned(id, id)) == Verdict::forbidden; ++id) ASSERT_LT(id, Refusals::kMost / 2);
   EXPECT_EQ(cast(state, banned(1), {kShard, 6}), Verdict::forbidden);
+  EXPECT_EQ(cast(state, {.id = {0, 1}, .gift = 1, .objection = Objection::not_allowed}), Verdict::forbidden)
+      << "the platform cannot withdraw a gift";
   EXPECT_EQ(state.ids(), 0);
   EXPECT_EQ(cast(state, {{id, 0}}), Verdict::counted);
 

@@ -28,6 +28,7 @@ bool serves(const Battle& battle, const Grant* grant, const Battles::Test& test)
 
 Battles::Entry::Entry(Battles& battles, const BattleId& id)
     : Copy{.meter = battles.usage_.meter_for(id)},
+      holder(holder_of(id)),
       since(battles.node_.now()),
       ask(battles.node_, [&battles, id] { battles.ask(id); }) {}
 
@@ -35,11 +36,13 @@ Battles::Battles(Node& node, Leaders& leaders, Listener* listener)
     : node_(node),
       listener_(listener),
       source_(node, leaders, *this),
+      waiting_(kMaxWaiting),
       confirmations_(node.metrics().counter("edge_confirmations_total",
                                             "Reads of a battle at its stage, made before a refusal")),
       sweep_(node, [this] { sweep(); }) {
   node.metrics().gauge("edge_battles", "Battles that this edge watches", [this] { return entries_.size(); });
-  node.metrics().gauge("edge_battle_waiters", "Requests waiting for a battle", [this] { return waiting_; });
+  node.metrics().gauge("edge_battle_waiters", "Requests waiting for a battle",
+                       [this] { return waiting_.used(); });
 }
 
 const Battle* Battles::find(const BattleId& id) {
@@ -56,7 +59,7 @@ void Battles::get(const BattleId& id, const Grant* grant, Test test, Reply<Held>
     report(id);
     return reply(Held(entries_[id]));
   }
-  if (waiting_ >= kMaxWaiting)
+  if (!waiting_.admits(holder_of(id)))
     return reply(Error{Code::overloaded, "too many requests are waiting for the stage"});
   if (source_.cut_off(id))
     return reply(Error{Code::unavailable, "this node cannot reach the battle's stage"});
@@ -69,7 +72,7 @@ void Battles::get(const BattleId& id, const Grant* grant, Test test, Reply<Held>
   entry->last_used = now;
   entry->waiting.push_back({grant != nullptr ? std::optional(*grant) : std::nullopt, std::move(test),
                             std::move(reply), now + kTapAtEdge, entry->questions + 1});
-  ++waiting_;
+  waiting_.take(entry->holder);
   if (!entry->asking) entry->ask.set(std::max(now, entry->ask_from));
   sweep_.set_by(now + kSweepPeriod);
 }
@@ -182,7 +185,7 @@ void Battles::learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint
         waiter.question <= answered_question || (battle && serves(*entry->battle, grant, waiter.test));
     (decided ? due : entry->waiting).push_back(std::move(waiter));
   }
-  waiting_ -= due.size();
+  waiting_.give_back(entry->holder, due.size());
   entry->ask.set(entry->asking || entry->waiting.empty() ? kNever : std::max(node_.now(), entry->ask_from));
   for (const Waiter& waiter : due) {
     if (!battle) {
@@ -226,10 +229,10 @@ void Battles::sweep() {
         std::ranges::find_if(waiting, [&](const Waiter& waiter) { return waiter.deadline > now; });
     for (auto waiter = waiting.begin(); waiter != patient; ++waiter)
       expired.push_back(std::move(waiter->reply));
+    waiting_.give_back(holder_of(id), patient - waiting.begin());
     waiting.erase(waiting.begin(), patient);
   }
   if (!entries_.empty()) sweep_.set_in(kSweepPeriod);
-  waiting_ -= expired.size();
   for (const auto& reply : expired) reply(Error{Code::unavailable, "the battle's stage does not answer"});
 }
 

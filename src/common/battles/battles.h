@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/battles/usage_reporter.h"
+#include "common/votes/fair_room.h"
 #include "contracts/model/grant.h"
 
 namespace duelcast {
@@ -86,6 +87,7 @@ class Battles : private BattleSource::Listener {
   struct Entry : Copy {
     Entry(Battles& battles, const BattleId& id);
 
+    Holder holder;
     Time since;
     Time last_used;
     std::vector<Waiter> waiting;
@@ -117,7 +119,7 @@ class Battles : private BattleSource::Listener {
   absl::flat_hash_map<BattleId, int64_t> added_;
   // By room and token: the battles that it has named since the last sweep, and that were not known here.
   absl::flat_hash_map<std::pair<std::string, uint64_t>, std::vector<BattleId>> guesses_;
-  size_t waiting_ = 0;
+  FairRoom waiting_;
   uint64_t& confirmations_;
   Timer sweep_;
 };

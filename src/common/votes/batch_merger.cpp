@@ -3,6 +3,12 @@
 #include "contracts/model/deadlines.h"
 
 namespace duelcast {
+namespace {
+
+// Batches mix battles, so only ways are told apart.
+Holder line_holder(const tally::Line& line) { return {Holder::way_of(line.pair.shard, line.pair.lane.cell)}; }
+
+}  // namespace
 
 BatchMerger::BatchMerger(Node& node, Leaders& leaders)
     : node_(node),
@@ -16,22 +22,15 @@ BatchMerger::BatchMerger(Node& node, Leaders& leaders)
 
 void BatchMerger::add(const tally::Line& line, std::string_view batch, size_t votes, tally::Start start,
                       bool slow, Done done) {
-  size_t& waiting = waiting_[line.pair.lane.cell];
-  if (waiting >= kMaxWaitingVotes) return done(std::vector<VoteAnswer>(votes));
+  if (!room_.admits(line_holder(line))) return done(std::vector<VoteAnswer>(votes));
   Batch& merged = window_.batch_for(line);
   merged.bytes.append(batch);
   merged.votes += votes;
   merged.shares.push_back({votes, std::move(done)});
   if (start == tally::Start::direct) merged.start = start;
   merged.slow |= slow;
-  waiting += votes;
+  room_.take(line_holder(line), votes);
   window_.added(votes);
-}
-
-size_t BatchMerger::waiting() const {
-  size_t votes = 0;
-  for (const auto& [cell, own] : waiting_) votes += own;
-  return votes;
 }
 
 bool BatchMerger::is_slow(const tally::Line& line, Duration span) const {
@@ -59,13 +58,13 @@ void BatchMerger::send(const tally::Line& line, Batch& batch) {
                                 .spilled = line.spilled,
                                 .round = line.round},
                                batch.votes, batch.start,
-                               [this, place, cell = line.pair.lane.cell, shares = std::move(batch.shares)](
+                               [this, place, holder = line_holder(line), shares = std::move(batch.shares)](
                                    uint64_t /*request*/, auto answers) {
                                  under_way_.erase(place);
                                  for (const Share& share : shares) {
                                    const auto own = answers.first(std::min(share.votes, answers.size()));
                                    answers = answers.subspan(own.size());
-                                   waiting_[cell] -= share.votes;
+                                   room_.give_back(holder, share.votes);
                                    share.done(own);
                                  }
                                });

@@ -4,6 +4,7 @@
 
 #include "common/votes/batch_sender.h"
 #include "common/votes/batch_window.h"
+#include "common/votes/fair_room.h"
 
 namespace duelcast {
 
@@ -13,9 +14,10 @@ class BatchMerger {
   // Gets the answers to one batch, or none if it has been given up.
   using Done = std::function<void(std::span<const VoteAnswer>)>;
 
-  // For each tally cell, so that one's outage refuses no votes for another. The edges' windows keep it far
-  // lower.
-  static constexpr size_t kMaxWaitingVotes = 1'000'000;
+  // The edges' windows keep it far lower.
+  static constexpr size_t kRoom = 2'000'000;
+  // Of one way that has the room to itself.
+  static constexpr size_t kMaxWaitingVotes = kWayShare.open_part(kRoom);
 
   BatchMerger(Node& node, Leaders& leaders);
 
@@ -26,7 +28,7 @@ class BatchMerger {
   bool is_slow(const tally::Line& line, Duration span = World::kLinkSilence) const;
   // The spilled battles with a batch that is so old, and that no other node has.
   std::vector<Poll> without_way(Duration span) const;
-  size_t waiting() const;
+  size_t waiting() const { return room_.used(); }
 
  private:
   struct Share {
@@ -44,7 +46,7 @@ class BatchMerger {
   void send(const tally::Line& line, Batch& batch);
 
   Node& node_;
-  absl::flat_hash_map<CellNumber, size_t> waiting_;
+  FairRoom room_{kRoom};
   // Each unanswered batch's request, by when it was sent.
   std::multimap<std::pair<tally::Line, Time>, uint64_t> under_way_;
   BatchSender sender_;

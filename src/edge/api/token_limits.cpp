@@ -47,6 +47,7 @@ bool TokenLimits::free_place_for(uint64_t token) {
   forget_left_places();
   absl::flat_hash_map<uint64_t, size_t> held;
   for (const Placed& each : placed_) ++held[each.token];
+  for (const uint64_t each : left_) ++held[each];
   const size_t own = held[token];
   const auto oldest =
       std::ranges::max_element(placed_, {}, [&held](const Placed& each) { return held.at(each.token); });
@@ -59,7 +60,10 @@ bool TokenLimits::free_place_for(uint64_t token) {
 }
 
 void TokenLimits::forget_left_places() {
-  std::erase_if(placed_, [](const Placed& each) { return each.place.expired(); });
+  std::erase_if(placed_, [this](const Placed& each) {
+    if (each.place.expired()) left_.push_back(each.token);
+    return each.place.expired();
+  });
 }
 
 void TokenLimits::remove(uint64_t token, Socket& socket) {

@@ -2,6 +2,9 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <boost/circular_buffer.hpp>
+
+#include "runtime/http/http_server.h"
 #include "runtime/http/web_socket.h"
 #include "runtime/node/node.h"
 
@@ -22,7 +25,8 @@ class TokenLimits {
 
   // Each viewer's socket that came past the limit of connections holds one.
   std::shared_ptr<http::Place> take_place(uint64_t token);
-  // Evicts the oldest such socket of the token that has most, if that has at least two more than `token`.
+  // Evicts the oldest such socket of the token that has had most places of late, if that is at least two
+  // more than `token` has had. So tokens that keep dialling take turns with all others.
   bool free_place_for(uint64_t token);
 
   // Each of the platform's sockets that came past the limit of connections holds one.
@@ -47,6 +51,8 @@ class TokenLimits {
   absl::flat_hash_map<uint64_t, absl::InlinedVector<Socket*, 2>> sockets_;
   // The oldest first.
   std::vector<Placed> placed_;
+  // The tokens of the last places that were left without an eviction, the oldest first.
+  boost::circular_buffer<uint64_t> left_{4 * kExtraPlaces};
   std::shared_ptr<bool> extra_bulk_ = std::make_shared<bool>();
   uint64_t& superseded_;
 };

@@ -1,10 +1,11 @@
-// One vote or gift over HTTP.
+// One vote or gift over HTTP, and the withdrawal of a gift.
 #include <fmt/format.h>
 
 #include "common/battles/rules.h"
 #include "contracts/protocol/battle_json.h"
 #include "contracts/protocol/json_reader.h"
 #include "edge/api/call.h"
+#include "edge/votes/vote_rules.h"
 
 namespace duelcast::api {
 namespace {
@@ -18,7 +19,9 @@ struct Sent {
 };
 
 // A lane keeps no reason with a refusal, so a repeat may be told several.
-std::string why_forbidden(const Battle* battle, const std::optional<Grant>& grant) {
+std::string why_forbidden(const Battle* battle, const Sent& sent) {
+  if (sent.vote.gift != 0) return "a gift with this ID was withdrawn";
+  const std::optional<Grant>& grant = sent.grant;
   if (battle == nullptr || (grant && !grant->opens(*battle))) return "the token does not open this battle";
   if (battle->in_lobby()) return "the battle has not started";
   const std::optional<uint16_t> limit = battle->spec.free_votes_per_viewer;
@@ -39,12 +42,17 @@ std::string why_unknown(const Battle* battle, const std::string& id) {
 }
 
 std::string why_retry(const Battle* battle, const Sent& sent) {
-  if (battle != nullptr && sent.vote.gift != 0 && stage::find_host(*battle, sent.host) == nullptr) {
+  if (is_withdrawal(sent.vote)) return "the gift may not be withdrawn yet: make the call again";
+  if (battle == nullptr)
+    return "this edge knows no battle with this ID so far: check that, and send the vote again under the "
+           "same ID";
+  if (sent.vote.gift != 0 && stage::find_host(*battle, sent.host) == nullptr) {
     return fmt::format(
-        "no host of this battle has the ID \"{}\" so far: seat her or correct it, and send the gift again",
+        "no host of this battle has the ID \"{}\" so far: seat her or correct it and send the gift again, or "
+        "withdraw it",
         sent.host);
   }
-  if (battle != nullptr && sent.vote.gift != 0 && battle->in_lobby())
+  if (sent.vote.gift != 0 && battle->in_lobby())
     return "send the vote again under the same ID, once the battle has started";
   return "the vote may not be saved: send it again under the same ID";
 }
@@ -59,7 +67,7 @@ HttpResponse response_to(VoteAnswer answer, const Battle* battle, const Sent& se
     case Verdict::unknown_battle:
       return HttpResponse::error({Code::unknown_battle, "no battle has this ID"});
     case Verdict::forbidden:
-      return HttpResponse::error({Code::forbidden, why_forbidden(battle, sent.grant)});
+      return HttpResponse::error({Code::forbidden, why_forbidden(battle, sent)});
     case Verdict::rate_limited:
       return HttpResponse::error(
           {Code::rate_limited, "too many votes: send it again later under the same ID"});
@@ -69,8 +77,12 @@ HttpResponse response_to(VoteAnswer answer, const Battle* battle, const Sent& se
   boost::json::object body{{"verdict", name_of(answer.verdict)}, {"host", nullptr}, {"points", nullptr}};
   if (answer.saved()) {
     const bool named = battle != nullptr && answer.host < battle->hosts.size();
-    // The ID was first sent for a host who is too new for this copy of the battle.
-    if (!named && answer.verdict != Verdict::counted) return response_to({Verdict::retry}, battle, sent);
+    // The ID was first sent for a host who is too new for this copy of the battle, or whom a restored stage
+    // has forgotten.
+    if (!named && answer.verdict != Verdict::counted) {
+      const bool lost = battle != nullptr && battle->outcome == Outcome::lost;
+      return response_to({lost ? Verdict::expired : Verdict::retry}, battle, sent);
+    }
     body["host"] = named ? battle->hosts[answer.host].spec.id : sent.host;
     if (const uint64_t points = answer.other_points ? answer.points : sent.vote.points(); points != 0)
       body["points"] = points;
@@ -99,16 +111,27 @@ void cast(const Call& call) {
   call.edge.vote(call.battle_id(), vote, answered, sent.grant ? &*sent.grant : nullptr, sent.host);
 }
 
+void withdraw(const Call& call) {
+  const Sent sent{withdrawal_of(parse_vote_id(call.arguments.at(1))), {}, {}};
+  call.edge.vote(
+      call.battle_id(), sent.vote,
+      [&edge = call.edge, respond = call.respond, id = call.battle_id(), sent](VoteAnswer answer) {
+        using enum Verdict;
+        if (answer.verdict != forbidden && answer.verdict != closed && answer.verdict != full)
+          return respond(response_to(answer, edge.copy_of(id), sent));
+        respond(HttpResponse::json({{"verdict", "withdrawn"}, {"host", nullptr}, {"points", nullptr}}));
+      });
+}
+
 }  // namespace
 
 std::span<const Route> vote_routes() {
-  static constexpr Route kRoute{boost::beast::http::verb::post,
-                                "/v1/battles/{battle}/votes",
-                                kPlatform | kViewer,
-                                cast,
-                                {"visit"},
-                                IfFull::served};
-  return {&kRoute, 1};
+  using boost::beast::http::verb;
+  static constexpr auto kRoutes = std::to_array<Route>({
+      {verb::post, "/v1/battles/{battle}/votes", kPlatform | kViewer, cast, {"visit"}, IfFull::served},
+      {verb::delete_, "/v1/battles/{battle}/gifts/{gift}", kPlatform, withdraw, {}, IfFull::served},
+  });
+  return kRoutes;
 }
 
 }  // namespace duelcast::api

@@ -34,7 +34,8 @@ class HeldVotes {
   };
 
   // With room for the queue, the batch and the index.
-  static constexpr size_t bytes_of(size_t votes) { return 256 + 128 * votes; }
+  static constexpr size_t kVoteBytes = 128;
+  static constexpr size_t bytes_of(size_t votes) { return 256 + kVoteBytes * votes; }
 
   explicit HeldVotes(Node& node) : node_(node) {}
 

@@ -52,8 +52,8 @@ LateGifts::Answered LateGifts::before(StageClient& stage, Answered answered, Ver
           for (const Noted& gift : some) {
             VoteAnswer& answer = lookup->answers[gift.place];
             const VoteAnswer listed = answer_from(read, gift.vote, gift.current);
-            if (answer.verdict == Verdict::expired || listed.saved() || listed.verdict == Verdict::retry)
-              answer = listed;
+            // A refusal stands only if the ledger shows that the gift is not in the final.
+            if (answer.verdict == Verdict::expired || listed.verdict != Verdict::closed) answer = listed;
           }
           if (--lookup->open_reads == 0) lookup->answered(lookup->answers);
         });

@@ -7,22 +7,24 @@
 
 #include <map>
 
-#include "contracts/model/battle.h"
+#include "common/votes/fair_room.h"
 #include "contracts/model/vote.h"
 
 namespace duelcast {
 
 class ShedVotes {
  public:
-  // They take about 40 MB then. A further one is dropped.
-  static constexpr size_t kMost = 1'000'000;
+  // They take about 55 MB then. One that finds no room is dropped.
+  static constexpr size_t kRoom = 1'360'000;
+  // Of one battle that has the room to itself.
+  static constexpr size_t kMost = kBattleShare.open_part(kRoom);
 
   void add(const Ballot& ballot, const Vote& vote, Time now);
   // The battle may have spilled.
   void update(const Ballot& ballot);
   void forget(const Poll& poll);
-  // Offers up to so many to `cast`, which says whether it had room to hold the vote. `oldest_held` says when
-  // the oldest came that it holds.
+  // Offers about so many to `cast`, which says whether it had room to hold the vote. Battles take turns.
+  // `oldest_held` says when the oldest came that it holds.
   void cast_again(size_t most, Time now, absl::FunctionRef<bool(const Ballot&, const Vote&)> cast,
                   absl::FunctionRef<Time(const Ballot&)> oldest_held);
 
@@ -43,7 +45,7 @@ class ShedVotes {
   };
 
   std::map<Poll, OfBattle> battles_;
-  size_t size_ = 0;
+  FairRoom room_{kRoom};
 };
 
 }  // namespace duelcast

@@ -152,13 +152,15 @@ void VoteLine::requeue(uint64_t serial, std::vector<Ticket> tickets) {
   send_queued();
 }
 
+Duration VoteLine::silence() const {
+  return flights_.empty() ? 0s : context_.node.now() - std::max(heard_, flights_.begin()->second.sent.sent);
+}
+
 // Another edge can do no better if the votes have reached their cell, or if the whole network may be slow.
 void VoteLine::check_for_stall() {
   using enum BatchSender::Reached;
-  if (flights_.empty()) return;
+  if (silence() < deadline::kHandBackUnsent - kBetweenWays) return;
   const Time now = context_.node.now();
-  const Duration silence = now - std::max(heard_, flights_.begin()->second.sent.sent);
-  if (silence < deadline::kHandBackUnsent - kBetweenWays) return;
   BatchSender::Reached reached = context_.node.in_doubt() ? cell : nobody;
   for (const uint64_t request : std::views::keys(flights_))
     reached = std::max(reached, context_.sender.reached(request));
@@ -167,7 +169,7 @@ void VoteLine::check_for_stall() {
   const Duration patience = now < at_cell_ + kBetweenWays ? deadline::kLatestHandBack
                             : now < taken_ + kBetweenWays ? deadline::kHandBackRelayed
                                                           : deadline::kHandBackUnsent;
-  if (!stalled_ && silence >= patience) stall();
+  if (!stalled_ && silence() >= patience) stall();
 }
 
 void VoteLine::stall() {

@@ -48,6 +48,8 @@ class VoteLine {
   void requeue(uint64_t serial, std::vector<Ticket> tickets);
 
   bool stalled() const { return stalled_; }
+  // For how long batches have been under way without any answer.
+  Duration silence() const;
   // The paused ones count too.
   size_t queued(uint64_t serial) const;
   // Those of all battles that are under way, queued or paused.

@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kCheckEvery = 100ms;
 // A line keeps what its window has learnt for this long.
 constexpr Duration kKeepLine = 10s;
-// Beyond this many votes in one line, a battle has a backlog.
-constexpr size_t kBacklogVotes = 1000;
 // At each check.
 constexpr size_t kShedVotesCast = 5000;
 // No viewer has this number.
@@ -44,18 +42,17 @@ void VoteRouter::cast(const Ballot& ballot, std::span<const Vote> votes, Answere
 void VoteRouter::cast(std::span<const Stretch> stretches, std::span<const Vote> votes, Answered answered,
                       Asker asker) {
   const Used used = used_for(votes.size());
-  // One vote that waits keeps its whole cast in memory. So a cell takes all of its part, or none.
-  absl::flat_hash_set<CellNumber> crowded;
+  // One vote that waits keeps its whole cast in memory. So if a part finds no room, the parts that would
+  // probably wait are refused too.
+  absl::flat_hash_set<uint64_t> crowded;
   for (const auto& [ballot, count] : stretches) {
-    if (count == 0 || has_room(*ballot, used)) continue;
-    for (const LogId& lane : ballot->first_lanes()) crowded.insert(lane.cell);
+    if (count > 0 && !has_room(*ballot, used)) crowded.insert(holder_of(*ballot).way);
   }
-  const auto is_crowded = [&crowded](const LogId& lane) { return crowded.contains(lane.cell); };
   size_t taken = 0;
   Ticket next = held_.open(stretches, votes, asker, std::move(answered));
   for (const auto& [ballot, count] : stretches) {
     if (count == 0) continue;
-    const bool room = has_room(*ballot, used) && std::ranges::none_of(ballot->first_lanes(), is_crowded);
+    const bool room = crowded.empty() || (!crowded.contains(holder_of(*ballot).way) && !is_slow(*ballot));
     if (room) taken += count;
     if (room && !ballot->first_lanes().empty()) {
       add(*ballot, votes.subspan(next.place, count), next, votes.size() == 1);
@@ -72,32 +69,46 @@ void VoteRouter::cast(std::span<const Stretch> stretches, std::span<const Vote> 
 }
 
 VoteRouter::Used VoteRouter::used_for(size_t votes) const {
-  return {.all = held_.bytes() + reserved_, .bulk = votes == 1 ? 0 : held_.bulk_bytes() + reserved_};
+  return {.all = held_.bytes() + reserved_.used(),
+          .bulk = votes == 1 ? 0 : held_.bulk_bytes() + reserved_.used()};
 }
 
+// A battle is charged only for votes that wait their turn, so one that is busy and healthy has no limit.
 bool VoteRouter::has_room(const Ballot& ballot, Used used) const {
-  if (used.all < kMostBytes / 4 * 3 && used.bulk < kMostBulkBytes / 4 * 3) return true;
-  if (used.all >= kMostBytes || used.bulk >= kMostBulkBytes || has_backlog(ballot)) return false;
-  return used.all < kMostBytes / 8 * 7 || std::ranges::all_of(ballot.first_lanes(), [&](const LogId& lane) {
-           const auto cell = cell_bytes_.find(lane.cell);
-           return cell == cell_bytes_.end() || cell->second < kMostBytes - used.all;
-         });
+  const auto on_its_way = [&] {
+    const auto found = votes_by_way_.find(holder_of(ballot).way);
+    return found != votes_by_way_.end() ? found->second : 0;
+  };
+  const auto fits = [&](size_t room, size_t in_use, size_t vote_bytes) {
+    return kWayShare.allows(room, in_use, [&] { return on_its_way() * vote_bytes; }) &&
+           kBattleShare.allows(room, in_use, [&] { return queued(ballot) * vote_bytes; });
+  };
+  return fits(kMostBytes, used.all, HeldVotes::bytes_of(1)) &&
+         fits(kMostBulkBytes, used.bulk, HeldVotes::kVoteBytes);
 }
 
-bool VoteRouter::has_backlog(const Ballot& ballot) const {
+size_t VoteRouter::queued(const Ballot& ballot) const {
+  size_t votes = 0;
+  for (const LogId& lane : ballot.first_lanes()) {
+    if (const auto line = lines_.find(line_of(ballot, lane)); line != lines_.end())
+      votes += line->second.queued(ballot.poll.serial);
+  }
+  return votes;
+}
+
+bool VoteRouter::is_slow(const Ballot& ballot) const {
   return std::ranges::any_of(ballot.first_lanes(), [&](const LogId& lane) {
     const auto line = lines_.find(line_of(ballot, lane));
-    return line != lines_.end() && line->second.queued(ballot.poll.serial) > kBacklogVotes;
+    return line != lines_.end() && line->second.silence() > deadline::kVoteAnswer;
   });
 }
 
-// They get half of the room at most, so that a stage that does not answer shuts out no known battle.
-bool VoteRouter::reserve(size_t votes) {
-  if (reserved_ >= kMostBulkBytes / 2) {
+bool VoteRouter::reserve(size_t votes, const Holder& holder) {
+  if (!reserved_.admits(holder)) {
     shed_ += votes;
     return false;
   }
-  reserved_ += HeldVotes::bytes_of(votes);
+  reserved_.take(holder, HeldVotes::bytes_of(votes));
   return true;
 }
 
@@ -197,11 +208,11 @@ void VoteRouter::check_lines() {
   std::erase_if(lines_, [&](const auto& entry) {
     return entry.second.empty() && entry.second.heard() < now - kKeepLine && !window_.has(entry.first);
   });
-  cell_bytes_.clear();
+  votes_by_way_.clear();
   for (auto& [key, line] : lines_) {
     resume(key.pair, line);
     line.check_for_stall();
-    cell_bytes_[key.pair.lane.cell] += line.votes() * HeldVotes::bytes_of(1);
+    votes_by_way_[Holder::way_of(key.pair.shard, key.pair.lane.cell)] += line.votes();
   }
   absl::erase_if(returned_, [&](const auto& entry) { return entry.second < now - deadline::kLatestClose; });
   if (!lines_.empty() || !returned_.empty() || !shed_votes_.empty()) check_timer_.set_in(kCheckEvery);

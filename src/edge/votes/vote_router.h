@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/votes/batch_window.h"
+#include "common/votes/fair_room.h"
 #include "edge/votes/shed_votes.h"
 #include "edge/votes/vote_line.h"
 
@@ -13,8 +14,7 @@ class VoteRouter : public Part {
   using Asker = HeldVotes::Asker;
   using Stretch = HeldVotes::Stretch;
 
-  // As HeldVotes::bytes_of counts them. The last quarter of each is kept for battles that have no backlog.
-  // Of the last eighth, a tally cell gets only as much as it leaves free, so dead cells shut out no other.
+  // As HeldVotes::bytes_of counts them. Ways and battles share both rooms by the rule of fair_room.h.
   static constexpr size_t kMostBytes = 160U << 20U;
   // Batches get this much of it. The rest is kept for votes that are cast alone.
   static constexpr size_t kMostBulkBytes = 64U << 20U;
@@ -40,8 +40,10 @@ class VoteRouter : public Part {
             Asker asker = Asker::other);
 
   // For votes that wait elsewhere in the edge. Says whether there was room for them.
-  bool reserve(size_t votes);
-  void release(size_t votes) { reserved_ -= HeldVotes::bytes_of(votes); }
+  bool reserve(size_t votes, const Holder& holder = {});
+  void release(size_t votes, const Holder& holder = {}) {
+    reserved_.give_back(holder, HeldVotes::bytes_of(votes));
+  }
 
   // Viewers' votes of this battle are held until they have a lasting answer, even if told to retry.
   void keep(const Ballot& ballot) {
@@ -74,7 +76,8 @@ class VoteRouter : public Part {
 
   Used used_for(size_t votes) const;
   bool has_room(const Ballot& ballot, Used used) const;
-  bool has_backlog(const Ballot& ballot) const;
+  size_t queued(const Ballot& ballot) const;
+  bool is_slow(const Ballot& ballot) const;
   void add(const Ballot& ballot, std::span<const Vote> votes, Ticket ticket, bool alone);
   void shed(const Poll& poll, size_t votes, Ticket ticket);
   VoteLine& line_for(const tally::Line& key);
@@ -93,9 +96,10 @@ class VoteRouter : public Part {
   Time last_returned_ = kLongAgo;
   // Of kept battles.
   ShedVotes shed_votes_;
-  size_t reserved_ = 0;
-  // As of the last check, and as if each vote had been cast alone.
-  absl::flat_hash_map<CellNumber, size_t> cell_bytes_;
+  // Half of the batches' room at most, so that a stage that does not answer shuts out no known battle.
+  FairRoom reserved_{kMostBulkBytes / 2};
+  // By Holder::way, as of the last check. Counting each vote as it comes and goes would slow all down.
+  absl::flat_hash_map<uint64_t, size_t> votes_by_way_;
   std::vector<NodeId> relays_ = node_.fleet().own_relays(node_.id());
   Timer check_timer_{node_, [this] { check_lines(); }};
   uint64_t& shed_;

@@ -21,14 +21,11 @@ VoteRules::VoteRules(const Battle& battle, const Grant* grant) : battle_(battle)
   if (grant == nullptr) return;
   if (!grant->opens(battle))
     objection_ = grant->banned_in(battle) ? Objection::not_allowed : Objection::other_room;
-  guests_room_ = lanes_refuse(battle) && is_guests_room(battle, *grant);
+  guests_room_ = is_guests_room(battle, *grant);
 }
 
 // A battle loses no room, so one that it lacks at its close has never voted in it.
-bool VoteRules::shuts_out() const {
-  if (!lanes_refuse(battle_)) return objection_ != Objection::none;
-  return is_stranger() && battle_.phase != Phase::voting;
-}
+bool VoteRules::shuts_out() const { return is_stranger() && battle_.phase != Phase::voting; }
 
 bool VoteRules::pass_unchanged(std::span<const Vote> votes) const {
   const bool limits = battle_.spec.free_votes_per_viewer.has_value();
@@ -40,6 +37,7 @@ bool VoteRules::pass_unchanged(std::span<const Vote> votes) const {
 }
 
 std::variant<Vote, Verdict> VoteRules::judge(Vote vote) const {
+  if (is_withdrawal(vote)) return vote;
   const bool unseated = vote.host >= battle_.hosts.size();
   // After the close the ledger tells whether a gift has counted for another host. Otherwise its lane does.
   const bool late_gift = vote.gift != 0 && battle_.phase != Phase::voting;
@@ -57,7 +55,6 @@ std::variant<Vote, Verdict> VoteRules::judge(Vote vote) const {
     objection = Objection::no_host;
     vote.host = static_cast<HostNumber>(battle_.hosts.size());
   }
-  if (objection != Objection::none && !lanes_refuse(battle_)) return verdict_on(objection);
 
   if (const std::optional<uint16_t> quota = battle_.spec.free_votes_per_viewer; quota && vote.gift == 0) {
     if (grant_ == nullptr || grant_->person == 0 || quota == 0) return verdict_on(objection);

@@ -11,13 +11,19 @@
 
 namespace duelcast {
 
-// The lanes of an earlier battle may not know objections.
-inline bool lanes_refuse(const Battle& battle) { return battle.created_in >= 10; }
-
 // For a host whom the battle lacks it is the next guest's, or kNoHost if nobody can have that ID.
 HostNumber host_number(const Battle& battle, const std::string& host_id);
 // The token is for a room that the battle did not have at its creation.
 bool is_guests_room(const Battle& battle, const Grant& grant);
+
+// The platform's word that no copy of this gift may count from now on. Its lane stores that as a refusal,
+// unless the gift has counted.
+inline Vote withdrawal_of(const VoteId& gift) {
+  return {.id = gift, .gift = 1, .objection = Objection::not_allowed};
+}
+inline bool is_withdrawal(const Vote& vote) {
+  return vote.gift != 0 && vote.objection == Objection::not_allowed;
+}
 
 class VoteRules {
  public:

@@ -81,7 +81,7 @@ Vote Voting::Unchecked::vote_in(const Battle& battle) const {
 }
 
 Voting::Voting(Node& node, Leaders& leaders, Battles& battles)
-    : node_(node), battles_(battles), router_(node, leaders) {
+    : node_(node), leaders_(leaders), battles_(battles), router_(node, leaders) {
   battles.hear_changes([this](const Battle& battle) {
     if (awaits_final(battle)) routes_.erase(battle.id);
     // From now on they hold up its close.
@@ -117,7 +117,7 @@ void Voting::await_stage(const BattleId& id, const Grant* grant, std::span<const
   if (const auto same = unchecked_.find(id);
       viewers && same != unchecked_.end() && same->second.contains(viewers->key()))
     return answer_all(1, Verdict::retry, answered);
-  if (!router_.reserve(votes.size())) {
+  if (!router_.reserve(votes.size(), holder_of(id))) {
     if (viewers) keep_unchecked(id, *viewers);
     look_up(id, grant);
     return answer_all(votes.size(), Verdict::retry, answered);
@@ -133,9 +133,9 @@ void Voting::await_stage(const BattleId& id, const Grant* grant, std::span<const
   battles_.get(
       id, grant,
       [votes_in, doubted](const Battle& copy) { return !doubted && can_route(copy, votes_in(copy)); },
-      [this, id, count = votes.size(), votes_in, place, asker, viewers,
-       answered = std::move(answered)](const Result<Battles::Held>& copy) {
-        router_.release(count);
+      [this, id, count = votes.size(), withdraws = std::ranges::any_of(votes, is_withdrawal), votes_in, place,
+       asker, viewers, answered = std::move(answered)](const Result<Battles::Held>& copy) {
+        router_.release(count, holder_of(id));
         awaiting_stage_.erase(place);
         const Grant* grant = viewers ? &viewers->grant : nullptr;
         const Battle* battle = copy ? (*copy)->battle.get() : nullptr;
@@ -144,13 +144,23 @@ void Voting::await_stage(const BattleId& id, const Grant* grant, std::span<const
           battle = battles_.find(id);
         if (battle == nullptr) {
           // Every other verdict says that the attempt was not taken.
-          const Verdict verdict = verdict_for(copy.error().code);
+          Verdict verdict = verdict_for(copy.error().code);
           if (viewers && verdict == Verdict::retry) keep_unchecked(id, *viewers);
+          if (verdict == Verdict::unknown_battle && !withdraws && may_be_created(id))
+            verdict = Verdict::retry;
           return answer_all(count, verdict, answered);
         }
         if (viewers && viewers->enrol) viewers->enrol();
         cast_in(*battle, grant, votes_in(*battle), answered, asker);
       });
+}
+
+// A copy of a vote can be held up until its battle exists, and then counts. So only an ID that no shard will
+// ever take gets a lasting answer.
+bool Voting::may_be_created(const BattleId& id) {
+  if (id.shard.epoch == 0 || !stage::is_listed(node_.fleet(), id.shard)) return false;
+  const Epoch epoch = leaders_.epoch(id.shard.cell);
+  return epoch == 0 || epoch == id.shard.epoch || leaders_.doubts_epoch(id.shard.cell);
 }
 
 // A vote that finds no room to wait for its battle still fetches that, so that its retry needs none.
@@ -235,24 +245,15 @@ bool Voting::may_lack_ban(const Battle& battle, const Grant* grant) const {
           (battles_.cut_off(battle.id) && !hears_tally(node_, battle)));
 }
 
-bool Voting::has_room_to_keep(const Grant& grant) const {
-  const auto own = unchecked_by_viewer_.find(viewer_of(grant));
-  if (own == unchecked_by_viewer_.end() || own->second < kFew)
-    return unchecked_votes_ < kMostUnchecked + kKeptForFew;
-  return unchecked_votes_ + own->second * kShares <= kMostUnchecked;
-}
-
 // No answer ever comes from a shard that the fleet lacks. Without room, the copy here must do.
 void Voting::keep_unchecked(const BattleId& id, const Unchecked& unchecked) {
   if (!stage::is_listed(node_.fleet(), id.shard)) return;
-  if (!has_room_to_keep(unchecked.grant)) {
+  const Holder holder = holder_of(id, viewer_of(unchecked.grant));
+  if (!unchecked_room_.admits(holder)) {
     if (const Battle* battle = battles_.find(id)) cast_kept(*battle, unchecked);
     return;
   }
-  if (unchecked_[id].emplace(unchecked.key(), unchecked).second) {
-    ++unchecked_by_viewer_[viewer_of(unchecked.grant)];
-    ++unchecked_votes_;
-  }
+  if (unchecked_[id].emplace(unchecked.key(), unchecked).second) unchecked_room_.take(holder);
   if (!review_kept_.pending()) review_kept_.set_in(deadline::kVoteRetry);
 }
 
@@ -263,13 +264,6 @@ void Voting::cast_kept(const Battle& battle, const Unchecked& unchecked) {
   if (admits(battle, &unchecked.grant, votes))
     cast_in(
         battle, &unchecked.grant, votes, [](auto /*answers*/) {}, new_asker());
-}
-
-void Voting::release(const Unchecked& unchecked) {
-  const auto own = unchecked_by_viewer_.find(viewer_of(unchecked.grant));
-  --unchecked_votes_;
-  --own->second;
-  if (own->second == 0) unchecked_by_viewer_.erase(own);
 }
 
 // A battle with kept votes stays watched, so that its close waits for this edge.
@@ -306,7 +300,7 @@ void Voting::check(const BattleId& id) {
         // An ID counts for the first host that it named.
         std::ranges::stable_sort(due, {}, &Unchecked::turn);
         for (const Unchecked& unchecked : due) {
-          release(unchecked);
+          unchecked_room_.give_back(holder_of(id, viewer_of(unchecked.grant)));
           if (copy) cast_kept(*(*copy)->battle, unchecked);
         }
       });

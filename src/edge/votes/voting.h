@@ -63,12 +63,7 @@ class Voting {
   // Under way at about 1,000 a second.
   static constexpr size_t kRushCasts = 64;
   // Unchecked votes have room of their own, since they stay for as long as their stage is down.
-  static constexpr size_t kMostUnchecked = 80'000;
-  // One viewer may hold one part in so many of what is left of that room.
-  static constexpr size_t kShares = 16;
-  // Further room is kept for each viewer's first few, so that it takes thousands of tokens to shut one out.
-  static constexpr size_t kFew = 4;
-  static constexpr size_t kKeptForFew = 20'000;
+  static constexpr size_t kMostUnchecked = 128'000;
 
   // All that votes need of a battle. A ballot's first lanes never change, and a roster only grows.
   struct Route {
@@ -83,16 +78,15 @@ class Voting {
   void await_stage(const BattleId& id, const Grant* grant, std::span<const Vote> votes,
                    const std::optional<std::string>& host_id, VoteRouter::Answered answered,
                    VoteRouter::Asker asker, Enrol enrol);
-  bool has_room_to_keep(const Grant& grant) const;
   void keep_unchecked(const BattleId& id, const Unchecked& unchecked);
   void cast_kept(const Battle& battle, const Unchecked& unchecked);
   VoteRouter::Answered if_let_in(const BattleId& id, const Grant& grant, VoteRouter::Answered answered);
+  bool may_be_created(const BattleId& id);
   void look_up(const BattleId& id, const Grant* grant);
   void keep(const Battle& battle);
   void review_kept();
   bool may_lack_ban(const Battle& battle, const Grant* grant) const;
   void check(const BattleId& id);
-  void release(const Unchecked& unchecked);
   void renew_routes();
   void forget_routes();
   bool outlived_its_ids(const Battle& battle) const;
@@ -102,6 +96,7 @@ class Voting {
                VoteRouter::Answered answered, VoteRouter::Asker asker);
 
   Node& node_;
+  Leaders& leaders_;
   Battles& battles_;
   VoteRouter router_;
   Stalls stalls_{node_};
@@ -115,8 +110,7 @@ class Voting {
   absl::btree_map<BattleId, absl::btree_map<Unchecked::Key, Unchecked>> unchecked_;
   // When the votes came that wait for the stage's word, by battle.
   std::multiset<std::pair<BattleId, Time>> awaiting_stage_;
-  size_t unchecked_votes_ = 0;
-  absl::flat_hash_map<uint64_t, size_t> unchecked_by_viewer_;
+  FairRoom unchecked_room_{kMostUnchecked};
   uint64_t askers_ = 0;
   uint64_t turns_ = 0;
   Timer review_kept_{node_, [this] { review_kept(); }};

@@ -1,6 +1,7 @@
 #!/usr/bin/env tests/bugs/clients/in-namespace
 // Behind the nginx recipe, one edge of two is paused. Gifts for the next battle come just before its creation, and so do viewers' votes
-// for another battle's guest before her seating. Each is sent once. Then the edge wakes. None that was refused may be in a final.
+// for another battle's guest before her seating. Each is sent once. Then the edge wakes. None that was refused may be in a final,
+// and no such gift may be refused at all.
 // CONTROL=1: no edge is paused.
 import { Cluster, control, hex, main, sleep } from "./lab.mjs";
 import { PROXY, startRecipe } from "./nginx.mjs";
@@ -23,7 +24,8 @@ main(async () => {
           body: JSON.stringify({ id: hex(), ...vote(number) }),
         });
         const { error } = await answer.json();
-        if (error !== refusal && (control || error !== "unavailable")) throw new Error(`one was answered ${error}`);
+        if (error !== refusal && (error !== "unavailable" || (control && refusal !== "unknown_battle")))
+          throw new Error(`one was answered ${error}`);
         return error !== refusal;
       }),
     );
@@ -33,7 +35,8 @@ main(async () => {
     sendEach(next, "unknown_battle", () => cluster.key, gift),
     sendEach(running, "unknown_host", viewer, () => ({ host: "cy" })),
   ]);
-  if (!gifts.includes(false) || !votes.includes(false)) return [false, "the sound edge refuses nothing"];
+  if (!votes.includes(false)) return [false, "the sound edge refuses nothing"];
+  if (gifts.includes(false)) return [false, "a gift that could still count got a lasting refusal"];
   await cluster.create({}, next);
   await cluster.call("PUT", `battles/${running}/hosts/cy`);
   cluster.signal(paused, "SIGCONT");
