@@ -9,6 +9,8 @@ class Kind(enum.Enum):
     BUILD = enum.auto()
     # Goes by the real clock, so it can fail if it has to wait for a core or the disk.
     TIMED = enum.auto()
+    # Timed, with a thread that needs most of a core, such as one that plays a crowd. It shares its cores with nothing.
+    SOLITARY = enum.auto()
     UNTIMED = enum.auto()
 
 

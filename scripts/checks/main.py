@@ -62,8 +62,7 @@ def run(jobs, schedule: Schedule, choice: Choice, weights: Weights, report: Repo
         while any(map(schedule.has, Kind)):
             while start := schedule.next():
                 job, cores = start
-                gives_way = job.kind is not Kind.BUILD and schedule.has(Kind.BUILD)
-                running.append(Process(job, cores, log_of(job), gives_way))
+                running.append(Process(job, cores, log_of(job)))
             time.sleep(0.01)
             if time.monotonic() > looked + 1:
                 looked = time.monotonic()

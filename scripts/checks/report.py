@@ -50,7 +50,7 @@ class Report:
             longest = max(jobs, key=lambda job: job.seconds)
             print(
                 f"{step:10}{len(jobs):6}{sum(not job.passed for job in jobs):8}{clock(begin):>8}{clock(end):>8}"
-                f"{sum(job.cpu_seconds for job in jobs) / 60:9.1f}  {clock(longest.seconds)} {longest.job.name}"
+                f"{sum(job.usage.cpu_seconds for job in jobs) / 60:9.1f}  {clock(longest.seconds)} {longest.job.name}"
             )
         for name in self.not_shown:
             print(f"{NOT_SHOWN} (if it is fixed, remove its mark): {name}")

@@ -30,12 +30,12 @@ def some(kind: Kind, count: int, seconds: float, cores: float = 1) -> list[Job]:
 
 class ScheduleTest(unittest.TestCase):
     def check_cores(self, schedule: Schedule, started: Job):
-        builds, timed, untimed = (schedule.running[kind] for kind in (Kind.BUILD, Kind.TIMED, Kind.UNTIMED))
-        self.assertFalse(builds and timed)
-        held = [core for cores in untimed.values() for core in cores]
-        self.assertEqual(len(held), len(set(held)))
+        builds, timed, solitary, untimed = schedule.running.values()
+        self.assertFalse(builds and (timed or solitary))
+        for job, own in solitary.items():
+            others = [cores for other, cores in (timed | solitary | untimed).items() if other is not job]
+            self.assertFalse(set(own) & set().union(*others))
         for cores in timed.values():
-            self.assertFalse(set(cores) & set(held))
             self.assertGreaterEqual(len(cores), min(8, len(schedule.cores)))
         if started in timed and len(timed) > 1:
             self.assertLessEqual(sum(job.cores for job in timed), len(timed[started]) - SPARE_CORES)
@@ -43,7 +43,7 @@ class ScheduleTest(unittest.TestCase):
     def test_every_job_runs_and_no_timed_one_is_crowded(self):
         for core_count in range(1, 65):
             draw = random.Random(core_count)
-            kinds = draw.choices([Kind.TIMED, Kind.UNTIMED], [draw.random(), draw.random()], k=200)
+            kinds = draw.choices([Kind.TIMED, Kind.SOLITARY, Kind.UNTIMED], [draw.random(), 0.02, draw.random()], k=200)
             jobs = [Job("", kind, [], draw.expovariate(1 / 30), draw.choice([1, 1, 2, 3.5, 40])) for kind in kinds]
             first = [job for job in jobs[:60] if job.kind is Kind.UNTIMED]
             builds = [
@@ -58,10 +58,12 @@ class ScheduleTest(unittest.TestCase):
         jobs = some(Kind.UNTIMED, 31 * 10, seconds=10) + some(Kind.UNTIMED, 1, seconds=100)
         self.assertEqual(max(play(jobs, 32).values()), 100)
 
-    def test_a_side_that_is_done_leaves_its_cores_to_the_other(self):
-        jobs = some(Kind.TIMED, 18, seconds=10) + some(Kind.UNTIMED, 12 + 32, seconds=10)
+    def test_untimed_jobs_hold_no_timed_one_up(self):
+        jobs = some(Kind.TIMED, 60, seconds=10) + some(Kind.UNTIMED, 64, seconds=10)
         self.assertEqual(max(play(jobs, 32).values()), 20)
-        jobs = some(Kind.TIMED, 18 + 30, seconds=10) + some(Kind.UNTIMED, 12, seconds=9)
+
+    def test_the_solitary_jobs_give_their_cores_back(self):
+        jobs = some(Kind.SOLITARY, 2, seconds=4) + some(Kind.TIMED, 26 + 30, seconds=10)
         self.assertEqual(max(play(jobs, 32).values()), 20)
 
 

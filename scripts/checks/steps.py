@@ -12,11 +12,16 @@ from job import Job, Kind
 STEPS = ("plain", "clients", "sanitized", "long", "bugs", "upgrade", "simulated", "spec", "lint")
 SANITIZED_STEPS = {"sanitized", "long", "simulated"}
 # Builds share the compilers by this, so that they end together.
-BUILD_WORK = {"sanitized": 12, "plain": 6, "program": 3, "ahead": 2.5, "released": 3}
+BUILD_WORK = {"sanitized": 50, "plain": 50, "program": 18, "ahead": 12, "released": 18}
 # Huge pages for their memory: see journal/build-time.md.
 FASTER_COMPILERS = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 # A test with any other property is left to CTest, which takes longer to start than most tests run.
 SIMPLE_PROPERTIES = {"COST", "ENVIRONMENT", "LABELS", "PROCESSORS", "SKIP_REGULAR_EXPRESSION", "WORKING_DIRECTORY"}
+SOLITARY_CASES = {
+    "record/large-audience-hides-a-lost-edge.mjs",
+    "record/rolling-restarts-force-close.mjs",
+    "record/two-edges-movers-force-close.mjs",
+}
 
 
 def lines_of(*command: str) -> list[str]:
@@ -52,7 +57,7 @@ def lints():
     yield Job("lint:scripts", Kind.UNTIMED, ["scripts/checks/lint", "--scripts"], seconds=60)
     for file in lines_of("scripts/checks/lint", "--list"):
         seconds = 1 if file.endswith(".h") else 3 if file.startswith("tests/") else 2
-        yield Job(f"lint:{file}", Kind.UNTIMED, ["scripts/checks/lint", file], seconds)
+        yield Job(f"lint:{file}", Kind.UNTIMED, ["scripts/checks/lint", file], seconds, environment=FASTER_COMPILERS)
 
 
 def jobs_of_plain_build():
@@ -72,7 +77,8 @@ def program_tests():
     checker = ["node", "tests/checker/run.mjs", "minority"]
     yield Job("clients:checker", Kind.TIMED, checker, seconds=100, cores=3, environment={"SECONDS_OF_LOAD": "30"})
     for case in lines_of("tests/bugs/run", "--list"):
-        yield Job(f"bugs:{case}", Kind.TIMED, ["tests/bugs/run", case], seconds=60, cores=2)
+        kind = Kind.SOLITARY if case in SOLITARY_CASES else Kind.TIMED
+        yield Job(f"bugs:{case}", kind, ["tests/bugs/run", case], seconds=60, cores=2)
     audit = "node --import tsx tests/auditor/main.ts --faults upgrade --seed 1 --seconds 16 --viewers 30"
     yield Job("upgrade:audit", Kind.TIMED, audit.split(), seconds=100, cores=3)
     released = {"DUELCAST": "build-released/build/duelcast", "DUELCAST_AHEAD": "build/duelcast"}

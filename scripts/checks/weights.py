@@ -8,7 +8,7 @@ from process import Process
 
 RECORDED = Path(__file__).with_name("weights.tsv")
 # Shorter jobs hardly move the end of a run.
-SHORTEST_RECORDED_S = {Kind.TIMED: 2, Kind.UNTIMED: 5}
+SHORTEST_RECORDED_S = {Kind.TIMED: 2, Kind.SOLITARY: 2, Kind.UNTIMED: 5}
 # A timed job books its busiest 3 s or twice its mean, whichever is more, and never less than half a core.
 OVER_THE_MEAN = 2
 
@@ -32,14 +32,14 @@ class Weights:
         return job
 
     def note(self, process: Process):
-        job = process.job
+        job, usage = process.job, process.usage
         if not process.passed or job.step in ("build", "lint"):
             return
-        # An untimed job may have waited behind a build.
-        seconds = process.seconds if job.kind is Kind.TIMED else process.cpu_seconds / job.cores
+        # An untimed job may have waited behind others.
+        seconds = usage.cpu_seconds / job.cores if job.kind is Kind.UNTIMED else process.seconds
         self.by_name.pop(job.name, None)
         if seconds >= SHORTEST_RECORDED_S[job.kind]:
-            self.by_name[job.name] = Weight(seconds, process.cpu_seconds, process.peak_cores)
+            self.by_name[job.name] = Weight(seconds, usage.cpu_seconds, usage.peak_cores)
 
     def save(self, path: Path):
         rows = ["\t".join(["name", *Weight._fields])]
