@@ -1,10 +1,11 @@
 # With DUELCAST_UNITY, a folder's files compile as one, so the libraries' templates are read and instantiated
 # once for each folder. Files that define the same name, as their anonymous namespaces allow, are kept apart.
 
-# The names that unindented lines define.
+# The names that unindented lines define. A base class is not one.
 function(names_defined_in source result)
   file(READ ${source} text)
   string(REPLACE "\nnamespace " "\n " text "${text}")
+  string(REGEX REPLACE "(\n(class|struct) [A-Za-z0-9_]+)( final)? : " "\\1 {" text "${text}")
   string(REGEX MATCHALL "\n[A-Za-z][^]\n;=({[]*[ *&][A-Za-z0-9_]+( [=:{]|[({])" lines "${text}")
   list(TRANSFORM lines REPLACE ".*[ *&]([A-Za-z0-9_]+)( [=:{]|[({])$" "\\1")
   set(${result} ${lines} PARENT_SCOPE)
@@ -28,7 +29,7 @@ function(compile_by_folder target)
   endif()
   set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
   # g++ takes every included file for a header, where this warning would be right.
-  target_compile_options(${target} PRIVATE -Wno-subobject-linkage)
+  target_compile_options(${target} PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
   get_target_property(sources ${target} SOURCES)
   foreach(source ${sources})
     cmake_path(RELATIVE_PATH source BASE_DIRECTORY ${PROJECT_SOURCE_DIR} OUTPUT_VARIABLE path)
