@@ -1,4 +1,8 @@
 cmake_minimum_required(VERSION 3.25)
+# With sanitizers, g++ takes twice as long to compile and makes far slower tests. See journal/build-time.md.
+if(DUELCAST_SANITIZE)
+  set(CMAKE_CXX_COMPILER clang++-22)
+endif()
 project(duelcast VERSION 0.11.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
@@ -11,7 +15,7 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 option(DUELCAST_TESTS "Build the tests" ON)
-option(DUELCAST_SANITIZE "Build with ASan and UBSan" OFF)
+option(DUELCAST_SANITIZE "Build with clang, ASan and UBSan" OFF)
 # It cuts a full build to about a quarter. It is off because each edit then compiles a whole batch again.
 # Turn it on for a build that you will not edit, as the scripts do. See journal/build-time.md.
 option(DUELCAST_UNITY "Compile each folder as one file: a full build is faster, and a small change slower" OFF)
@@ -19,10 +23,14 @@ option(DUELCAST_UNITY "Compile each folder as one file: a full build is faster, 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
 if(DUELCAST_SANITIZE)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")
-  add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all -Wno-maybe-uninitialized)
-  # g++ then collects its garbage less often. The code stays the same.
-  add_compile_options($<$<CXX_COMPILER_ID:GNU>:--param=ggc-min-heapsize=786432>)
-  add_link_options(-fsanitize=address,undefined)
+  set(sanitizers -fsanitize=address,undefined,vptr)
+  # Stack frames that outlive their return make the simulator many times slower.
+  add_compile_options(${sanitizers} -fno-sanitize-recover=all -fsanitize-address-use-after-return=never)
+  # libstdc++ 12 calls a deprecated function in stable_sort. The plain build has this warning.
+  add_compile_options(-Wno-deprecated-declarations)
+  add_link_options(${sanitizers} -fuse-ld=lld)
+  # See src/base/sanitizer.cpp.
+  add_link_options(LINKER:--wrap=_ZN11__sanitizer23IsAccessibleMemoryRangeEmm)
 endif()
 
 include(cmake/dependencies.cmake)
