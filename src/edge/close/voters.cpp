@@ -3,17 +3,20 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "contracts/model/deadlines.h"
+#include "edge/close/passes.h"
 
 namespace duelcast {
 namespace {
 
 constexpr Duration kTick = 500ms;
 static_assert(kTick + deadline::kCallEvery <= roster::kReportAtEnd);
+// From the last report of an edge until its voters have moved.
+constexpr Duration kMove = roster::kReportEvery + deadline::kQuietAfterLoss;
 
 }  // namespace
 
-Voters::Voters(Node& node, Battles& battles, Voting& voting)
-    : Part(node), battles_(battles), voting_(voting) {
+Voters::Voters(Node& node, Battles& battles) : Part(node), battles_(battles) {
   node.on<stage::RosterReplies>([this](NodeId /*from*/, const stage::RosterReplies& replies) {
     for (const auto& item : replies.items) {
       const roster::Reported& reported = std::get<0>(item);
@@ -31,15 +34,64 @@ Voters::Voters(Node& node, Battles& battles, Voting& voting)
 const Battle* Voters::open(const BattleId& id) {
   const Battle* battle = battles_.find(id);
   if (battle == nullptr || battle->phase != Phase::voting) return nullptr;
-  crowds_.try_emplace(id, node_, battles_, voting_, *battle);
+  crowds_.try_emplace(id, node_, battles_, *battle);
   if (!tick_.pending()) tick_.set_in(kTick);
   return battle;
 }
 
-std::optional<Voters::Voter> Voters::admit(const BattleId& id, const Grant& grant) {
+std::optional<roster::Name> Voters::admit(const BattleId& id, const Grant& grant) {
   const Battle* battle = battles_.find(id);
   if (battle == nullptr || !grant.votes_in(*battle) || open(id) == nullptr) return std::nullopt;
-  return Voter{id, mix64(grant.subject != 0 ? grant.subject : grant.token, battle->ballot.key)};
+  return mix64(grant.subject != 0 ? grant.subject : grant.token, battle->ballot.key);
+}
+
+// A token that is its own name gives its holder another one when it is renewed.
+void Voters::describe_token(Attendee& attendee, const Grant& grant) const {
+  const WallMs left_ms = grant.expires - std::min(grant.expires, node_.world().wall_ms());
+  const bool keeps_name = grant.subject != 0 || left_ms > WallMs{48h / 1ms};
+  attendee.renews_from = keeps_name ? kNever : node_.now() + 1ms * static_cast<int64_t>(left_ms) - kMove;
+}
+
+void Voters::enter(const std::shared_ptr<Attendee>& attendee, const Grant& grant) {
+  const std::optional<roster::Name> name = admit(attendee->battle, grant);
+  if (!name) return;
+  Crowd& crowd = *find(attendee->battle);
+  describe_token(*attendee, grant);
+  crowd.enter(attendee->name.value_or(*name), *attendee,
+              check_pass(*battles_.find(attendee->battle), attendee->visit, attendee->pass));
+  attendee->line != nullptr ? enrol(attendee) : crowd.part(*attendee);
+}
+
+void Voters::take_token(const std::shared_ptr<Attendee>& attendee, const Grant& grant) {
+  attendee->only_watches = grant.only_watches;
+  Crowd* const crowd = find(attendee->battle);
+  if (crowd == nullptr || !attendee->name) return;
+  const std::optional<roster::Name> name = admit(attendee->battle, grant);
+  if (name) describe_token(*attendee, grant);
+  crowd->take_token(name.value_or(*attendee->name), *attendee);
+  enrol(attendee);
+}
+
+void Voters::enrol(const std::shared_ptr<Attendee>& attendee) {
+  attendee->enrolled = false;
+  await(attendee->battle, *attendee->name,
+        [this, weak = std::weak_ptr(attendee), turn = ++attendee->enrolments](bool saved) {
+          const std::shared_ptr<Attendee> same = weak.lock();
+          if (!same || same->line == nullptr || same->enrolments != turn) return;
+          if (!saved) return enrol(same);
+          same->enrolled = true;
+          Crowd* const crowd =
+              same->visit != 0 && same->way != Attendee::Way::second ? find(same->battle) : nullptr;
+          const auto pass = crowd != nullptr ? crowd->pass_of(*same) : std::nullopt;
+          const Battle* battle = pass ? battles_.find(same->battle) : nullptr;
+          same->line->on_enrolled(same->battle,
+                                  battle != nullptr ? sign_pass(*battle, same->visit, *pass) : "");
+        });
+}
+
+bool Voters::bans(const BattleId& id, const Grant& grant) const {
+  const Battle* battle = battles_.find(id);
+  return battle != nullptr && grant.banned_in(*battle);
 }
 
 Crowd::Spectator Voters::add_spectator(const BattleId& id, uint64_t visit) {
@@ -51,28 +103,23 @@ Crowd* Voters::find(const BattleId& id) {
   return found != crowds_.end() ? &found->second : nullptr;
 }
 
-void Voters::await(const Voter& voter, RosterReporter::Saved saved) {
-  Crowd* crowd = find(voter.battle);
-  crowd != nullptr ? crowd->await(voter.name, std::move(saved)) : saved(true);
+void Voters::await(const BattleId& id, roster::Name name, RosterReporter::Saved saved) {
+  Crowd* crowd = find(id);
+  crowd != nullptr ? crowd->await(name, std::move(saved)) : saved(true);
 }
 
 void Voters::note(const BattleId& id, const Grant& grant, HttpUse use, RosterReporter::Saved saved) {
   Grant admitted = grant;
   if (use == HttpUse::banned) admitted.person = 0;
-  const std::optional<Voter> voter = admit(id, admitted);
-  if (!voter) return saved(true);
-  find(id)->note(voter->name, grant.visit, use);
-  await(*voter, std::move(saved));
+  const std::optional<roster::Name> name = admit(id, admitted);
+  if (!name) return saved(true);
+  find(id)->note(*name, grant.visit, use);
+  await(id, *name, std::move(saved));
 }
 
 void Voters::note_vote(const BattleId& id, const Grant& grant) {
-  if (const std::optional<Voter> voter = admit(id, grant))
-    find(id)->note(voter->name, grant.visit, HttpUse::vote);
-}
-
-void Voters::note_left(const BattleId& id, const Grant& grant, uint64_t socket) {
-  if (const std::optional<Voter> voter = admit(id, grant))
-    find(id)->note_left(voter->name, grant.visit, socket);
+  if (const std::optional<roster::Name> name = admit(id, grant))
+    find(id)->note(*name, grant.visit, HttpUse::vote);
 }
 
 // The battle may come here only for this vote, so it is noted again with its answer.

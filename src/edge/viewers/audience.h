@@ -48,7 +48,7 @@ class Audience : public Part {
   delivery::Streams& streams;
   Counters counters;
   VoteAllowance allowance{node_};
-  Voters voters{node_, battles, voting};
+  Voters voters{node_, battles};
   Places places{std::bind_front(&Audience::carry, this),
                 [this](uint32_t bits_per_s) { return has_room(1, bits_per_s, Newcomer::staying); }};
 
