@@ -165,6 +165,8 @@ class TracePlay : client::Transport, client::ViewerListener, client::HostListene
       viewer_->join(now_, battle, layout, {});
     } else if (verb == "leave") {
       viewer_->leave(now_);
+    } else if (verb == "hide" || verb == "show") {
+      viewer_->set_hidden(now_, verb == "hide");
     } else if (verb == "tap") {
       viewer_->switch_to(now_, wire::decode<Layout>(bytes), {});
     } else if (verb == "vote") {

@@ -176,7 +176,5 @@ test("a late yes to an older token does not let that token's `forbidden` pass fo
   socket.send = (message) => message[0] === NEW_TOKEN || send.call(socket, message);
   for (const key of ["new", "wrong"]) viewer.setToken(sign(key));
   for (const code of ["unauthorized", "ok"]) socket.answer(TOKEN_ANSWER, CODES.indexOf(code));
-  const verdict = await vote(1000);
-  if (verdict === undefined) return t.skip("KNOWN BUG DID NOT SHOW");
-  assert.equal(verdict, "forbidden");
+  assert.equal(await vote(1000), undefined);
 });

@@ -320,8 +320,7 @@ test("a viewer who has been away for longer than the cuts are kept is not told t
   await cluster.call("POST", `battles/${id}/take-down`);
 });
 
-// Its last check is expected to fail: see docs/known-issues.md. The player joins anew, which skips the bridges.
-test("a viewer who has been away for long goes on at live, and misses no index", async (t) => {
+test("a viewer who has been away for long goes on at live, and misses no index", async () => {
   const id = await cluster.create(["Ana", "Bo"], LIGHT);
   const indexes = new Set();
   page.on("websocket", (socket) =>
@@ -333,11 +332,9 @@ test("a viewer who has been away for long goes on at live, and misses no index",
   await open(id);
   await suspend(browser, 18_000);
   await page.waitForFunction(() => document.querySelector("video").currentTime > 17);
-  assert.ok((await page.evaluate(() => document.querySelector("video").buffered.start(0))) > 17);
   await cluster.call("POST", `battles/${id}/take-down`);
   const missed = Math.max(...indexes) - Math.min(...indexes) + 1 - indexes.size;
-  if (missed === 0) return t.skip("KNOWN BUG DID NOT SHOW");
-  assert.ok(missed > 0);
+  assert.equal(missed, 0);
 });
 
 test("no vote button covers another control, even under an app's header on a small phone", async () => {

@@ -158,6 +158,8 @@ class Play {
       chunk: () => this.feed.send(Uint8Array.from(bytes)),
       join: () => this.viewer.join(hex(bytes.slice(0, 16)), layout),
       leave: () => this.viewer.leave(),
+      hide: () => this.viewer.setHidden(true),
+      show: () => this.viewer.setHidden(false),
       tap: () => this.viewer.switchTo(layout).then((code) => this.output("tapped", CODES.indexOf(code))),
       vote: () =>
         this.viewer

@@ -145,9 +145,9 @@ void Client::take(Time now, Slot slot, std::string_view message) {
     return type == protocol::Ready::kType && racing() ? change_over(now)
                                                       : second_received(now, type, message);
   }
-  // An edge that cannot serve the picture still answers votes and taps, and probes its voters.
+  // An edge that cannot serve the picture still answers votes and taps, and enrols and probes its voters.
   if (type != protocol::VoteAnswers::kType && type != protocol::Switched::kType &&
-      type != protocol::Probe::kType)
+      type != protocol::Probe::kType && type != protocol::Pass::kType)
     take_word(now, type, reader);
   if (type != protocol::Terms::kType) return received(now, type, message);
   terms_ = reader.get<protocol::Terms>();

@@ -31,12 +31,14 @@ export const CODES = `ok malformed unauthorized forbidden unknown_battle unknown
   unsupported not_found taken_down draining`.split(/\s+/);
 export const VERDICTS = `counted already_counted closed expired retry unknown_host unknown_battle forbidden
   rate_limited full`.split(/\s+/);
+export const STANCES = { votes: 0, standsBy: 1, returns: 2 };
 const PHASES = ["voting", "counting", "result", "ended"];
 const CODECS = /** @type {const} */ (["synthetic", "h264"]);
 const NO_HOST = 255;
 const NO_LAST_SEGMENT = 65535;
 const REPORTS = 1;
 const VOTES_IN_MESSAGE = 7;
+const MOST_PASS_BYTES = 64;
 
 /** @param {string} code A code or a verdict. */
 export const isTransient = (code) =>
@@ -53,14 +55,15 @@ const clock = (ms) => [...u16(Math.floor(ms) % 65536), ...u16(Math.floor(ms / 65
  * @param {Layout} layout
  * @param {number | undefined} nextIndex
  * @param {number} lastSegmentAgeMs Infinity if there was none.
- * @param {boolean} chains
- * @param {Layout} [chain] That of the last segment, if it was chained.
+ * @param {{chains?: boolean, chain?: Layout, visit?: number, stance?: number}} [more] `chain` is the layout of the last
+ * segment, if that was chained.
  */
-export function encodeJoin(request, battle, layout, nextIndex, lastSegmentAgeMs, chains = false, chain, visit = 0) {
+export function encodeJoin(request, battle, layout, nextIndex, lastSegmentAgeMs, more = {}) {
+  const { chains = false, chain, visit = 0, stance = STANCES.votes } = more;
   const resume = nextIndex === undefined ? [0] : [1, ...varint(nextIndex)];
   const able = [REPORTS, Number(chains), ...(chains && chain ? [1, chain.focus, chain.size] : [0])];
   const run = [...id(battle), layout.focus, layout.size, ...resume, ...age(lastSegmentAgeMs)];
-  return Uint8Array.of(16, ...u16(request), ...run, ...able, ...varint(visit));
+  return Uint8Array.of(16, ...u16(request), ...run, ...able, ...varint(visit), ...(stance ? [stance] : []));
 }
 
 /**
@@ -100,8 +103,12 @@ export const encodeEcho = (stamp, holdsVotes, allAnswered = false) =>
  */
 const voteFields = (tag, vote) => [...u16(tag), ...id(vote.battle), ...id(vote.id), vote.host];
 
-/** @param {number} visit For a connection that has neither a Join nor a vote to show it with. */
-export const encodeVisit = (visit) => Uint8Array.of(25, 0, 0, ...varint(visit));
+/**
+ * Shows a connection the visit, with no vote.
+ * @param {number} visit
+ * @param {Uint8Array} [pass]
+ */
+export const encodeVisit = (visit, pass) => Uint8Array.of(25, 0, 0, ...varint(visit), ...(pass ? sized(pass) : []));
 
 /**
  * As few messages as hold them, since each takes a packet.
@@ -140,6 +147,8 @@ export function encodeTracks({ frames, packets, start }) {
  * @param {Uint8Array} tracks
  */
 export const encodeChunk = (number, tracks) => joined([[33], u32(number), sized(tracks)]);
+
+export const encodeStopFeed = () => joined([[38]]);
 
 /**
  * @param {Reader} reader
@@ -251,6 +260,8 @@ function read(reader) {
       return /** @type {const} */ ({ type: "runEnded", code: code(), next: reader.uint(1) ? reader.id() : undefined });
     case 26:
       return /** @type {const} */ ({ type: "probe", stamp: reader.uint(2) });
+    case 29:
+      return /** @type {const} */ ({ type: "pass", pass: reader.take(reader.varint()).slice(0, MOST_PASS_BYTES) });
     case 31:
       return /** @type {const} */ ({ type: "tokenAnswer", code: code() });
     case 34:
