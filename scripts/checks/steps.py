@@ -18,6 +18,8 @@ FASTER_COMPILERS = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 # A test with any other property is left to CTest, which takes longer to start than most tests run.
 SIMPLE_PROPERTIES = {"COST", "ENVIRONMENT", "LABELS", "PROCESSORS", "SKIP_REGULAR_EXPRESSION", "WORKING_DIRECTORY"}
 SOLITARY_CASES = {
+    # It gauges its cores, and would take crowded ones for slow.
+    "api/proxy-restart-under-a-crowd.mjs",
     "record/large-audience-hides-a-lost-edge.mjs",
     "record/rolling-restarts-force-close.mjs",
     "record/two-edges-movers-force-close.mjs",
