@@ -15,6 +15,13 @@ const PACKAGES = { "./duelcast_OLD_amd64.deb": binary, "./duelcast_NEW_amd64.deb
 const NEW_FIELD = ahead === madeUp ? 7 : 0;
 const REFUSAL = /^1 .*the upgrade to a later release has been finalized/s;
 
+/** The codec version of a battle that is created after the finalizing. This release's is in its API's description. */
+function codecVersionAfter(before: number): number {
+  if (ahead === madeUp) return before + 1;
+  const api = JSON.parse(readFileSync(new URL("../../../docs/openapi.json", import.meta.url), "utf8"));
+  return api.components.schemas.Media.properties.codec_version.default;
+}
+
 function readManual() {
   const manual = readFileSync(new URL("../../../docs/operations.md", import.meta.url), "utf8");
   const blocks = manual.split("### An upgrade")[1].matchAll(/```sh\n(.*?)```/gs);
@@ -189,7 +196,7 @@ export class Upgrade {
       session.record.add("probe", {
         what: `the codec version, the new field and the gifts' points of ${id}`,
         expected: String([
-          this.#codecVersion + formatsAhead,
+          formatsAhead ? codecVersionAfter(this.#codecVersion) : this.#codecVersion,
           NEW_FIELD * formatsAhead,
           sumOf(battle.hosts, "gift_points"),
         ]),
