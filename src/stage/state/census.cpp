@@ -44,7 +44,8 @@ class Census {
   Census(const Roster& roster, roster::Stamp zero) : roster_(roster), zero_(zero) {
     for (const Roster::Life& life : std::views::values(roster.lives)) {
       if (life.late && !roster.numbered) continue;
-      count_.voters += roster.numbered ? life.numbers.voters() : life.summary.began - life.summary.repeats;
+      const uint64_t runs = roster.numbered ? life.numbers.voters() : life.summary.began;
+      count_.voters += runs - (life.late ? 0 : std::min(runs, life.summary.repeats));
       count_.unheard += roster.open_runs(life);
     }
   }
