@@ -44,8 +44,10 @@ struct NumberSet {
  private:
   static uint64_t bit_of(uint64_t number) { return uint64_t{1} << (number % kWord); }
   void remove_bits(uint64_t place, uint64_t bits) {
-    if (const auto found = words.find(place); found != words.end() && (found->second &= ~bits) == 0)
-      words.erase(found);
+    const auto found = words.find(place);
+    if (found == words.end()) return;
+    found->second &= ~bits;
+    if (found->second == 0) words.erase(found);
   }
 };
 

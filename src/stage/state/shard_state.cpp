@@ -151,11 +151,10 @@ class ShardState::Applier {
   void operator()(const step::NoteRoster& step) {
     const roster::Report& report = step.report;
     Staged* staged = look_up(shard_.by_id_, report.battle);
-    if (staged != nullptr && staged->battle.phase == Phase::voting)
-      staged->roster.take(report, *step.now, step.late);
+    const bool voting = staged != nullptr && staged->battle.phase == Phase::voting;
+    const uint64_t taken = voting ? staged->roster.take(report, *step.now, step.late) : report.number;
     const uint8_t halvings = staged != nullptr ? staged->roster.halvings : 0;
-    tell(&Observer::on_reported,
-         roster::Reported{report.battle, report.life, report.number, halvings, report.way});
+    tell(&Observer::on_reported, roster::Reported{report.battle, report.life, taken, halvings, report.way});
   }
 
   void operator()(const step::CloseVoting& step) {
@@ -464,6 +463,7 @@ class ShardState::Applier {
     state.battle.created_in = std::max(rules_.format, kFirstSharedFormat);
     state.roster.whole = rules_.has_roster;
     state.roster.by_visits = rules_.counts_visits;
+    state.roster.numbered = roster::is_numbered(rules_.format);
     state.rank = books_.created++;
     state.battle.request_hash = command->request_hash;
     state.battle.next = command->next;
