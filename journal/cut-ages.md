@@ -42,4 +42,16 @@ cut looked 2 s old, for as long as the allowance took to catch up. A VM that was
 The paused node has the opposite fault: it takes its own old cuts for young. Random seeds showed a picture 4.1 s after its cut, from a stage member that had just woken. Only its
 wall clock knows of the pause, and that also steps. So a jump counts once a session ends too, and the node then moves its clock on by as much, up to 3 s, as if it had been frozen.
 With that sign alone, the messages that had queued during a pause of 1.6 s were placed first and then aged twice, in 12 of 12 runs. A peer's clock that leaps ahead is now a sign too.
-A pause still goes unseen if the wall clock misses it, or if the whole fleet is on that one VM: no node can tell that from a step.
+A pause still goes unseen if the whole fleet is on that one VM: no node can tell that from a step.
+
+## A pause that stops the wall clock too
+
+That was taken for an exception, and is the rule. In QEMU 7.2 both clocks stand still, and chrony only slews afterwards. After each of five pauses of 4 s, a viewer who resumed got pictures 4.0 to 4.6 s after their cuts.
+
+| Option | Outcome |
+|---|---|
+| Distrust stored pictures whenever a session breaks | Not built. Every failover would mix them again |
+| Date stored pictures anew by the next head, since cuts are a period apart | Built. It needs no clock, and also covers a paused relay or mixer. By itself it left 4 stale pictures in QEMU, as the viewer's Join came before the head |
+| A viewer who has had nothing for over 1.5 s and a period gets a stored picture only after a new head | Built. With both, none of 162 pictures was stale |
+
+A viewer whose socket has outlasted the pause can still get the picture that was due, if the edge's timer fires before its input. The edge has then seen nothing that differs from a run without the pause.

@@ -1,6 +1,6 @@
 # A VM that is reverted with its memory voted with an old log
 
-**Fixed as far as a node can know.** The rest is a known issue.
+**Fixed for reverts of over 1 s.** The rest is a known issue. The last section has the present rule.
 
 - **Found by** a model-made review of the log's membership rules, by reading.
 - **Showed:** in the simulator, a member confirms an entry, goes back to before it, and elects a third that lacks it once the leader has died.
@@ -48,4 +48,21 @@ No hypervisor was at hand, so neither that path nor the cost of reading it was t
 A model-made review of the defaults noted that the guard was off, and that 0.9.0 had made an assumption of the bug. Members now read QEMU's file whenever they can, and the package's service makes it readable.
 `tests/bugs/storage/vm-guard-is-off.py` was seen to fail before. An ordinary file stands in for QEMU's there, so the real file and the cost of reading it are still untried.
 
-The proof above was read again, and holds wherever no such file exists. `Reverted.ItLosesNothingThoughNoHypervisorTellsIt` plays its second history, and is expected to fail.
+## Time that is missing
+
+A model-made test in QEMU 7.2 showed that `loadvm` keeps the generation ID, and Linux shows no other hypervisor's in a file. So the guard was off nearly everywhere.
+The proof holds only if the paused twin must elect. It need not: a cell of three already waits when one member is dead and another crashes. So a suspension now counts as that crash (`src/runtime/log/absence.h`).
+
+Each pulse says for how long its sender's machine has run. If over 1 s is missing by the receiver's clock, the sender takes a new nonce.
+
+| Question | Tried or weighed | Chosen |
+|---|---|---|
+| What if the hypervisor moves the clock on? | Counting every stall of the event loop. That failed `VotingClock.ShowsViewersAnOutage*`, in which a leader dies as another member is stopped. Stalls are likeliest just after a death, so that would be a common outage. Excusing stalls beside a member that was dead already did not help there, and left a hole | A thread that only sleeps. A busy loop does not delay it, and the kernel tells it of a stop. Any other lateness is the machine's |
+| A pulse that was held up looks the same | Dropping such pulses and the entries behind them, which had stalled followers before | They wait in order, until a timely pulse comes or the sender has answered a later one. The round trip is taken off |
+| Need a member that still hears the leader care? | Only checking without a leader. By reasoning, the last entry can be committed and unknown to it | Every member checks. In a healthy cell the price is one entry |
+| May the cell go on beside a long dead member? | Making that member's seat vacant, so that no majority can hide from the observer. It would cost a wait when that member returns just as another fails. Not built | The cell waits |
+
+`RevertedUnseen.*` play both kinds of clock. `ItLosesNothing` is the former known bug with 1.2 s of forgotten time in place of 40 ms.
+
+**What remains.** The proof still holds where no clock shows the gap: the VM is back within 1 s and a round trip of its snapshot, or the observer's own clock has stood still too, or it has never heard that process.
+`Reverted.ItLosesNothingThoughItIsOverWithinASecond` is expected to fail.

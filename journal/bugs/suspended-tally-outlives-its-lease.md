@@ -1,6 +1,6 @@
 # A gift counts after a take-down if the whole tally's VMs were suspended
 
-**Open.**
+**Fixed while the lane keeps its leader.**
 
 - **Found by** a model-made review of [the lanes' lease](gift-after-take-down-wins.md).
 - **Shows** in the simulator. All the tally cell's VMs are suspended, so their monotonic clocks stop. Meanwhile the whole stage cell restarts, cut off from them, and takes a battle down. They wake, and save a gift of 1,000, which is in the final.
@@ -10,4 +10,9 @@
   That needs no clock, and the test below passed, as did all other tests of the stage and the tally. But it adds a round trip to the stage to every vote, and up to 10 ms, while the sum in `src/contracts/model/deadlines.h` leaves nothing of the 250 ms that an answer may take.
   With 20 ms of lag between nodes, 36 answers took 250 ms, and so both cases of `ASlowMember.HandsOnItsLogsThoughTheMembersAreFarApart` failed, which pass without it. No other test of the simulator failed. Its random seeds and real processes were not run.
   The round trip cannot overlap the lane's commit, since a restarted stage takes all that the lane has committed.
-- **Test:** `ALateGift.DoesNotCountThoughTheTallysClocksHaveStoodStill` is expected to fail.
+- **Fix:** the leader knows which of its votes were never confirmed, and so never acknowledged. A stage in doubt takes no higher count of a battle that it has taken down. It asks the lane to seal at what may have been answered, and takes that. No clock is read, and votes take no further round trip.
+  Acknowledged votes that a restored stage has forgotten still count (`Restored.ATakeDownKeepsTheAcknowledgedVotes*`).
+- **Rejected, by reasoning:** reporting the unanswered points with the counts. A follower may be heard first, and the confirmation of the other battles would have acknowledged the gift.
+- **Test:** `ALateGift.DoesNotCountThoughTheTallysClocksHaveStoodStill`, which was a known bug.
+- **What remains:** if the woken leader also restarts or loses the lead before it is heard, the next one cannot tell the gift from an acknowledged vote that a restored stage has forgotten. Only a further commit before each answer would put that into the log.
+  The gift then counts, and the outcome is `forced`. `ALateGift.MakesTheResultForcedIfTheWokenTallyRestartsToo` is expected to fail.

@@ -197,8 +197,10 @@ size_t CountReporter::report_changes(Lane& lane, std::map<NodeId, tally::Counts>
   size_t count = 0;
   std::map<LogId, std::string> changes;
   const size_t share = headroom_.battle_room();
-  lane.state().take_changes([&](const LogId& shard, const LaneReport& report) {
+  lane.state().take_changes([&](const LogId& shard, const LaneReport& report, uint64_t before) {
     wire::Writer(changes[shard]).put(report);
+    if (position_of(report.points) > before)
+      lane.held().note_rise({shard, report.serial}, before, lane.applied());
     ++count;
     const auto outgrown = headroom_.judge(lane, {shard, report.serial}, share);
     if (!outgrown) return;

@@ -1,5 +1,7 @@
 #include "tally/held_answers.h"
 
+#include <ranges>
+
 namespace duelcast {
 
 HeldAnswers::HeldAnswers(Node& node, const LaneState& state)
@@ -40,11 +42,34 @@ void HeldAnswers::reported(LogIndex index) {
   release();
 }
 
+void HeldAnswers::note_rise(const Poll& poll, uint64_t before, LogIndex index) {
+  account_of(poll.shard).rises.push_back({poll.serial, before, reported_, index});
+}
+
+// A confirmation of all counts can end within a rise, whose votes may then have been answered.
+void HeldAnswers::place(Standing& seal) {
+  const Account& account = account_of(seal.poll.shard);
+  const LogIndex accepted = account.accepted();
+  const auto [now, reported] = state_.positions(seal.poll);
+  uint64_t position = accepted <= reported_ ? reported : now;
+  bool vouched = accepted >= inherited_ && position == reported;
+  for (const Rise& rise : std::views::reverse(account.rises)) {
+    if (rise.serial != seal.poll.serial || rise.index <= accepted) continue;
+    if (rise.after >= accepted) position = rise.before;
+    vouched = accepted >= inherited_ && rise.after >= accepted;
+  }
+  seal.flags &= ~Standing::kOrAsAnswered;
+  if (position <= seal.position) return;
+  seal.position = position;
+  // The stage compares the reigns when it takes the lane's count.
+  seal.reign = 0;
+  if (!vouched) seal.flags |= Standing::kForced;
+}
+
 // One that leaves a gap is void, since the lost one before it may have had a seal.
 void HeldAnswers::confirm(const tally::Reach& reach, std::optional<uint64_t> proposal) {
   Account& account = account_of(reach.pair.shard);
-  const LogIndex accepted = account.deferred.empty() ? account.confirmed : account.deferred.back().index;
-  if (reach.after > accepted || reach.index <= accepted) return;
+  if (reach.after > account.accepted() || reach.index <= account.accepted()) return;
   if (proposal) {
     account.deferred.push_back({*proposal, reach.index});
   } else if (!account.deferred.empty()) {
@@ -74,6 +99,7 @@ void HeldAnswers::obeyed(uint64_t proposal, LogIndex index, const LaneOrders& or
 
 void HeldAnswers::settle(Account& account, LogIndex index) {
   account.confirmed = index;
+  while (!account.rises.empty() && account.rises.front().index <= index) account.rises.pop_front();
   account.given_up = false;
   account.since = node_.now();
   release_timer_.set_soon();

@@ -41,6 +41,11 @@ class HeldAnswers {
   // the index that the shard's report follows on.
   LogIndex await(const LogId& shard, LogIndex index);
   void reported(LogIndex index);
+  // In that round, a battle's position has risen from `before`.
+  void note_rise(const Poll& poll, uint64_t before, LogIndex index);
+  // Makes a seal with Standing::kOrAsAnswered drop the votes that this leader has saved and never had
+  // confirmed. If it keeps votes that the stage lacks and this leader cannot vouch for, it is forced.
+  void place(Standing& seal);
   // If orders came with it, it takes effect only after `proposal`, which carries them.
   void confirm(const tally::Reach& reach, std::optional<uint64_t> proposal);
   void obeyed(uint64_t proposal, LogIndex index, const LaneOrders& orders);
@@ -54,8 +59,18 @@ class HeldAnswers {
     uint64_t proposal = 0;
     LogIndex index = 0;
   };
+  // A battle's position was `before` at the entry `after`, and higher at the entry `index`.
+  struct Rise {
+    uint64_t serial = 0;
+    uint64_t before = 0;
+    LogIndex after = 0;
+    LogIndex index = 0;
+  };
   // One shard's.
   struct Account {
+    // How far confirmations have come, whether or not they have taken effect.
+    LogIndex accepted() const { return deferred.empty() ? confirmed : deferred.back().index; }
+
     // The last change that was reported, and how far confirmations have taken effect.
     LogIndex awaited = 0;
     LogIndex confirmed = 0;
@@ -64,6 +79,8 @@ class HeldAnswers {
     // The last entry with an order that can overturn an answer.
     LogIndex ordered = 0;
     std::deque<Deferred> deferred;
+    // Those that are not confirmed, in order. Without confirmations the shard's lease ends, and they stop.
+    std::deque<Rise> rises;
     bool given_up = false;
     std::deque<Held> held;
   };

@@ -127,7 +127,11 @@ void Lane::pass_on(NodeId from, const Bytes& message) {
 }
 
 void Lane::take(const tally::Confirm::Item& item) {
+  const size_t seals = orders_.seal.size();
   const bool ordered = state_.sift(item.orders, orders_);
+  for (Standing& seal : std::span(orders_.seal).subspan(seals)) {
+    if ((seal.flags & Standing::kOrAsAnswered) != 0) held_.place(seal);
+  }
   if (ordered) tally_.gathered(0);
   held_.confirm(item.reach, ordered ? std::optional(next_proposal_) : std::nullopt);
   if (!item.unspilled) return;
@@ -204,6 +208,10 @@ void Lane::apply(LogIndex index, const Bytes& entry) {
   leases_.note_entry(index, proposals_.front().made);
   answer(proposals_.front());
   held_.obeyed(proposals_.front().number, index, head.orders);
+  // A stage that has yet to name the winners waits to hear where the seal was placed.
+  for (const Standing& seal : head.orders.seal) {
+    if (seal.ending.taken_down && !seal.winners) reporter_.report_all_soon(*this, seal.poll.shard);
+  }
   proposals_.pop_front();
   reporter_.wake(answers_.size());
 }

@@ -491,15 +491,21 @@ inline void LaneState::note_change(Box& box) {
 void LaneState::track_changes(bool tracking) {
   tracking_ = tracking;
   for (Box* box : std::exchange(changed_, {})) box->changed = false;
+  for (auto& [poll, box] : boxes_) box.taken = box.position();
 }
 
-void LaneState::take_changes(const Visit& visit) {
+void LaneState::take_changes(const VisitChange& visit) {
   LaneReport room;
   for (Box* box : changed_) {
     box->changed = false;
-    visit(box->poll.shard, box->report(room));
+    visit(box->poll.shard, box->report(room), std::exchange(box->taken, box->position()));
   }
   changed_.clear();
+}
+
+std::pair<uint64_t, uint64_t> LaneState::positions(const Poll& poll) const {
+  const Box* box = find(poll);
+  return box != nullptr ? std::pair(box->position(), box->taken) : std::pair<uint64_t, uint64_t>();
 }
 
 void LaneState::report_shard(const LogId& shard, const Visit& visit) const {

@@ -65,7 +65,11 @@ class LaneState {
 
   // Only a leader needs to know what has changed.
   void track_changes(bool tracking);
-  void take_changes(const Visit& visit);
+  // `before` is the battle's position at its last change that was taken.
+  using VisitChange = std::function<void(const LogId& shard, const LaneReport& report, uint64_t before)>;
+  void take_changes(const VisitChange& visit);
+  // The battle's position now, and as of its last change that was taken.
+  std::pair<uint64_t, uint64_t> positions(const Poll& poll) const;
   void report_shard(const LogId& shard, const Visit& visit) const;
   tally::Obeyed obeyed(const LogId& shard) const;
   std::vector<tally::Holdings> holdings(const LogId& lane) const;
@@ -126,6 +130,8 @@ class LaneState {
     IdSet ids;
     Poll poll;
     std::vector<Reign> reigns;
+    // Only a leader keeps it. See `positions`.
+    uint64_t taken = 0;
     // See Standing.
     uint8_t seal = 0;
     std::optional<HostSet> winners;

@@ -90,7 +90,7 @@ test("a member whose generation file changes asks to be admitted again, and vote
 
   writeFileSync(file, "b", { flag: "r+" });
   const log = join(dirname(cluster.fleetPath), `${name}.log`);
-  await until("its notice", () => readFileSync(log, "utf8").includes("its memory has gone back in time"));
+  await until("its notice", () => readFileSync(log, "utf8").includes("its memory may have gone back in time"));
   await until("its vote", votes);
   assert.equal((await cast()).verdict, "already_counted");
 });

@@ -358,6 +358,15 @@ INSTANTIATE_TEST_SUITE_P(Roll, SeatChangesHands, testing::Values(0, 1, 20, 70, 1
 // pulse.
 class Reverted : public Roll {
  protected:
+  void halt(NodeId id, bool halted) {
+    clock_stands_ ? rig_.sim.pause_vm(id, halted) : rig_.sim.halt_vm(id, halted);
+  }
+  double absences() {
+    double sum = 0;
+    for (const NodeId id : order_) sum += rig_.metric(id, "log_absences_total");
+    return sum;
+  }
+
   void confirm_and_forget(bool heard_by_third, bool third_hears_leader = false) {
     raft::Pulse pulse;
     rig_.sim.tap = [&](NodeId from, NodeId to, const Bytes& message) {
@@ -368,7 +377,7 @@ class Reverted : public Roll {
     rig_.sim.run_for(200ms);
     rig_.sim.tap = nullptr;
     ASSERT_FALSE(pulse.acks.empty());
-    rig_.sim.pause(b_, true);
+    halt(b_, true);
     third_hears_leader ? rig_.partition({{b_, c_}, {a_, c_}}) : rig_.partition({{b_, c_}});
     rig_.propose(a_, "second");
     rig_.sim.run_for(20ms);
@@ -381,8 +390,13 @@ class Reverted : public Roll {
     ASSERT_TRUE(rig_.recorder(a_).has("second"));
     if (third_hears_leader) rig_.sim.run_for(100ms);
     rig_.sim.crash(a_);
-    rig_.sim.pause(b_, false);
+    rig_.sim.run_for(forgotten_);
+    halt(b_, false);
   }
+
+  bool clock_stands_ = false;
+  // How long the VM runs on after the leader's death, before it is reverted.
+  Duration forgotten_{};
 };
 
 TEST_F(Reverted, AMemberThatHasHeardItSinceTakesItsVoteAway) {
@@ -410,7 +424,70 @@ TEST_F(Reverted, ItsHypervisorTellsItIfNobodyWhoHasHeardItSinceIsLeft) {
   expect_recovery("second");
 }
 
-TEST_F(Reverted, ItLosesNothingThoughNoHypervisorTellsIt) {
+enum class Clock : uint8_t { stands, runs_on };
+
+// No hypervisor tells the member, and the third hears nobody in the time that the member forgets.
+class RevertedUnseen : public Reverted, public testing::WithParamInterface<Clock> {
+ protected:
+  RevertedUnseen() {
+    clock_stands_ = GetParam() == Clock::stands;
+    forgotten_ = 1200ms;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, RevertedUnseen, testing::Values(Clock::stands, Clock::runs_on));
+
+TEST_P(RevertedUnseen, ItLosesNothing) {
+  confirm_and_forget(false);
+  rig_.sim.run_for(20ms);
+  expect_no_commit();
+  rig_.start(a_);
+  expect_recovery("second");
+}
+
+// The two survivors hold the same bytes as after a revert.
+TEST_P(RevertedUnseen, APausedMemberWaitsTooIfTheLeaderDiesMeanwhile) {
+  halt(b_, true);
+  rig_.sim.run_for(3s);
+  rig_.sim.crash(a_);
+  halt(b_, false);
+  expect_no_commit();
+  rig_.start(a_);
+  expect_recovery("first");
+}
+
+// The leader would write other entries in the places of those that it has forgotten.
+TEST_P(RevertedUnseen, ALeaderIsNotFollowedThoughItsSessionHasSurvived) {
+  halt(a_, true);
+  rig_.sim.pause(c_, true);
+  rig_.sim.crash(b_);
+  rig_.sim.run_for(1200ms);
+  rig_.sim.pause(c_, false);
+  halt(a_, false);
+  expect_no_commit();
+}
+
+TEST_P(RevertedUnseen, APauseCostsAHealthyCellNoElectionByAll) {
+  for (const NodeId id : order_) {
+    halt(id, true);
+    rig_.sim.run_for(3s);
+    const uint64_t term = rig_.replica(id == a_ ? b_ : a_).status()[0].term;
+    halt(id, false);
+    rig_.sim.run_for(500ms);
+    EXPECT_TRUE(rig_.voter(id));
+    EXPECT_LE(rig_.replica(id).status()[0].term, term + 1);
+    rig_.sim.run_for(3s);
+  }
+}
+
+TEST_P(RevertedUnseen, AWholeCellGoesOnAfterAPause) {
+  for (const NodeId id : order_) halt(id, true);
+  rig_.sim.run_for(5s);
+  for (const NodeId id : order_) halt(id, false);
+  rig_.sim.run_for(1s);
+  EXPECT_TRUE(rig_.commit("second"));
+}
+
+TEST_F(Reverted, ItLosesNothingThoughItIsOverWithinASecond) {
   confirm_and_forget(false);
   rig_.sim.run_for(20ms);
   EXPECT_KNOWN_BUG(expect_no_commit(), "rig_.leader()");
@@ -424,6 +501,32 @@ TEST_F(Reverted, APausedMemberElectsWithOneThatWasCutOff) {
   rig_.sim.crash(a_);
   rig_.sim.pause(b_, false);
   EXPECT_TRUE(rig_.commit("second"));
+}
+
+TEST_F(Reverted, AStallOfTheProcessAloneCostsNoSeat) {
+  rig_.sim.crash(a_);
+  for (const NodeId id : {b_, c_}) {
+    rig_.sim.pause(id, true);
+    rig_.sim.run_for(5s);
+    rig_.sim.pause(id, false);
+    rig_.sim.run_for(1s);
+    EXPECT_TRUE(rig_.commit("after " + rig_.name(id)));
+  }
+}
+
+TEST_F(Reverted, PulsesThatWereHeldUpAreNoAbsence) {
+  for (const Duration span : {1100ms, 1300ms, 5000ms}) {
+    rig_.partition({});
+    rig_.sim.run_for(span);
+    rig_.heal();
+    ASSERT_TRUE(rig_.converges());
+    rig_.sim.network().lag = span / 4;
+    rig_.sim.run_for(5s);
+    rig_.sim.network().lag = 0ms;
+    rig_.sim.run_for(5s);
+  }
+  EXPECT_TRUE(rig_.commit("second"));
+  EXPECT_EQ(absences(), 0);
 }
 
 TEST_F(Reverted, ANewGenerationCostsAHealthyCellNothing) {

@@ -99,6 +99,24 @@ TEST_P(Clocks, APictureFromBeforeALongPauseIsKnownToBeOld) {
   expect_picture_for(2s);
 }
 
+// As under QEMU and KVM. The viewers have no other edge, so they resume at this one.
+TEST_P(Clocks, NoOldPictureFollowsAPauseThatStopsTheWallClockToo) {
+  Shape shape = kSmallCluster;
+  shape.edges = 1;
+  start(shape);
+  const NodeId edge = node_id("edge0");
+  for (const auto span : {2000ms, 3000ms, 4000ms, 4100ms, 9000ms}) {
+    set_outage(Role::edge, true);
+    cluster->pause_vm(edge);
+    cluster->run_for(span);
+    cluster->sim().step_wall_clock(edge, -span);
+    cluster->pause_vm(edge, false);
+    set_outage(Role::edge, false);
+    cluster->run_for(8s);
+  }
+  expect_picture_for(2s);
+}
+
 TEST(SteppedClock, MakesNoCloseLookLate) {
   Cluster cluster;
   cluster.create(thin_battle(2, 3s));

@@ -191,6 +191,15 @@ TEST_F(Restored, ATakeDownKeepsItsTimeIfTheLanesHaveNoMore) {
   EXPECT_EQ(final.closed_ms, closed_ms);
 }
 
+TEST_F(Restored, ATakeDownKeepsTheAcknowledgedVotesThatTheStageHasForgotten) {
+  back_up_before_50_of_80_votes();
+  sim.run_for(1s);
+  pause_tally(true);
+  restore();
+  must(id_, command::TakeDown{});
+  expect_exact(final_once_the_tally_is_back(), 80);
+}
+
 // The second edge has not heard of the take-down. No disk goes back, but the stage cannot know that.
 class ALateGift : public Restored {
  protected:
@@ -209,8 +218,7 @@ class ALateGift : public Restored {
     if (fault != TallyFault::suspension) return;
     for (const NodeId tally : tallies_) sim.pause_vm(tally, halted);
   }
-  void expect_it_not_to_count(TallyFault fault) {
-    SCOPED_TRACE(static_cast<int>(fault));
+  std::pair<Verdict, Battle> send_after_take_down(TallyFault fault, bool restarts) {
     const BattleId id = must(mint(), command::Create{small_spec()}).id;
     vote(id, 0, 40);
     // Their sockets then hold words of the stage, which they read only after the take-down.
@@ -219,6 +227,7 @@ class ALateGift : public Restored {
     part(true);
     restart_stage([](NodeId /*member*/) {});
     const Battle down = must(id, command::TakeDown{});
+    taken_down_ms_ = down.closed_ms;
     Verdict verdict = Verdict::retry;
     const std::array gift = {Vote{{1, 1}, 1, 1000}};
     std::function<void()> cast = [&] {
@@ -231,18 +240,24 @@ class ALateGift : public Restored {
     sim.run_for(100ms);
     halt_tally(fault, false);
     sim.run_for(2s);
-    for (const NodeId tally : fault == TallyFault::restart ? tallies_ : std::vector<NodeId>()) {
+    for (const NodeId tally : restarts ? tallies_ : std::vector<NodeId>()) {
       sim.crash(tally);
       sim.start<Tally>(tally, disks[tally]);
     }
     sim.run_for(2s);
     part(false);
     wait_for([&] { return verdict != Verdict::retry; });
-    EXPECT_EQ(verdict, Verdict::closed);
-    const Battle final = final_of(id);
-    expect_exact(final, 40);
-    EXPECT_EQ(final.closed_ms, down.closed_ms);
+    return {verdict, final_of(id)};
   }
+  void expect_it_not_to_count(TallyFault fault) {
+    SCOPED_TRACE(static_cast<int>(fault));
+    const auto [verdict, final] = send_after_take_down(fault, fault == TallyFault::restart);
+    EXPECT_EQ(verdict, Verdict::closed);
+    expect_exact(final, 40);
+    EXPECT_EQ(final.closed_ms, taken_down_ms_);
+  }
+
+  WallMs taken_down_ms_ = 0;
 };
 
 TEST_F(ALateGift, ThatIsFirstSentAfterATakeDownDoesNotCount) {
@@ -251,7 +266,14 @@ TEST_F(ALateGift, ThatIsFirstSentAfterATakeDownDoesNotCount) {
 }
 
 TEST_F(ALateGift, DoesNotCountThoughTheTallysClocksHaveStoodStill) {
-  EXPECT_KNOWN_BUG(expect_it_not_to_count(TallyFault::suspension), "Verdict::closed");
+  expect_it_not_to_count(TallyFault::suspension);
+}
+
+// Only the leader that saved the gift knew that it had not been answered.
+TEST_F(ALateGift, MakesTheResultForcedIfTheWokenTallyRestartsToo) {
+  const auto [verdict, final] = send_after_take_down(TallyFault::suspension, /*restarts=*/true);
+  EXPECT_EQ(final.outcome, Outcome::forced);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(verdict, Verdict::closed), "Verdict::closed");
 }
 
 TEST_F(Restored, ACloseThatIsLearntFromTheLanesClaimsNoReasonAndNoCountOfVoters) {

@@ -42,6 +42,11 @@ void Sim::pause_vm(NodeId id, bool paused) {
   pause(id, paused);
 }
 
+void Sim::halt_vm(NodeId id, bool halted) {
+  clocks_[id].halt(now_, halted);
+  pause(id, halted);
+}
+
 void Sim::block(NodeId from, NodeId to, bool blocked) {
   if (blocked) {
     blocked_.emplace(from, to);

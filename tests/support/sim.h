@@ -59,6 +59,10 @@ class Sim {
   void pause(NodeId id, bool paused);
   // As `pause`, but the node's monotonic clock does not count the time.
   void pause_vm(NodeId id, bool paused);
+  // As `pause_vm`, under a hypervisor that moves the monotonic clock on.
+  void halt_vm(NodeId id, bool halted);
+  // For a node that is down: its machine starts anew.
+  void reboot(NodeId id) { ++clocks_[id].boots; }
   // One direction. Held-up messages arrive after the healing, unless their session has ended by then.
   void block(NodeId from, NodeId to, bool blocked);
   // Both directions, to and from every other node.

@@ -28,6 +28,14 @@ class SimClock {
   // Only the monotonic clock misses the time between.
   void stop(Time now) { stopped_at_ = std::min(stopped_at_, now); }
   void resume(Time now) { stood_ += now - std::min(now, std::exchange(stopped_at_, kNever)); }
+  // Every clock counts the time between, though the machine stands still.
+  void halt(Time now, bool halts) {
+    halted_ = halted(now);
+    halted_at_ = halts ? now : kNever;
+  }
+  Duration halted(Time now) const { return halted_ + (now - std::min(now, halted_at_)); }
+
+  uint16_t boots = 1;
 
  private:
   Duration slewed(Time now) const {
@@ -38,6 +46,8 @@ class SimClock {
   Duration stepped_{};
   Duration stood_{};
   Time stopped_at_ = kNever;
+  Duration halted_{};
+  Time halted_at_ = kNever;
   // By the slews before the last.
   Duration slewed_{};
   Duration slew_{};

@@ -23,6 +23,11 @@ class SimProcess : public World, public std::enable_shared_from_this<SimProcess>
   std::optional<WallMs> synchronized_ms() override {
     return sim_.synchronized.contains(node_.id()) ? std::optional(sim_.wall_ms()) : std::nullopt;
   }
+  Duration halted() override { return clock_.halted(sim_.now()); }
+  Boot boot() override {
+    return {static_cast<uint64_t>(id_) << 16U | clock_.boots,
+            static_cast<uint64_t>(clock_.monotonic(sim_.now()).time_since_epoch() / 1ms)};
+  }
   uint64_t random() override { return sim_.rng()(); }
   bool healthy(NodeId peer) override { return links_.healthy(peer); }
   std::vector<NodeId> take_lossy_peers() override { return links_.take_lossy_peers(); }

@@ -33,7 +33,8 @@ std::vector<LaneReport> reports(const LaneState& state, const LogId& shard = kSh
 
 std::vector<uint64_t> changed_serials(LaneState& state) {
   std::vector<uint64_t> serials;
-  state.take_changes([&](const LogId&, const LaneReport& report) { serials.push_back(report.serial); });
+  state.take_changes(
+      [&](const LogId&, const LaneReport& report, uint64_t) { serials.push_back(report.serial); });
   return serials;
 }
 

@@ -76,6 +76,9 @@ struct Standing {
   // Whether the close ran out of time. Neither is set before lane format 6, or while a lane is unheard.
   static constexpr uint8_t kInTime = 2;
   static constexpr uint8_t kForced = 4;
+  // From a stage that may have gone back, for a battle that it has taken down. The lane's leader raises the
+  // position over the votes that may have been acknowledged, and logs the seal without this flag.
+  static constexpr uint8_t kOrAsAnswered = 128;
 
   Poll poll;
   uint64_t position = 0;

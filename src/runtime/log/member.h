@@ -30,9 +30,16 @@ class CellMember {
   void route(Peer& from, Message message);
   template <class Message>
   void on_flow(NodeId from, Message message);
-  bool has_gone_back(Peer& peer, const Pulse& pulse);
+  template <class Message>
+  void take_flow(Peer& peer, Message message);
+  uint64_t clock_ms() const;
+  // The peer has yet to account for its time.
+  bool awaits_account(const Peer& peer) const;
+  // False if the pulse must wait for that.
+  bool judge_memory(Peer& peer, const Pulse& pulse);
   void start_afresh(uint64_t news);
   void on_pulse(NodeId from, const Pulse& pulse);
+  void take_pulse(Peer& peer, const Pulse& pulse);
   void tick();
   void work();
   void replicate(Peer& peer);
@@ -50,6 +57,7 @@ class CellMember {
   Founding founding_;
   std::deque<Log> logs_;
   uint64_t generation_ = context_.disk.generation();
+  const uint32_t process_ = static_cast<uint32_t>(context_.nonce);
   bool started_ = false;
   bool pulse_due_ = false;
   uint64_t last_pulse_ = 0;

@@ -5,9 +5,12 @@
 #include <sys/timex.h>
 
 #include <boost/asio/post.hpp>
+#include <fstream>
 #include <thread>
 
 #include "base/crypto.h"
+#include "base/hash.h"
+#include "runtime/net/machine_clocks.h"
 
 namespace duelcast {
 namespace {
@@ -33,10 +36,17 @@ RealWorld::RealWorld(FleetPtr fleet, NodeId id, net::LinkConfig config)
 
 // Time daemons slew the plain monotonic clock too, by up to 1 in 12, which would change a battle's length and
 // pace.
-Time RealWorld::now() {
-  timespec raw{};
-  clock_gettime(CLOCK_MONOTONIC_RAW, &raw);
-  return Time(std::chrono::seconds(raw.tv_sec) + Duration(raw.tv_nsec / 1000)) + missed.total();
+Time RealWorld::now() { return Time(read_clock(CLOCK_MONOTONIC_RAW)) + missed.total(); }
+
+Duration RealWorld::halted() { return machine_halted(); }
+
+Boot RealWorld::boot() {
+  static const uint64_t id = [] {
+    std::string text;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+    return text.empty() ? 0 : hash64(text);
+  }();
+  return {id, static_cast<uint64_t>(read_clock(CLOCK_BOOTTIME) / 1ms)};
 }
 
 WallMs RealWorld::wall_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }

@@ -26,6 +26,8 @@ class RealWorld : public World {
   Time now() override;
   WallMs wall_ms() override;
   std::optional<WallMs> synchronized_ms() override;
+  Duration halted() override;
+  Boot boot() override;
   uint64_t random() override;
   void send(NodeId to, Bytes message) override { links_.send(to, std::move(message)); }
   std::vector<NodeId> take_lossy_peers() override { return links_.take_lossy_peers(); }

@@ -23,6 +23,13 @@ struct LinkPackets {
   size_t lost = 0;
 };
 
+// A machine's clock that nobody can set, and that outlasts a process.
+struct Boot {
+  // Random, for each start of the machine. 0 if it is not known.
+  uint64_t id = 0;
+  uint64_t up_ms = 0;
+};
+
 // A link is a run of sessions. Within a session, messages arrive whole, once and in order. A message is lost
 // only if its session ends, and then both sides hear of a reset before any message of the next session.
 // No call below calls back into the node before it returns.
@@ -40,6 +47,10 @@ class World {
   virtual WallMs wall_ms() = 0;
   // The time, while a daemon keeps this machine's clock in step with time servers.
   virtual std::optional<WallMs> synchronized_ms() = 0;
+  // For how long the whole machine has stood still while its monotonic clock ran on, as some hypervisors have
+  // it. A stall of this process does not count. Halts before the first call may be left out.
+  virtual Duration halted() = 0;
+  virtual Boot boot() = 0;
   virtual uint64_t random() = 0;
 
   // Opens a session if there is none. If that fails, or the link's queue is over its bound, the session ends.

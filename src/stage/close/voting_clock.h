@@ -29,6 +29,7 @@ class VotingClock {
   void take(const roster::Report& report) { close_->take(report); }
   void take(const roster::StampTold& told);
   void on_report() { step_.set_soon(); }
+  const Close& close() const { return *close_; }
 
  private:
   // What only wall clocks can put right, after a gap in the cuts that no running member has measured.

@@ -65,23 +65,49 @@ void Scorer::count(const LogId& lane, Bytes reports, Duration tick, LaneWatcher:
 void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatcher::Committed committed) {
   const LogId& lane = group.reach.pair.lane;
   Bytes reports = group.reports;
+  LaneOrders due = doubts_ ? withhold_late(lane, reports) : LaneOrders{};
+  const bool heard = group.obeyed && due.seal.empty();
   if (group.obeyed) reports = Bytes(std::string(reports.view()) + unsaid_reports(group));
   if (group.obeyed) bars_.on_obeyed(lane, *group.obeyed);
-  LaneOrders due{.bar = bars_.due_in(lane), .spill = spills_.due_in(lane)};
+  due.bar = bars_.due_in(lane);
+  std::ranges::copy(spills_.due_in(lane), std::back_inserter(due.spill));
   if (!due.empty()) {
     committed = [committed = std::move(committed), due = std::move(due)](LaneOrders orders) {
       orders.bar = due.bar;
+      orders.seal.insert(orders.seal.end(), due.seal.begin(), due.seal.end());
       orders.spill.insert(orders.spill.end(), due.spill.begin(), due.spill.end());
       committed(std::move(orders));
     };
   }
   count(lane, std::move(reports), urgent ? Term::kTick / 2 : Term::kTick, std::move(committed));
-  if (group.obeyed && doubts_) {
+  if (heard && doubts_) {
     recall_closes(group);
     term_.propose_later(step::HearLane{lane});
   }
   if (group.reach.after == 0) close_sealed(group.reports);
   if (group.obeyed) recall_take_downs(group);
+}
+
+// A lane whose clock has stood still saves votes after its lease. Only its leader can tell those from the
+// ones that this log may have forgotten, so the lane is heard once it has sealed the battle.
+LaneOrders Scorer::withhold_late(const LogId& lane, Bytes& reports) const {
+  LaneOrders orders;
+  if (term_.node.format() < 11) return orders;
+  std::string rest;
+  for_each_report(reports, [&](const LaneReport& report) {
+    const Staged* staged = term_.state.find(report.serial);
+    const bool full = report.state == LaneReport::State::full;
+    const bool at_risk = staged != nullptr && staged->battle.taken_down && term_.state.doubts(*staged) &&
+                         std::ranges::count(staged->unheard, lane) > 0 &&
+                         (full || report.state == LaneReport::State::open);
+    const size_t place = at_risk ? staged->battle.ballot.position_of(lane) : 0;
+    if (!at_risk || position_of(report.points) <= position_of(staged->maxima[place]))
+      return wire::Writer(rest).put(report);
+    add_seal(*staged, place, orders);
+    orders.seal.back().flags |= Standing::kOrAsAnswered | (full ? Standing::kCapped : 0);
+  });
+  if (!orders.seal.empty()) reports = Bytes(std::move(rest));
+  return orders;
 }
 
 std::optional<std::vector<uint64_t>> Scorer::unspilled(const tally::Counts::Group& whole) const {
