@@ -11,6 +11,9 @@
 namespace duelcast {
 namespace {
 
+// Batches for several battles wait for the slowest, so together they get one way's share.
+constexpr Holder kGatherings{.way = 1};
+
 void answer_all(size_t count, Verdict verdict, const VoteRouter::Answered& answered) {
   answered(std::vector<VoteAnswer>(count, {verdict}));
 }
@@ -199,13 +202,13 @@ void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, Vo
 
   // Its answers take an eighth of a vote's room each.
   const size_t room = votes.size() / 8;
-  if (!router_.reserve(room)) {
+  if (!router_.reserve(room, kGatherings)) {
     for (const Group& group : groups) look_up(group.battle, nullptr);
     return answer_all(votes.size(), Verdict::retry, answered);
   }
   const auto gathering = std::make_shared<Gathering>(
       votes.size(), [this, room, answered = std::move(answered)](std::span<const VoteAnswer> answers) {
-        router_.release(room);
+        router_.release(room, kGatherings);
         answered(answers);
       });
   place = 0;
