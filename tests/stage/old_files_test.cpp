@@ -179,6 +179,20 @@ TEST_F(Restored, ATakeDownWaitsForNoTallyButItsFinalDoes) {
   EXPECT_GE(final.closed_ms, back);
 }
 
+TEST_F(Restored, ATakeDownsTimeMovesOnlyWithANewVersion) {
+  back_up_before_50_of_80_votes();
+  pause_tally(true);
+  restore();
+  Battle last = must(id_, command::TakeDown{});
+  sim.run_for(2s);
+  pause_tally(false);
+  while (last.outcome == Outcome::pending) {
+    const Battle read = must(id_, command::Read{});
+    EXPECT_TRUE(read.closed_ms == last.closed_ms || read.version > last.version);
+    last = read;
+  }
+}
+
 TEST_F(Restored, ATakeDownKeepsItsTimeIfTheLanesHaveNoMore) {
   vote(id_, 0, 30);
   old_ = disks;

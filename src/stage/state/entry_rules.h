@@ -37,6 +37,8 @@ struct EntryRules {
 
   // No edge reports the voters of a roster that lacks visits, so its count could be too low.
   bool states_voters_only_by_visits = format >= 11;
+  // A time of the close that moves makes a new version.
+  bool tells_later_closes = format >= 11;
 };
 
 }  // namespace duelcast::stage

@@ -428,8 +428,11 @@ class ShardState::Applier {
     }
     if (report.state == LaneReport::State::lost || !shard_.doubts(staged)) return hear(staged, lane);
     // Nobody knows when these votes were sent, and none in a final may be later than its close.
-    if (rose && staged.battle.phase != Phase::voting)
-      staged.battle.closed_ms = std::max(staged.battle.closed_ms, wall_ms_);
+    if (!rose || staged.battle.phase == Phase::voting || wall_ms_ <= staged.battle.closed_ms) return;
+    staged.battle.closed_ms = wall_ms_;
+    if (!rules_.tells_later_closes) return;
+    ++staged.battle.version;
+    changed(staged);
   }
 
   void hear(Staged& staged, const LogId& lane) {
