@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
-#include <ctime>
 
 #include "base/json_text.h"
 #include "check/packing.h"
@@ -13,11 +12,11 @@
 namespace duelcast::bench {
 namespace {
 
-// Adds the CPU time of `step` to `seconds`.
+// Adds the time of `step` to `seconds`.
 auto timed(double& seconds, const auto& step) {
-  const std::clock_t began = std::clock();
+  const auto began = std::chrono::steady_clock::now();
   auto result = step();
-  seconds += static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
+  seconds += std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count();
   return result;
 }
 
@@ -41,15 +40,16 @@ Machine merge_and_trade(const MadeUpRun& run, uint32_t number) {
   }
   for (const auto& [judge, parcel] : timed(figures["trade_s"], [&] { return machine.juror.deal(); }))
     figures["sent_mb"] += 1e-6 * static_cast<double>(parcel.size());
+  std::vector<std::string> parcels;
   for (uint32_t other = 0; other < docket.run.parts / MadeUpRun::kPartsEach; ++other) {
     if (other == number) continue;
     load::Juror sender(docket, fmt::format("m{}", other));
     for (uint32_t part = 0; part < MadeUpRun::kPartsEach; ++part)
       sender.add(run.record_of(other * MadeUpRun::kPartsEach + part, number));
-    const std::string parcel = sender.deal().at(name);
+    const std::string& parcel = parcels.emplace_back(sender.deal().at(name));
     figures["received_mb"] += 1e-6 * static_cast<double>(parcel.size());
-    timed(figures["trade_s"], [&] { return machine.juror.receive(parcel), 0; });
   }
+  timed(figures["trade_s"], [&] { return machine.juror.receive(parcels), 0; });
   machine.common = timed(figures["trade_s"], [&] { return check::encode_record(machine.juror.common()); });
   return machine;
 }
@@ -60,7 +60,7 @@ boost::json::object measure(uint32_t machines, bool collapsed) {
   Machine top = merge_and_trade(run, 0);
   Machine other = merge_and_trade(run, machines / 2);
   load::Reading first;
-  const std::string common = timed(first["cpu_s"], [&] {
+  const std::string common = timed(first["merge_s"], [&] {
     check::Record all = check::decode_record(top.common);
     for (uint32_t machine = 1; machine < machines; ++machine) {
       for (auto& [edge, dials] : check::decode_record(other.common).ignored_dials)
@@ -74,7 +74,7 @@ boost::json::object measure(uint32_t machines, bool collapsed) {
                  [&] { return machine.juror.judge(check::decode_record(common), run.notices()).pack(); });
   };
   const std::array judgements = {judge(top), judge(other)};
-  const boost::json::value report = timed(first["cpu_s"], [&] {
+  const boost::json::value report = timed(first["merge_s"], [&] {
     load::Evidence evidence{run.docket(), {}, run.notices()};
     for (uint32_t machine = 0; machine < machines; ++machine) {
       const std::string& packed = judgements[machine == 0 ? 0 : 1];
@@ -87,13 +87,13 @@ boost::json::object measure(uint32_t machines, bool collapsed) {
   });
   if (report.at_pointer("/promises/identical/violations") != 1)
     throw std::runtime_error("the one copy that differs was not found");
-  double cpu_s = first["cpu_s"];
+  double path_s = first["merge_s"];
   for (const char* step : {"pack_s", "merge_s", "trade_s", "judge_s"})
-    cpu_s += std::max(top.figures[step], other.figures[step]);
+    path_s += std::max(top.figures[step], other.figures[step]);
   return {{"machines", machines},
           {"viewers", run.scenario().viewers.count},
           {"collapsed", collapsed},
-          {"longest_path_cpu_s", load::rounded(cpu_s)},
+          {"longest_path_s", load::rounded(path_s)},
           {"top_judge", load::rounded(top.figures)},
           {"other_machine", load::rounded(other.figures)},
           {"first_machine", load::rounded(first)}};

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <set>
 
 #include "contracts/placement/homes.h"
 
@@ -102,6 +103,19 @@ void for_audiences(double battles, double viewers, const std::function<void(doub
 }
 
 double renditions_of(const WantedLoad& load) { return streams_of(load, {}, 1, 1).at_edges; }
+
+FleetShape shape_of(const FleetFile& file, const std::string& region) {
+  std::map<Role, size_t> nodes;
+  std::set<CellNumber> stage_cells;
+  for (const NodeEntry& node : file.nodes) {
+    if (node.member.region != region) continue;
+    ++nodes[node.member.role];
+    if (node.member.role == Role::stage) stage_cells.insert(node.member.cell);
+  }
+  const size_t size = stage_cells.empty() ? 1 : nodes[Role::stage] / stage_cells.size();
+  return {nodes[Role::edge],  nodes[Role::relay],        nodes[Role::mixer],
+          stage_cells.size(), nodes[Role::tally] / size, size};
+}
 
 Needs needs_of(const WantedLoad& load, const Settings& settings, const FleetShape& shape, size_t machines) {
   const auto real = [](size_t count) { return static_cast<double>(count); };

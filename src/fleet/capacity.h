@@ -21,6 +21,9 @@ struct Needs {
 // The renditions that a load's viewers watch, if audiences and tastes are as uneven as at the peak.
 double renditions_of(const WantedLoad& load);
 
+// How many nodes and cells of each role the region has. Its cells are taken to have one size.
+FleetShape shape_of(const FleetFile& file, const std::string& region = {});
+
 // For a fleet of that shape, whose edges are on so many machines. With no nodes of a role, its figure is for
 // the work alone.
 Needs needs_of(const WantedLoad& load, const Settings& settings, const FleetShape& shape, size_t machines);

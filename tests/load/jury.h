@@ -17,7 +17,7 @@ inline Judgement judge_on(const std::map<std::string, std::vector<PartRecord>>& 
     parcels.merge(juror.deal());
   }
   for (const auto& [judge, parcel] : parcels) {
-    if (jurors.contains(judge)) jurors.at(judge).receive(parcel);
+    if (jurors.contains(judge)) jurors.at(judge).receive({parcel});
   }
   check::Record common;
   for (auto& [name, juror] : jurors) common.merge(check::decode_record(check::encode_record(juror.common())));

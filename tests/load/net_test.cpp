@@ -1,7 +1,9 @@
 // The client sockets against a real edge.
 #include <gmock/gmock.h>
 
+#include <boost/beast/websocket.hpp>
 #include <csignal>
+#include <future>
 
 #include "client/net/http_client.h"
 #include "client/net/web_socket.h"
@@ -51,6 +53,33 @@ TEST_F(ClientNet, AnUntrustedCertificateStopsTheViewer) {
                                        {.grant = {.room = "a"}, .expires_s = std::time(nullptr) + 600});
   EXPECT_EQ(join_until_stopped({test::make_self_signed(folder_, "stranger").cert}, token).code,
             Code::unauthorized);
+}
+
+TEST(ClientSocket, AnEndThatComesWithTheLastBytesIsSeenAtOnce) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context io;
+  boost::asio::io_context edge_io;
+  tcp::acceptor acceptor(edge_io, {boost::asio::ip::address_v4::loopback(), 0});
+  const std::array urls = {"http://127.0.0.1:" + std::to_string(acceptor.local_endpoint().port())};
+  Network network(io, {.poll_every = 1ms});
+  WebSocket socket(network, "/v1/watch", "token");
+  ViewerListener nobody;
+  Viewer viewer(socket, network.edges_of(urls), 1, nobody);
+  socket.drive(viewer);
+  viewer.join(steady_now(), {}, {}, {});
+  boost::beast::websocket::stream<tcp::socket> edge(acceptor.accept());
+  acceptor.close();
+  auto joined = std::async(std::launch::async, [&edge] {
+    edge.accept();
+    boost::beast::flat_buffer join;
+    edge.read(join);
+  });
+  while (joined.wait_for(0s) != std::future_status::ready) io.run_one();
+  ASSERT_TRUE(viewer.connected());
+  edge.pong({});
+  edge.next_layer().shutdown(tcp::socket::shutdown_send);
+  for (int polls = 0; polls < 20; ++polls) io.run_one();
+  EXPECT_FALSE(viewer.connected());
 }
 
 TEST_F(ClientNet, AViewerResumesItsTlsUnderANameThatTheCertificateCovers) {

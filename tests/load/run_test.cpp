@@ -368,6 +368,26 @@ TEST_F(FleetRun, APackedProgramPlaysALostMachineOverTlsAndEachMachineKeepsItsRec
   EXPECT_THAT(in_folder("zcat m2-out/nodes.log.gz").output, testing::HasSubstr("[relay1]"));
 }
 
+TEST_F(FleetRun, ThePackedScriptPlaysItsRunsInTurnWhateverBecomesOfEach) {
+  if (geteuid() != 0) GTEST_SKIP() << "namespaces with links need root";
+  write_scenario("");
+  const test::Ran ran = in_folder(
+      DUELCAST_SOURCE_DIR
+      "/bench/machines/pack kit $duelcast && cp test.toml kit/scenarios && "
+      "unshare --net --pid --fork --kill-child --mount-proc " DUELCAST_SOURCE_DIR
+      "/bench/machines/play $duelcast $PWD "
+      "--machines 6 --players 1 --kit $PWD/kit --spare 1 'peak --edges-each 1' 'test --edges-each 1'");
+  SCOPED_TRACE(ran.output);
+  EXPECT_EQ(ran.status, 1);
+  EXPECT_THAT(in_folder("cat *-out/verdicts.txt").output,
+              testing::MatchesRegex("1-peak on m.: .*does not fit.*\n2-test on m.: (PASSED|FAILED)\n"));
+  const json::value report = json::parse(in_folder("zcat *-out/2-test/report.json.gz").output);
+  EXPECT_EQ(report.at_pointer("/machines/count"), 6);
+  EXPECT_GT(report.at("votes_counted").as_int64(), 100);
+  EXPECT_EQ(in_folder("kit/runs --check 68@8 --spare 4 'peak-machines --scale 0.1'").status, 0);
+  EXPECT_EQ(in_folder("kit/runs --check 68@8 --spare 4 'peak-machines --scale 0.1' peak-machines").status, 1);
+}
+
 // The viewers would wait for a late final until 22 s.
 TEST_F(FleetRun, TheSlowestMachineSitsOutAndTheRestFinishOnceNoViewerTravels) {
   if (geteuid() != 0) GTEST_SKIP() << "namespaces with links need root";

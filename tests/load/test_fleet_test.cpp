@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <future>
+
+#include "load/fit.h"
 #include "load/roster.h"
 #include "load/spares.h"
 #include "scenarios.h"
@@ -27,7 +30,7 @@ class PlannedFleet : public testing::Test {
   }
 
   TempFolder folder_;
-  TestFleet fleet_{.players = {"m0", "m5"}, .secret = "a secret that is long enough"};
+  TestFleet fleet_{.players = {"m0", "m5"}, .secret = "a secret that is long enough", .cores = 8};
 };
 
 TEST_F(PlannedFleet, IsTheSameOnEveryMachineThatHasTheSecret) {
@@ -35,7 +38,7 @@ TEST_F(PlannedFleet, IsTheSameOnEveryMachineThatHasTheSecret) {
   const FleetFile file = plan();
   EXPECT_EQ(file.digest(), plan().digest());
   EXPECT_EQ(file.settings.edge_viewers, 123);
-  EXPECT_EQ(file.edge_urls().size(), 40);
+  EXPECT_EQ(file.edge_urls().size(), 60);
   EXPECT_EQ(std::ranges::count(file.nodes, "m5", &NodeEntry::machine), 0);
   fleet_.secret += ".";
   EXPECT_NE(file.secrets.node, plan().secrets.node);
@@ -44,7 +47,15 @@ TEST_F(PlannedFleet, IsTheSameOnEveryMachineThatHasTheSecret) {
 TEST_F(PlannedFleet, ASparePlayerIsReplacedByTheLastMachineThatStays) {
   leave_out(fleet_, {"m5", "m11"});
   EXPECT_THAT(fleet_.players, testing::ElementsAre("m0", "m10"));
-  EXPECT_EQ(plan().edge_urls().size(), 32);
+  EXPECT_EQ(plan().edge_urls().size(), 48);
+}
+
+TEST_F(PlannedFleet, AMachineThatNeverCallsIsTheSpareOne) {
+  fleet_.players.clear();
+  fleet_.machines = {fmt::format("a=127.250.{}.1", getpid() % 256), "b=127.250.0.2", "c=127.250.0.3"};
+  auto second = std::async(std::launch::async, [this] { return slowest_machines(fleet_, 1, 1, 6900, 60s); });
+  EXPECT_THAT(slowest_machines(fleet_, 1, 0, 6900, 3s), testing::ElementsAre("c"));
+  EXPECT_THAT(second.get(), testing::ElementsAre("c"));
 }
 
 TEST_F(PlannedFleet, AMachineThatWillFailKeepsOneEdgeAndTheFirstMachineStillLeads) {
@@ -62,10 +73,39 @@ TEST_F(PlannedFleet, AMachineThatWillFailKeepsOneEdgeAndTheFirstMachineStillLead
       std::map<std::string, int> edges;
       for (const NodeEntry& node : file.nodes) edges[node.machine] += node.member.role == Role::edge ? 1 : 0;
       for (const auto& [machine, own] : edges)
-        EXPECT_EQ(own, doomed.contains(machine) ? 1 : 4) << name << count << machine;
+        EXPECT_EQ(own, doomed.contains(machine) ? 1 : 6) << name << count << machine;
       EXPECT_EQ(file.nodes.front().machine, "m1");
     }
   }
+}
+
+// The first three are runs that journal/load-rig.md has.
+TEST_F(PlannedFleet, ALoadThatCannotFitIsRefusedWithItsCause) {
+  const auto shortages = [&](double scale, uint16_t segment_ms, bool across = false) {
+    Scenario scenario = read_scenario(DUELCAST_SOURCE_DIR "/scenarios/peak-machines.toml", scale);
+    scenario.media.segment_ms = segment_ms;
+    return fit_of(scenario, fleet_, plan(scenario), across).shortages;
+  };
+  using testing::ElementsAre;
+  list(64);
+  EXPECT_THAT(shortages(0.24, 500), ElementsAre());
+  EXPECT_THAT(shortages(0.24, 250), ElementsAre(HasSubstr("a machine's busy cores")));
+  fleet_.edges_each = 4;
+  EXPECT_THAT(shortages(0.24, 250), testing::Contains(HasSubstr("an edge's busy share")));
+  fleet_.edges_each = 0;
+  EXPECT_THAT(shortages(0.2, 250), ElementsAre());
+  EXPECT_THAT(shortages(0.1, 500, true), ElementsAre(HasSubstr("add players")));
+  fleet_.settings = {"edge_viewers=1000"};
+  EXPECT_THAT(shortages(0.1, 500), ElementsAre(HasSubstr("raise edge_viewers")));
+}
+
+TEST_F(PlannedFleet, EdgesFollowEachMachinesCores) {
+  fleet_.machines[1] += "@16";
+  const FleetFile file = plan();
+  EXPECT_EQ(std::ranges::count_if(
+                file.nodes,
+                [](const NodeEntry& node) { return node.machine == "m1" && node.member.role == Role::edge; }),
+            12);
 }
 
 TEST_F(PlannedFleet, BadOptionsAreNamed) {

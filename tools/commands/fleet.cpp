@@ -161,21 +161,13 @@ void print_summary(const FleetFile& file, const std::filesystem::path& path) {
 
 void print_needs(const FleetFile& file, const WantedLoad& load, const std::string& region) {
   if (load.viewers == 0) return;
-  std::map<Role, size_t> nodes;
-  std::set<CellNumber> stage_cells;
   std::set<std::string> homes;
   for (const NodeEntry& node : file.nodes) {
-    if (node.member.region != region) continue;
-    ++nodes[node.member.role];
-    if (node.member.role == Role::stage) stage_cells.insert(node.member.cell);
-    if (node.member.role == Role::edge) homes.insert(node.address);
+    if (node.member.region == region && node.member.role == Role::edge) homes.insert(node.address);
   }
-  if (homes.empty() || stage_cells.empty()) return;
-  const size_t size = nodes[Role::stage] / stage_cells.size();
-  const Needs needs = needs_of(load, file.settings,
-                               {nodes[Role::edge], nodes[Role::relay], nodes[Role::mixer], stage_cells.size(),
-                                nodes[Role::tally] / size, size},
-                               homes.size());
+  const FleetShape shape = shape_of(file, region);
+  if (homes.empty() || shape.stage_cells == 0) return;
+  const Needs needs = needs_of(load, file.settings, shape, homes.size());
   std::vector<std::string> cores;
   cores.reserve(needs.cores.size());
   for (const auto& [role, busy] : needs.cores) cores.push_back(fmt::format("{:.1f} {}", busy, name_of(role)));

@@ -9,6 +9,7 @@
 #include "base/temp_folder.h"
 #include "commands/options.h"
 #include "common/media/codec.h"
+#include "load/fit.h"
 #include "load/keepsakes.h"
 #include "load/run.h"
 #include "load/sizing.h"
@@ -40,6 +41,8 @@ struct LoadOptions {
   // slow ones. Use it on rented machines, where some never get their cores. See journal/whole-peak.md.
   uint16_t spare = 0;
   fs::path secret;
+  bool overload = false;
+  bool plan_only = false;
 
   load::RunOptions run;
 };
@@ -97,7 +100,15 @@ void plan_locally(const CLI::App& command, LoadOptions& options, const load::Sce
   if (options.tls) run.ca = run.fleet.client_tls->cert;
 }
 
-// False if this machine is spare.
+void require_fit(const LoadOptions& options, const load::Fit& fit) {
+  if (options.index == 0) spdlog::info("{}", fit.estimate);
+  if (fit.shortages.empty() || options.overload) return;
+  throw Refusal(Code::malformed,
+                fmt::format("this load does not fit: {}. Or lower --scale, or play it anyway with --overload",
+                            fmt::join(fit.shortages, "; ")));
+}
+
+// False if this machine has nothing more to do.
 bool plan_test_fleet(const CLI::App& command, LoadOptions& options, const load::Scenario& scenario) {
   load::RunOptions& run = options.run;
   load::TestFleet fleet = options.fleet;
@@ -105,20 +116,27 @@ bool plan_test_fleet(const CLI::App& command, LoadOptions& options, const load::
   fleet.players = run.roster.players;
   fleet.secret = read_whole_file(options.secret);
   fleet.tls = options.tls;
+  fleet.cores = load::usable_cores();
   run.machine = fleet.name_of(options.index);
   if (options.spare > 0) {
     const auto slowest =
         load::slowest_machines(fleet, options.spare, options.index, run.port, run.patience());
-    if (std::ranges::count(slowest, run.machine) > 0) return false;
+    if (std::ranges::count(slowest, run.machine) > 0) {
+      spdlog::info("this machine is spare");
+      return false;
+    }
     load::leave_out(fleet, slowest);
   }
   size_unless_given(command, options, {.shape = fleet.shape()});
   run.roster.players = fleet.players;
   const FleetFile planned = fleet.plan(scenario, options.sizing.shape, run.folder);
+  require_fit(options, load::fit_of(scenario, fleet, planned, run.roster.across));
+  if (options.plan_only)
+    fmt::print("machines {}\nplayers {}\n", fmt::join(fleet.machines, ","), fmt::join(fleet.players, ","));
   run.fleet_path = run.folder / "fleet.toml";
   planned.save(run.fleet_path);
   if (options.tls) run.ca = planned.link_tls->ca;
-  return true;
+  return !options.plan_only;
 }
 
 void join_fleet(load::RunOptions& run, const load::Scenario& scenario) {
@@ -165,7 +183,7 @@ void run(const CLI::App& command, LoadOptions& options) {
       spdlog::error("the logs are not kept: {}", error.what());
     }
   };
-  if (own_fleet && !plan_test_fleet(command, options, scenario)) return spdlog::info("this machine is spare");
+  if (own_fleet && !plan_test_fleet(command, options, scenario)) return;
   options.local ? plan_locally(command, options, scenario) : join_fleet(options.run, scenario);
   if (auto result = load::play_run(scenario, options.run)) report(options, scenario, std::move(*result));
 }
@@ -189,18 +207,22 @@ void add_places(CLI::App& command, LoadOptions& options) {
   const auto test_fleet =
       add_group(command, "On machines that get a fleet for the run, with the same command on each", [&] {
         command
-            .add_option("--machines", options.fleet.machines, "All of them, as host names or NAME=ADDRESS")
+            .add_option(
+                "--machines", options.fleet.machines,
+                "All of them, as host names or NAME=ADDRESS, with @CORES unless they are like this one")
             ->allow_extra_args(false)
             ->delimiter(',');
         command.add_option("--index", options.index, "This machine's place among them, from 0");
         command.add_option("--spare", options.spare,
                            "Leave out so many of them, the slowest in a short trial");
-        command.add_option("--edges-each", options.fleet.edges_each, "Edges on each machine")
-            ->check(CLI::Range(1, 100))
-            ->capture_default_str();
-        command.add_option("--mixers-each", options.fleet.mixers_each, "Mixers on each machine")
-            ->check(CLI::Range(1, 100))
-            ->capture_default_str();
+        command.add_option("--edges-each", options.fleet.edges_each, "Edges on each machine [3 for 4 cores]")
+            ->check(CLI::Range(1, 100));
+        command
+            .add_option("--mixers-each", options.fleet.mixers_each, "Mixers on each machine [1 for 4 cores]")
+            ->check(CLI::Range(1, 100));
+        command.add_flag("--overload", options.overload, "Play a load that the machines cannot carry");
+        command.add_flag("--plan-only", options.plan_only,
+                         "Say whether the load fits and which machines play it, and stop");
         command.add_option("--set", options.fleet.settings, "KEY=VALUE in the fleet's [settings]")
             ->allow_extra_args(false);
       });

@@ -2,11 +2,31 @@
 
 #include <fmt/format.h>
 
+#include <future>
+
 #include "base/wire.h"
 #include "load/excuses.h"
 #include "load/keepsakes.h"
+#include "load/sizing.h"
 
 namespace duelcast::load {
+namespace {
+
+// Each half gets half of the threads.
+PartRecord merge_parcels(std::span<const std::string> parcels, size_t threads) {
+  if (threads < 2 || parcels.size() < 2) {
+    PartRecord all;
+    for (const std::string& parcel : parcels) all.merge(PartRecord::unpack(parcel));
+    return all;
+  }
+  const size_t half = parcels.size() / 2;
+  auto later = std::async(std::launch::async, merge_parcels, parcels.subspan(half), threads / 2);
+  PartRecord all = merge_parcels(parcels.first(half), threads - threads / 2);
+  all.merge(later.get());
+  return all;
+}
+
+}  // namespace
 
 void Judgement::merge(const Judgement& other) {
   std::ranges::copy(other.parts, std::back_inserter(parts));
@@ -65,6 +85,12 @@ std::map<std::string, std::string> Juror::deal() {
   std::map<std::string, std::string> packed;
   for (auto& [judge, parcel] : parcels) packed[judge] = std::move(parcel).pack();
   return packed;
+}
+
+void Juror::receive(const std::vector<std::string>& parcels) {
+  PartRecord all = merge_parcels(parcels, usable_cores());
+  all.merge(std::move(own_));
+  own_ = std::move(all);
 }
 
 check::Record Juror::common() {

@@ -41,7 +41,8 @@ class Juror {
   void add(PartRecord part);
   // Gives up what other machines judge. Each of the other judges gets a parcel, even an empty one.
   std::map<std::string, std::string> deal();
-  void receive(std::string_view parcel) { own_.merge(PartRecord::unpack(parcel)); }
+  // It uses all cores, since the top battle's judge gets much of every machine.
+  void receive(const std::vector<std::string>& parcels);
   // Gives up what bears on the battles of all machines: the outages, and when edges turned clients away.
   check::Record common();
   // `common` is that of all jurors, merged.

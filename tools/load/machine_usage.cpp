@@ -149,15 +149,20 @@ std::string progress_of(const std::map<std::string, MachineUsage>& machines) {
   Reading sums;
   for (const auto& [name, machine] : machines) {
     if (machine.seconds.empty()) continue;
+    ++sums["machines"];
     for (const auto& [key, value] : machine.seconds.rbegin()->second) sums[key] += value;
   }
   if (sums.empty()) return "";
-  return fmt::format(
-      "{}{:.0f} pictures and {:.0f} late actions a second, {:.1f} cores busy, {:.1f} idle and {:.1f} stolen",
+  const std::string edges =
       sums.contains("edge_viewers")
           ? fmt::format("{:.0f} viewers, {:.0f} bridges, ", sums["edge_viewers"], sums["edge_bridges"])
-          : "",
-      sums["pictures"], sums["late_actions"], sums["busy_cores"], sums["idle_cores"], sums["stolen_cores"]);
+          : "";
+  const auto each = [&sums](const char* key) { return sums[key] / sums["machines"]; };
+  return fmt::format(
+      "{}{:.0f} pictures and {:.0f} late actions a second. A machine has {:.1f} cores busy, {:.1f} idle and "
+      "{:.1f} stolen",
+      edges, sums["pictures"], sums["late_actions"], each("busy_cores"), each("idle_cores"),
+      each("stolen_cores"));
 }
 
 json::object rounded(const Reading& figures) {

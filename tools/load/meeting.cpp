@@ -13,19 +13,24 @@ namespace {
 using boost::asio::ip::tcp;
 
 constexpr Duration kHelloLimit = 5s;
+constexpr Duration kLastCallers = 10s;
 
 // A machine's name and its digest.
 using Hello = std::pair<std::string, uint64_t>;
 
 }  // namespace
 
-std::map<std::string, ControlLine> Meeting::await(boost::asio::io_context& io,
-                                                  std::set<std::string> missing) const {
+std::map<std::string, ControlLine> Meeting::await(boost::asio::io_context& io, std::set<std::string> missing,
+                                                  size_t dispensable) const {
   std::map<std::string, ControlLine> lines;
   tcp::acceptor acceptor(io, point);
   spdlog::info("waiting for {} other machines", missing.size());
-  for (const Time deadline = client::steady_now() + patience; !missing.empty(); idle()) {
-    if (client::steady_now() > deadline)
+  for (Time deadline = client::steady_now() + patience; !missing.empty(); idle()) {
+    if (missing.size() <= dispensable) {
+      deadline = std::min(deadline, client::steady_now() + kLastCallers);
+      if (client::steady_now() > deadline) break;
+    }
+    if (client::steady_now() > deadline && missing.size() > dispensable)
       throw std::runtime_error(fmt::format("{} never called", fmt::join(missing, ", ")));
     if (!readable(acceptor.native_handle())) continue;
     ControlLine line(acceptor.accept(), idle);
@@ -40,8 +45,10 @@ std::map<std::string, ControlLine> Meeting::await(boost::asio::io_context& io,
       continue;
     }
     if (hello.second != digest || missing.erase(hello.first) == 0) {
-      throw Refusal(Code::malformed,
-                    hello.first + " called twice, or has another scenario, fleet file or other options");
+      throw Refusal(
+          Code::malformed,
+          hello.first +
+              " called twice, or has another scenario, fleet file, number of cores or other options");
     }
     lines.emplace(hello.first, std::move(line));
   }

@@ -17,8 +17,10 @@ struct Meeting {
   // As for ControlLine.
   std::function<void()> idle = [] {};
 
-  // Gives a line to each. Throws if some never call, and Refusal if one differs.
-  std::map<std::string, ControlLine> await(boost::asio::io_context& io, std::set<std::string> missing) const;
+  // Gives a line to each. It waits only briefly for the last `dispensable` ones. Throws if more never call,
+  // and Refusal if one differs.
+  std::map<std::string, ControlLine> await(boost::asio::io_context& io, std::set<std::string> missing,
+                                           size_t dispensable = 0) const;
   // Throws if the first machine does not answer.
   ControlLine call(boost::asio::io_context& io, const std::string& own_name) const;
 };

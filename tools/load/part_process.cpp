@@ -4,31 +4,12 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include <boost/asio/error.hpp>
 #include <boost/interprocess/anonymous_shared_memory.hpp>
-#include <boost/system/system_error.hpp>
 
 #include "base/allocator.h"
 #include "base/files.h"
 
 namespace duelcast::load {
-namespace {
-
-// UBSan opens a pipe to check a type that it meets for the first time, and reports a false error if it
-// cannot. So it meets a failed call's exception now, while the part still has descriptors.
-void show_the_sanitizer_a_failure() {
-#ifdef __SANITIZE_ADDRESS__
-  const boost::system::error_code code = boost::asio::error::operation_aborted;
-  try {
-    std::rethrow_exception(std::make_exception_ptr(boost::system::system_error(code)));
-  } catch (const boost::system::system_error& failure) {
-    std::ignore = failure.code().message() + failure.what();
-  }
-#endif
-}
-
-}  // namespace
-
 // A part that fails leaves the reason in place of its record.
 PartProcess::PartProcess(const Scenario& scenario, const FleetFile& fleet, const PartOptions& options,
                          const std::filesystem::path& folder)
@@ -40,7 +21,8 @@ PartProcess::PartProcess(const Scenario& scenario, const FleetFile& fleet, const
   if (pid_ < 0) throw std::system_error(errno, std::generic_category(), "cannot start a part");
   if (pid_ > 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  show_the_sanitizer_a_failure();
+  // Some kernels share the cores among sessions, and each node has its own. So a part gets as much as a node.
+  setsid();
   keep_freed_memory();
   use_huge_pages();
   reuse_warm_blocks();

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <fmt/ostream.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include "base/wire.h"
@@ -17,8 +16,6 @@ namespace fs = std::filesystem;
 
 // The victims of a `slow` keep this much.
 constexpr double kFewestCores = 0.1;
-// It gets half a part's share of a busy core.
-constexpr int kEdgeNiceness = 3;
 
 }  // namespace
 
@@ -90,7 +87,6 @@ void Site::take(const order::StartNodes& /*order*/, Answer& /*answer*/) {
 
 void Site::take(const order::AwaitNodes& /*order*/, Answer& /*answer*/) {
   if (cluster_) cluster_->wait_until_ready();
-  lower_edges();
   meter_.emplace(options_.fleet, nodes_,
                  [this](const std::string& name) { return cluster_ ? cluster_->pid(name) : 0; });
   timeline_.finish(RunPhase::start_nodes);
@@ -185,16 +181,6 @@ std::vector<boost::asio::ip::tcp::endpoint> Site::roads(const std::vector<std::s
                        options_.port + 2 + ports_taken[node.address]++);
   }
   return parts;
-}
-
-// No phone waits for an edge's processor. So on a machine that is short of CPU, the parts go first.
-void Site::lower_edges() {
-  if (options_.local() || !cluster_) return;
-  for (const std::string& name : nodes_) {
-    const pid_t pid = cluster_->pid(name);
-    if (pid != 0 && options_.fleet.node(name).member.role == Role::edge)
-      setpriority(PRIO_PROCESS, pid, getpriority(PRIO_PROCESS, 0) + kEdgeNiceness);
-  }
 }
 
 Reading Site::parts_totals() {
@@ -323,7 +309,6 @@ void Site::take(const order::Change& order, Answer& /*answer*/) {
   for (const auto& [name, disk] : order.start) {
     if (!own({name}).empty()) cluster_->start(name);
   }
-  lower_edges();
   meter_processes();
   for (const std::string& name : own(order.resume)) cluster_->pause(name, false);
 }
@@ -378,11 +363,7 @@ void Site::take(const order::Trade& /*order*/, Answer& answer) {
     std::set<std::string> senders;
     if (docket_.judges().contains(options_.machine)) senders = options_.machines();
     senders.erase(options_.machine);
-    for (const std::string& parcel :
-         post_->trade(parcels, senders, options_.patience(), [this] { idle(); })) {
-      juror_.receive(parcel);
-      idle();
-    }
+    juror_.receive(post_->trade(parcels, senders, options_.patience(), [this] { idle(); }));
   }
   answer.packed = check::encode_record(juror_.common());
   timeline_.finish(RunPhase::trade);

@@ -67,7 +67,6 @@ class Site {
   void clear();
   std::vector<std::string> docks() const;
   std::vector<boost::asio::ip::tcp::endpoint> roads(const std::vector<std::string>& roster) const;
-  void lower_edges();
   // Has the meter follow the nodes and parts that run now.
   void meter_processes();
   Post::Endpoint post_of(const std::string& machine) const;

@@ -13,13 +13,9 @@ namespace {
 // What one process can hold at all, with room for a battle's uneven spread and a dead peer's share.
 constexpr double kMostConnections = 14'000;
 constexpr double kMostEdgeBitsPerS = 400e6;
-// A viewer holds two sockets while it looks for another edge, and a process may have 20,000.
-constexpr double kMostPartConnections = 8'000;
 // In cores, for each of a client's segments or chunks a second, and for each of its actions.
 constexpr double kEdgeSegmentCores = 23e-6;
 constexpr double kEdgeActionCores = 23e-6;
-constexpr double kPartSegmentCores = 15e-6;
-constexpr double kPartActionCores = 27e-6;
 // A part needs the rest when all its viewers move at once.
 constexpr double kBusiestPart = 0.45;
 // How busy the other edges may be with all the work of those that a fault takes.

@@ -8,6 +8,12 @@ namespace duelcast::load {
 // Of a local cluster whose scenario loses one.
 inline constexpr size_t kLocalZones = 3;
 
+// A viewer holds two sockets while it looks for another edge, and a process may have 20,000.
+inline constexpr double kMostPartConnections = 8'000;
+// In cores, for each of a client's segments or chunks a second, and for each of its actions.
+inline constexpr double kPartSegmentCores = 15e-6;
+inline constexpr double kPartActionCores = 27e-6;
+
 struct Sizing {
   // Of each region.
   FleetShape shape;

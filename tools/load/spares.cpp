@@ -37,12 +37,17 @@ uint64_t own_speed() {
   return rounds;
 }
 
-std::vector<std::string> hold_trial(std::map<std::string, ControlLine> lines, const std::string& own_name,
+// One of the `others` that has no line is the slowest of all.
+std::vector<std::string> hold_trial(std::map<std::string, ControlLine> lines,
+                                    const std::set<std::string>& others, const std::string& own_name,
                                     size_t count, Duration patience) {
   for (auto& [name, line] : lines) line.send("");
   std::vector<std::pair<uint64_t, std::string>> speeds = {{own_speed(), own_name}};
   for (auto& [name, line] : lines)
     speeds.emplace_back(wire::decode<uint64_t>(std::string_view(line.receive(patience))), name);
+  for (const std::string& name : others) {
+    if (!lines.contains(name)) speeds.emplace_back(0, name);
+  }
   std::ranges::sort(speeds);
   const uint64_t median = speeds[speeds.size() / 2].first;
   std::vector<std::string> slowest;
@@ -83,7 +88,7 @@ std::vector<std::string> slowest_machines(const TestFleet& fleet, size_t count, 
   if (index == 0) {
     std::set<std::string> others;
     for (size_t other = 1; other < fleet.machines.size(); ++other) others.insert(fleet.name_of(other));
-    return hold_trial(meeting.await(io, others), own_name, count, patience);
+    return hold_trial(meeting.await(io, others, count), others, own_name, count, patience);
   }
   ControlLine line = meeting.call(io, own_name);
   line.receive(patience);

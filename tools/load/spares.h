@@ -9,7 +9,8 @@ namespace duelcast::load {
 void leave_out(TestFleet& fleet, const std::vector<std::string>& names);
 
 // Every machine calls this with its own `index`, and the first waits on `port`. They time their cores at the
-// same moment, and each gets the names of the `count` slowest. Throws if they cannot meet.
+// same moment, and each gets the names of the `count` slowest. Those that never call are among them. Throws
+// if they cannot meet.
 std::vector<std::string> slowest_machines(const TestFleet& fleet, size_t count, size_t index, uint16_t port,
                                           Duration patience);
 

@@ -23,6 +23,13 @@ Tastes::Tastes(const Scenario::Viewers& viewers) : size_odds_(Odds::skewed(kSize
   }
 }
 
+double Tastes::mean_bits_per_s(const Media& media) const {
+  double mean = 0;
+  for (size_t place = 0; place < kSizes; ++place)
+    mean += size_odds_.share(place) * media.rung_bits_per_s[kSizesByRank[place] % kRungs];
+  return mean;
+}
+
 Layout Tastes::for_join(size_t hosts, Random& random) const {
   const auto& [list, odds] = focuses(hosts);
   return {list[odds.draw(random)], kSizesByRank[size_odds_.draw(random)]};

@@ -9,6 +9,8 @@ class Tastes {
  public:
   explicit Tastes(const Scenario::Viewers& viewers);
 
+  // Of the sizes with which viewers join.
+  double mean_bits_per_s(const Media& media) const;
   Layout for_join(size_t hosts, Random& random) const;
   // Never `current`.
   Layout for_switch(const Action& action, Layout current, size_t hosts) const;

@@ -15,22 +15,19 @@ namespace duelcast::load {
 namespace {
 
 constexpr size_t kShortestSecret = 16;
+// Edges take about 0.4 of a full machine's cores, and each must stay well under one. See journal/load-rig.md.
+constexpr double kEdgesForACore = 0.75;
+constexpr double kMixersForACore = 0.25;
 
 void refuse_if(bool wrong, const std::string& problem) {
   if (wrong) throw Refusal(Code::malformed, problem);
 }
 
 std::vector<FleetMachine> machines_with_nodes(const TestFleet& fleet) {
-  std::vector<FleetMachine> machines;
-  std::set<std::string> names;
-  for (const std::string& text : fleet.machines) {
-    FleetMachine machine = parse_machine(text, {});
-    refuse_if(!names.insert(machine.name).second, "--machines has " + machine.name + " twice");
-    machine.cores = std::max(machine.cores, 1U);
-    if (std::ranges::count(fleet.players, machine.name) == 0) machines.push_back(std::move(machine));
-  }
-  for (const std::string& player : fleet.players)
-    refuse_if(!names.contains(player), "--machines lacks the player " + player);
+  std::vector<FleetMachine> machines = fleet.parsed();
+  std::erase_if(machines, [&](const FleetMachine& machine) {
+    return std::ranges::count(fleet.players, machine.name) > 0;
+  });
   refuse_if(machines.empty(), "every machine is a player");
   return machines;
 }
@@ -89,12 +86,31 @@ std::string TestFleet::name_of(size_t index) const {
   return parse_machine(machines[index], {}).name;
 }
 
+std::vector<FleetMachine> TestFleet::parsed() const {
+  std::vector<FleetMachine> all;
+  std::set<std::string> names;
+  for (const std::string& text : machines) {
+    FleetMachine& machine = all.emplace_back(parse_machine(text, {}));
+    refuse_if(!names.insert(machine.name).second, "--machines has " + machine.name + " twice");
+    if (machine.cores == 0) machine.cores = cores;
+  }
+  for (const std::string& player : players)
+    refuse_if(!names.contains(player), "--machines lacks the player " + player);
+  return all;
+}
+
 FleetShape TestFleet::shape() const {
   const std::vector<FleetMachine> all = machines_with_nodes(*this);
+  const auto count = [&all](size_t each, double for_a_core) {
+    size_t sum = 0;
+    for (const FleetMachine& machine : all)
+      sum += each != 0 ? each : static_cast<size_t>(std::ceil(machine.cores * for_a_core));
+    return sum;
+  };
   FleetShape shape =
-      shape_for({}, {}, all, {.cell_size = 5, .shards = 5, .lanes = 5}, edges_each * all.size());
+      shape_for({}, {}, all, {.cell_size = 5, .shards = 5, .lanes = 5}, count(edges_each, kEdgesForACore));
   shape.relays = all.size();
-  shape.mixers = mixers_each * all.size();
+  shape.mixers = count(mixers_each, kMixersForACore);
   return shape;
 }
 

@@ -13,8 +13,11 @@ struct TestFleet {
   std::vector<std::string> players;
   // The fleet's secrets and its certificates come from this.
   std::string secret;
-  size_t edges_each = 4;
-  size_t mixers_each = 2;
+  // Of the machines that `machines` gives none.
+  uint32_t cores = 1;
+  // With 0 they follow the cores.
+  size_t edges_each = 0;
+  size_t mixers_each = 0;
   bool tls = false;
   // As KEY=VALUE.
   std::vector<std::string> settings;
@@ -22,6 +25,7 @@ struct TestFleet {
   // Each of the rest throws Refusal.
 
   std::string name_of(size_t index) const;
+  std::vector<FleetMachine> parsed() const;
   FleetShape shape() const;
   // Its first node is on the first machine that is no player. The certificates are written to `folder`.
   FleetFile plan(const Scenario& scenario, const FleetShape& shape,

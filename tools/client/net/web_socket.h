@@ -88,10 +88,12 @@ class WebSocket final : public Transport {
     uint32_t turn;
     uint32_t watched = 0;
     bool broken = false;
+    // The other side has closed it, perhaps behind bytes that are still to be read.
+    bool hung_up = false;
     Time dialled = steady_now();
   };
 
-  void on_ready(int descriptor);
+  void on_ready(const epoll_event& event);
   void on_carried(Slot slot, Duration waited);
   void serve(Slot slot);
   void on_alarm(Time now);
