@@ -78,7 +78,7 @@ class Leader {
   Rewind rewind_{term_, {services_.replica, services_.archive}};
   Announcer announcer_{term_, {services_.notifier, services_.archive}};
   FeedAnnouncer feed_announcer_{term_, {services_.notifier, services_.announces_feeds}};
-  SeatAnnouncer seat_announcer_{term_.node};
+  SeatAnnouncer seat_announcer_{term_.node, term_.state};
   UsageMeter usage_{term_, services_.usage};
   Reserver reserver_{term_, services_.other_shards};
   Desk desk_{term_,

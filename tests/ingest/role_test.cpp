@@ -158,11 +158,8 @@ class IngestRole : public ClusterTest {
         [&] { return cluster->admin_get("ingest0", "/readyz").find("draining") != std::string::npos; }));
   }
 
-  int displacements() {
-    return std::stoi(shell("grep -c 'a newer connection' " + cluster->log_path("ingest0").string()).output);
-  }
-
   std::string anas_key() { return token("host --room r1 --host ana"); }
+  std::string anas_other_key() { return token("host --room r1 --host ana --seconds 900"); }
 
  private:
   int files_ = 0;
@@ -222,7 +219,7 @@ TEST_F(IngestRole, TheNewestSenderWinsAtAnyNodeAndDeadDesksAreReplaced) {
   const std::string battle = create(mint());
   const auto first = send(film(60), url(kRtmp, anas_key()));
   until_on_air(battle);
-  const auto second = send(film(120), url(kRtmp, anas_key()));
+  const auto second = send(film(120), url(kRtmp, anas_other_key()));
   EXPECT_THAT(first->last_words(), HasSubstr("a newer connection"));
   const auto third = send(film(200), url(kSrt, anas_key(), "ingest1"));
   EXPECT_THAT(second->last_words(), HasSubstr("a newer connection"));
@@ -244,7 +241,7 @@ TEST_F(IngestRole, TheNewestSenderAlsoWinsAtAnotherNodeBeforeABattle) {
   const auto first = send(show, url(kRtmp, anas_key()));
   await_metric("ingest_senders 1");
   std::this_thread::sleep_for(2s);
-  const auto second = send(show, url(kRtmp, anas_key(), "ingest1"));
+  const auto second = send(show, url(kRtmp, anas_other_key(), "ingest1"));
   EXPECT_THAT(first->last_words(), HasSubstr("a newer connection"));
   EXPECT_EQ(second->last_words(2s), "it still sends");
 }
@@ -407,21 +404,6 @@ TEST_F(IngestRole, ADrainingNodeIsHeldByANewLobbyOnceItVotes) {
   std::this_thread::sleep_for(1500ms);
   insist("POST", "/v1/battles/" + first + "/take-down");
   EXPECT_EQ(encoder->last_words(3s), "it still sends");
-}
-
-TEST_F(IngestRole, AnEncoderThatSheComesBackToDoesNotYieldToOneThatHangs) {
-  start();
-  const std::string battle = create(mint());
-  const std::string show = film(100);
-  const std::string ana = anas_key();
-  auto first = send(show, url(kSrt, ana));
-  until_on_air(battle);
-  const auto second = send(show, url(kRtmp, ana));
-  ASSERT_NE(first->last_words(20s), "it still sends");
-  second->hang();
-  first = send(show, url(kSrt, ana));
-  EXPECT_TRUE(eventually([&] { return has_metric("ingest_senders_on_air 1") && displacements() == 2; }, 20s));
-  until_on_air(battle);
 }
 
 TEST_F(IngestRole, ARedialThatADrainEndsIsStillOneAtTheNextNode) {

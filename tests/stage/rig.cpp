@@ -13,6 +13,16 @@ Settings with_frequent_snapshots(Settings settings) {
   return settings;
 }
 
+FleetPtr with_ingests(const FleetPtr& fleet, size_t count) {
+  if (count == 0) return fleet;
+  std::vector<Member> members;
+  std::vector<Cell> cells;
+  for (const auto& [id, member] : fleet->members()) members.push_back(member);
+  for (const auto& [number, cell] : fleet->cells()) cells.push_back({number, cell.role, cell.logs});
+  for (size_t i = 0; i < count; ++i) members.push_back({"ingest" + std::to_string(i), Role::ingest});
+  return std::make_shared<Fleet>(members, cells, fleet->settings());
+}
+
 }  // namespace
 
 StageEdge::StageEdge(Node& node)
@@ -77,12 +87,13 @@ BattleSpec small_spec(size_t hosts) {
   return spec;
 }
 
-StageTest::StageTest(Settings settings, uint64_t seed)
-    : sim(make_fleet({.edges = 2,
-                      .mixers = 2,
-                      .stage_cells = 1,
-                      .tally_cells = 1,
-                      .settings = with_frequent_snapshots(settings)}),
+StageTest::StageTest(Settings settings, uint64_t seed, size_t ingests)
+    : sim(with_ingests(make_fleet({.edges = 2,
+                                   .mixers = 2,
+                                   .stage_cells = 1,
+                                   .tally_cells = 1,
+                                   .settings = with_frequent_snapshots(settings)}),
+                       ingests),
           seed) {
   boot_cell<Tally>(sim, kTallyCell, disks);
   for (const NodeId id : sim.fleet().with_role(Role::stage)) start_stage(id);

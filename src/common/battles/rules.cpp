@@ -151,6 +151,14 @@ struct Amendment {
 
   bool operator()(const command::Reserve& /*reserve*/) const { return false; }
 
+  // These three change no more than Host::since. See stage/state/seating.h.
+  bool operator()(const command::OfferEncoder& /*offer*/) const { return false; }
+  bool operator()(const command::LeaveSeat& /*leave*/) const { return false; }
+  bool operator()(const command::PickEncoder& /*pick*/) const {
+    require_running();
+    return false;
+  }
+
   bool operator()(const command::SeatHost& command) const {
     const HostSpec& spec = command.host;
     const Host* known = find_host(battle, spec.id);

@@ -55,7 +55,7 @@ class StageClient::Calls {
         std::move(ask),
         [reply = std::move(reply)](Result<Found> result) {
           reply(result ? Ruling{result->refusal, result->battles.front(), result->tag, result->owed,
-                                result->chunk}
+                                result->chunk, result->devices}
                        : Ruling{result.error()});
         },
         patience);
@@ -128,7 +128,8 @@ class StageClient::Calls {
       return finish(answer.request, Found{.battles = {share(*answer.battle)},
                                           .refusal = answer.error,
                                           .tag = answer.tag,
-                                          .chunk = answer.chunk});
+                                          .chunk = answer.chunk,
+                                          .devices = std::move(answer.devices)});
     if (answer.error.code != Code::unavailable) return finish(answer.request, answer.error);
     const auto found = calls_.find(answer.request);
     if (found == calls_.end() || !found->second.ticket) return;
@@ -179,6 +180,7 @@ class StageClient::Calls {
     command::Tag tag{};
     std::optional<command::Legacy> owed{};
     Bytes chunk{};
+    SeatDevices devices{};
   };
   struct Watching {
     // The one that the watcher has.

@@ -41,6 +41,18 @@ bool is_voting(const Battle& battle) { return battle.phase == Phase::voting && b
 
 }  // namespace
 
+const Host& host_of(const Grant& grant, const Battle& battle) {
+  const Host* host = find_host(battle, grant.host);
+  if (host != nullptr && host->removed)
+    throw Refusal(Code::forbidden, "the host was removed from this battle");
+  if (!grant.opens(battle)) throw Refusal(Code::forbidden, "the token's room is not in this battle");
+  if (host == nullptr)
+    throw Refusal(Code::forbidden, absl::StrCat("the battle has no host '", grant.host, "'"));
+  if (!grant.battle && host->spec.room != grant.room)
+    throw Refusal(Code::forbidden, "the token's room is not this host's");
+  return *host;
+}
+
 FeedLines::FeedLines(Node& node, Leaders& leaders)
     : node_(node),
       caller_(node, leaders, *this),
@@ -174,6 +186,11 @@ void FeedLine::start(const BattleId& battle, uint64_t since, uint64_t waited_ms)
   resend();
 }
 
+void FeedLine::look_at(const BattleId& battle) {
+  only_looks_ = true;
+  start(battle, 0, 0);
+}
+
 void FeedLine::send(uint32_t number, Bytes chunk) {
   if (unsaved_.size() >= std::max<size_t>(kMaxUnsaved, kUnsavedFor / media().segment()))
     supersede(unsaved_.begin());
@@ -182,8 +199,17 @@ void FeedLine::send(uint32_t number, Bytes chunk) {
   if (!unanswered()) send_chunks();
 }
 
+void FeedLine::leave(command::LeaveSeat::How how) {
+  if (sequel_) sequel_->line.leave(how);
+  if (lines_.node_.format() < command::LeaveSeat::kSince || (!open() && state_ != State::opening)) return;
+  lines_.caller_.send(Ask{battle(), id(), command::LeaveSeat{grant_.host, id(), how}});
+}
+
 void FeedLine::end(const Error& why) {
   if (std::exchange(state_, State::over) == State::over) return;
+  // Only at the battle's end does her copy's last frame bridge a move.
+  if (sequel_ && (why.code == Code::forbidden || why.code == Code::displaced))
+    sequel_->line.leave(command::LeaveSeat::How::stopped);
   unsaved_.clear();
   deadline_.cancel();
   listener_.on_ended(why);
@@ -192,7 +218,7 @@ void FeedLine::end(const Error& why) {
 void FeedLine::read_battle() { lines_.caller_.send(Ask{battle(), id(), command::Read{}}); }
 
 void FeedLine::give_way() {
-  if (!open()) return end({Code::displaced, explain(Code::displaced)});
+  if (!open()) return;
   giving_way_ = true;
   read_battle();
 }
@@ -235,8 +261,9 @@ void FeedLine::send_chunks() {
 
 void FeedLine::resend() {
   if (state_ == State::reading) read_battle();
+  if (state_ == State::offering) lines_.caller_.send(Ask{battle(), id(), *offer_});
   if (state_ == State::opening || open()) lines_.caller_.send(source_);
-  if (state_ == State::reading || state_ == State::opening) await_answer();
+  if (!idle() && !open() && !over()) await_answer();
   sent_sequence_ = 0;
   send_chunks();
 }
@@ -246,7 +273,7 @@ void FeedLine::on_battle(const Answer& answer) {
   seen_not_voting_ = not_voting ? lines_.node_.now() : kLongAgo;
   seen_voting_ |= answer.battle && !not_voting;
   if (giving_way_ && not_voting) end({Code::displaced, explain(Code::displaced)});
-  if (state_ != State::reading) return;
+  if (state_ != State::reading && state_ != State::offering) return;
   asked_ = kNever;
   if (!answer.battle) return end(answer.error);
   try {
@@ -273,6 +300,9 @@ void FeedLine::on_news(const FeedNews& news) {
   listener_.on_chunk_answered(found->number, {news.code, saved ? "" : "the battle's stage is overloaded"},
                               advice);
   if (next && listener_.wants_sequel()) copy_to(*next, std::move(found->chunk));
+  // She has been blanked or muted, or the battle has another next.
+  if (saved && sequel_ && !next)
+    std::exchange(sequel_, nullptr)->line.leave(command::LeaveSeat::How::stopped);
   unsaved_.erase(found);
   send_chunks();
 }
@@ -299,45 +329,56 @@ bool FeedLine::may_ignore_wait(const Battle& battle, const Host& host, uint64_t 
          ticket > lines_.node_.world().wall_ms() + kClockSlack / 1ms;
 }
 
-void FeedLine::check_seat(const Battle& battle, const Host* host) const {
-  if (host != nullptr && host->removed)
-    throw Refusal(Code::forbidden, "the host was removed from this battle");
-  if (!grant_.opens(battle)) throw Refusal(Code::forbidden, "the token's room is not in this battle");
-  if (host == nullptr)
-    throw Refusal(Code::forbidden, absl::StrCat("the battle has no host '", grant_.host, "'"));
-  if (!grant_.battle && host->spec.room != grant_.room) {
-    throw Refusal(Code::forbidden, "the token's room is not this host's");
-  }
-}
-
 void FeedLine::admit(const Answer& answer) {
   const Battle& battle = *answer.battle;
   const uint64_t ticket = answer.ticket;
-  const Host* host = find_host(battle, grant_.host);
-  barred_ = battle.phase == Phase::ended || (host != nullptr && host->removed);
-  check_seat(battle, host);
-  const bool is_sending = is_fed(battle, *host) || has_seat_among(answer.sending_unseen, *host);
-  if (yields_ && asked_since_ < host->since && is_sending)
-    throw Refusal(Code::displaced, explain(Code::displaced));
+  const Host* named = find_host(battle, grant_.host);
+  barred_ = battle.phase == Phase::ended || (named != nullptr && named->removed);
+  const Host& host = host_of(grant_, battle);
+  const bool is_sending = is_fed(battle, host) || has_seat_among(answer.sending_unseen, host);
   // She is live in the next battle on another device, so this one leaves the first battle too.
-  if (original_ != nullptr && original_->since() < host->since && is_sending) {
+  if (original_ != nullptr && original_->since() < host.since && is_sending) {
     original_->end({Code::displaced, explain(Code::displaced)});
     throw Refusal(Code::displaced, explain(Code::displaced));
   }
   if (battle.phase == Phase::ended) {
-    // A stored result comes without a ticket. `ended` sends a host on to the next battle.
-    const uint64_t now = std::max({ticket, lines_.node_.world().wall_ms(), host->since});
-    const Code code = since_at(now) < host->since ? Code::displaced : Code::ended;
+    // A stored result comes without a ticket. `ended` sends an app on to the next battle.
+    const uint64_t now = std::max({ticket, lines_.node_.world().wall_ms(), host.since});
+    const bool was_left = !offer_ && !only_looks_ && since_at(now) < host.since;
+    const Code code = was_left ? Code::displaced : Code::ended;
     throw Refusal(code, explain(code));
   }
+  if (only_looks_) throw Refusal(Code::superseded, "the battle has only been read");
   if (find_codec(battle.spec.media) == nullptr) {
     throw Refusal(Code::unavailable, "this node does not have the battle's codec");
   }
-  if (may_ignore_wait(battle, *host, ticket)) waited_ms_ = 0;
-  if (yields_ && since_at(ticket) < host->since) throw Refusal(Code::displaced, explain(Code::displaced));
-  source_.host = host - battle.hosts.data();
+  if (state_ == State::offering) return take_offers_answer(answer);
+  if (may_ignore_wait(battle, host, ticket)) waited_ms_ = 0;
+  if (!offer_) return open_as(battle, host, ticket, since_at(ticket));
+  if (!host.seat) throw Refusal(Code::forbidden, explain(Code::forbidden));
+  // It is dated by the reading, so an offer that comes late outranks no device that has gone live meanwhile.
+  offer_->since = since_at(ticket);
+  offer_->just_dialled = std::cmp_less(waited_ms_, kLongestWarmUp / 1ms);
+  state_ = State::offering;
+  resend();
+}
+
+void FeedLine::take_offers_answer(const Answer& answer) {
+  const Battle& battle = *answer.battle;
+  const Host& host = *find_host(battle, grant_.host);
+  if (!host.seat) throw Refusal(Code::forbidden, explain(Code::forbidden));
+  // It answers a repeat of the reading.
+  if (answer.devices.offers.empty()) return await_answer();
+  if (!listener_.on_offer_answered(answer.devices, battle))
+    throw Refusal(Code::superseded, "another device of this host has her seat");
+  source_.feed.of_encoder = true;
+  open_as(battle, host, answer.ticket, host.since);
+}
+
+void FeedLine::open_as(const Battle& battle, const Host& host, uint64_t ticket, uint64_t since) {
+  source_.host = &host - battle.hosts.data();
   source_.feed.ticket = ticket;
-  source_.feed.since = yields_ ? std::max<uint64_t>(host->since, 1) : since_at(ticket);
+  source_.feed.since = since;
   media_ = battle.spec.media;
   state_ = State::opening;
   resend();

@@ -12,6 +12,9 @@ namespace duelcast::stage {
 
 class FeedLine;
 
+// Gives the host of that token. Throws Refusal(forbidden) if it is not for one of the battle's.
+const Host& host_of(const Grant& grant, const Battle& battle);
+
 // What the feeds of one node share.
 class FeedLines {
  public:
@@ -73,6 +76,8 @@ class FeedLine {
     virtual void on_ended(const Error& why) = 0;
     // Whether the battle that follows is to get a copy of the feed.
     virtual bool wants_sequel() const { return false; }
+    // For an encoder's line: what the shard has made of its offer. Says whether the line is to open.
+    virtual bool on_offer_answered(const SeatDevices& /*seat*/, const Battle& /*battle*/) { return false; }
   };
 
   FeedLine(FeedLines& lines, Grant grant, Listener& listener);
@@ -82,16 +87,19 @@ class FeedLine {
 
   // Once. `since` is that of the device's last feed. Without one, the host chose the device so long ago.
   void start(const BattleId& battle, uint64_t since, uint64_t waited_ms);
-  // Before `start`. The line then ends as displaced if another device is sending to her seat, or went live
-  // after this one's dial. Otherwise it takes the seat's present `since`, so that it never outranks the
-  // device that she chose last.
-  void yield_to_others() { yields_ = true; }
+  // Before `start`, from format 11. The line is an encoder's, and opens only if the shard gives it the seat.
+  void offer_as(const EncoderDial& dial, Devices known) { offer_ = {grant_.host, dial, std::move(known)}; }
+  // In place of `start`. The line ends once it has read the battle, and tells as usual if she has no seat
+  // there.
+  void look_at(const BattleId& battle);
   // Only while it is open. `number` comes back with the answer.
   void send(uint32_t number, Bytes chunk);
+  // Tells the battle, and the one that gets a copy. The line goes on until it is ended.
+  void leave(command::LeaveSeat::How how);
   void end(const Error& why);
   // Only while it is open. It renews `seen_not_voting`.
   void read_battle();
-  // Reads the battle again, and ends as displaced unless the line is open and that battle is voting.
+  // If it is open: reads the battle again, and ends as displaced unless that is voting.
   void give_way();
 
   bool idle() const { return state_ == State::idle; }
@@ -116,7 +124,7 @@ class FeedLine {
  private:
   friend class FeedLines;
 
-  enum class State : uint8_t { idle, reading, opening, open, over };
+  enum class State : uint8_t { idle, reading, offering, opening, open, over };
   struct Unsaved {
     uint32_t number = 0;
     uint64_t sequence = 0;
@@ -132,7 +140,8 @@ class FeedLine {
   void on_rung(size_t rung);
   // Throws Refusal.
   void admit(const Answer& answer);
-  void check_seat(const Battle& battle, const Host* host) const;
+  void take_offers_answer(const Answer& answer);
+  void open_as(const Battle& battle, const Host& host, uint64_t ticket, uint64_t since);
   uint64_t since_at(uint64_t ticket) const;
   bool may_ignore_wait(const Battle& battle, const Host& host, uint64_t ticket) const;
   void supersede(const std::deque<Unsaved>::iterator& chunk);
@@ -148,7 +157,8 @@ class FeedLine {
   uint64_t asked_since_ = 0;
   uint64_t waited_ms_ = 0;
   bool barred_ = false;
-  bool yields_ = false;
+  bool only_looks_ = false;
+  std::optional<command::OfferEncoder> offer_;
   bool giving_way_ = false;
   Time seen_not_voting_ = kLongAgo;
   bool seen_voting_ = false;

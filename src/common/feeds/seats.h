@@ -2,7 +2,8 @@
 //
 // Battles are spread over all shards, and a sender may dial any ingest node. So both meet at the host's
 // *desks*: two ingest nodes that a hash of her room and ID picks. All of it is repeated and soon forgotten,
-// so a desk needs no disk. It is also only a hint, since the battle's shard judges the feed.
+// so a desk needs no disk. It is also only a hint, since the battle's shard judges the feed. The desks also
+// pass on what each shard and sender knows of her devices.
 #pragma once
 
 #include "common/battles/outbox.h"
@@ -23,7 +24,7 @@ struct Seated {
 // From a sender's node to the desks.
 struct Await {
   Key key = 0;
-  // Since the sender connected.
+  // Since the sender connected. Only desks of 0.10.0 read it.
   uint64_t age_ms = 0;
 };
 // From a desk to those who await the key.
@@ -32,13 +33,25 @@ struct Found {
   BattleId battle;
 };
 
-// From a desk to those who await the key: another node has a sender of this age, and the newest wins.
+// Only desks of 0.10.0 send it.
 struct Rival {
   Key key = 0;
   uint64_t age_ms = 0;
 };
+// From a shard's leader or a sender's node to the desks.
+struct Remember {
+  static constexpr Format kSince = 11;
+  Key key = 0;
+  Devices devices;
+};
+// From a desk to those who await the key, before any Found: all that it has been told to remember.
+struct Known {
+  static constexpr Format kSince = 11;
+  Key key = 0;
+  Devices devices;
+};
 
-using Notices = stage::Batch<600 | kNotice, Seated, Await, Found, Rival>;
+using Notices = stage::Batch<600 | kNotice, Seated, Await, Found, Rival, Remember, Known>;
 
 // A sender's node asks the desks of every region. So a leader tells only those of its own, if that has any.
 std::vector<NodeId> all_desks_of(const Node& node, Key key);

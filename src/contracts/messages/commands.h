@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "contracts/model/battle.h"
+#include "contracts/model/devices.h"
 
 namespace duelcast::command {
 
@@ -27,6 +28,9 @@ struct Read {
   bool with_history = false;
   // The answer is to have the newest chunk of the host with this ID.
   std::string chunk_of{};
+  wire::Since<11> since11{};
+  // The answer is to have the devices of the host with this ID.
+  std::string devices_of{};
 };
 // Seats a new or returning host in the lowest free seat, and gives a known one this name.
 struct SeatHost {
@@ -112,8 +116,46 @@ struct Reserve {
   // It has been named already, so not even a draining cell refuses.
   bool named = false;
 };
+// From an ingest node: an encoder asks for its host's seat, and gets it by common/feeds/devices.h.
+struct OfferEncoder {
+  static constexpr Format kSince = 11;
+  std::string host;
+  EncoderDial dial;
+  // With that encoder among them.
+  Devices known;
+  // Of the dial, as Feed::since.
+  uint64_t since = 0;
+  bool just_dialled = false;
+};
+// A person's choice of the connection that is to have a host's seat. 0 takes all her devices off the air.
+struct PickEncoder {
+  static constexpr Format kSince = 11;
+  std::string host;
+  uint64_t connection = 0;
+  // The seat's revision as the caller last saw it, so that a late call undoes no later choice.
+  uint64_t seen = 0;
+};
+// A feed gives up its host's seat, if it has that.
+struct LeaveSeat {
+  static constexpr Format kSince = 11;
+  // The numbers are stored.
+  enum class How : uint8_t {
+    // It sends on until a spare has taken over.
+    soon = 0,
+    // Its connection has ended. Her tile holds its last frame, as she may be back at once.
+    gone = 1,
+    // She has stopped, so her picture goes at once.
+    stopped = 2,
+  };
 
-using Command = std::variant<Create, Read, SeatHost, UnseatHost, BlankHost, Close, End, TakeDown, NameNext,
-                             MuteHost, SignOff, Ban, Start, Extend, ShowBanner, Reserve>;
+  std::string host;
+  // Feed::id.
+  uint64_t feed = 0;
+  How how = How::stopped;
+};
+
+using Command =
+    std::variant<Create, Read, SeatHost, UnseatHost, BlankHost, Close, End, TakeDown, NameNext, MuteHost,
+                 SignOff, Ban, Start, Extend, ShowBanner, Reserve, OfferEncoder, PickEncoder, LeaveSeat>;
 
 }  // namespace duelcast::command

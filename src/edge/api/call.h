@@ -81,6 +81,7 @@ std::span<const Route> battle_routes();
 std::span<const Route> vote_routes();
 std::span<const Route> gift_routes();
 std::span<const Route> record_routes();
+std::span<const Route> device_routes();
 std::span<const Route> segment_routes();
 std::span<const Route> hls_routes();
 std::span<const Route> socket_routes();

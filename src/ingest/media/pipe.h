@@ -25,8 +25,6 @@ class Pipe {
   virtual Duration paused() const { return 0us; }
   // The owner calls it a few times a second, which keeps `answered` up to date.
   virtual void check_on_sender() {}
-  // Her protocol and IP address.
-  virtual std::string caller() const { return ""; }
   // Why it has ended, unless the sender has simply left.
   virtual std::optional<Error> fault() { return std::nullopt; }
   // From any thread. It asks the sender to dial again while she goes on sending here, if the protocol can.

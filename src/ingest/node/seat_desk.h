@@ -9,38 +9,40 @@ namespace duelcast::ingest {
 class SeatDesk {
  public:
   using Found = std::function<void(seats::Key, const BattleId&)>;
+  using Known = std::function<void(seats::Key, const Devices&)>;
 
-  // Another node has a sender of that host, which connected then.
-  using Rival = std::function<void(seats::Key, Time connected)>;
+  SeatDesk(Node& node, Found found, Known known);
 
-  SeatDesk(Node& node, Found found, Rival rival);
-
-  // To be repeated for as long as the host sends here.
-  void await(seats::Key key, Time connected);
-  // While this is repeated, those who await the key find it, with no battle.
-  void announce(seats::Key key);
+  // To be repeated for as long as the host sends here. `devices` are those that her sender knows of.
+  void await(seats::Key key, Time connected, const Devices& devices);
 
  private:
   // With the time of each one's last notice.
   struct Entry {
     absl::btree_map<BattleId, Time> battles;
     absl::btree_map<NodeId, Time> waiting;
+    Devices devices;
+    Time devices_told = kLongAgo;
   };
 
   void take(NodeId from, const seats::Seated& seated);
   void take(NodeId from, const seats::Await& await);
+  void take(NodeId from, const seats::Remember& remember);
   void take(NodeId /*from*/, const seats::Found& found) { found_(found.key, found.battle); }
-  void take(NodeId /*from*/, const seats::Rival& rival) {
-    rival_(rival.key, node_.now() - 1ms * static_cast<int64_t>(rival.age_ms));
-  }
+  void take(NodeId /*from*/, const seats::Known& known) { known_(known.key, known.devices); }
+  void take(NodeId /*from*/, const seats::Rival& /*rival*/) {}
+  void tell(NodeId node, seats::Key key, const Entry& entry);
+  void tell_all();
   void sweep();
 
   Node& node_;
   Found found_;
-  Rival rival_;
+  Known known_;
   stage::Outbox<seats::Notices> outbox_;
-  absl::flat_hash_map<seats::Key, Entry> entries_;
-  Timer sweep_;
+  absl::btree_map<seats::Key, Entry> entries_;
+  // A desk that has just started tells nothing until every shard has had its turn to tell of hosts' devices.
+  Timer warm_up_{node_, [this] { tell_all(); }};
+  Timer sweep_{node_, [this] { sweep(); }};
 };
 
 }  // namespace duelcast::ingest

@@ -4,21 +4,22 @@
 
 #include <ranges>
 
-#include "ingest/media/source.h"
+#include "common/feeds/devices.h"
+#include "common/feeds/seats.h"
 
 namespace duelcast::ingest {
 namespace {
 
-constexpr Duration kSilentAfter = 2s;
-// By then the last picture of a device that has gone has left its tile.
-constexpr Duration kGoneAfter = 4s;
-// In this time a device that is live finds a new battle.
-constexpr Duration kRedialsWait = 2500ms;
+using How = command::LeaveSeat::How;
+
+// Her desks answer within this time of her dial. What they tell later may be of a later device.
+constexpr Duration kDesksAnswer = 2s;
+constexpr Duration kOfferAgain = 500ms;
 
 }  // namespace
 
-// Stands for an encoder in the transcoder, which makes a sender's chunks for one battle, or for several that
-// have the same media.
+// One output of the sender's source, which has her chunks for one battle, or for several that have the same
+// media.
 class Sender::Maker {
  public:
   // What one battle's stage asks of the chunks.
@@ -33,12 +34,12 @@ class Sender::Maker {
     std::function<void()> on_starved{};
   };
 
-  Maker(Sender& sender, const Media& media) : number(++sender.makers_), transcoder_(*sender.transcoder_) {
-    transcoder_.order(transcoding::Start{number, media});
+  Maker(Sender& sender, const Media& media) : number(++sender.makers_), source_(*sender.source_) {
+    source_.start(number, media);
   }
   Maker(const Maker&) = delete;
   Maker& operator=(const Maker&) = delete;
-  ~Maker() { transcoder_.order(transcoding::Stop{number}); }
+  ~Maker() { source_.stop(number); }
 
   // The chunks must be large and early enough for every battle.
   void follow_wishes() {
@@ -46,23 +47,21 @@ class Sender::Maker {
     const Duration spare = std::ranges::min(std::views::values(lines), {}, &Wishes::spare).spare;
     // They can suit only one battle's counts of frames, and the later one is mostly a lobby.
     const Index offset = std::ranges::min(std::views::values(lines), {}, &Wishes::since).offset;
-    const transcoding::Advice advice{number, static_cast<uint8_t>(rung), spare.count(), offset};
-    if (advice != advised_) transcoder_.order(advice);
+    const ChunkSource::Advice advice{rung, spare, offset};
+    if (advice != advised_) source_.advise(number, advice);
     advised_ = advice;
   }
 
-  void deliver(const transcoding::Made& made) {
+  void deliver(const ChunkSource::Chunk& chunk) {
     constexpr Duration kStillAfter = 500ms;
-    const Time now = steady_now();
-    const Time sent = began_ + Duration(std::min<uint64_t>(made.oldest_us, (now - began_).count()));
+    const Time now = source_.now();
     // A spare time counts for one chunk.
-    advised_.spare_us = 0;
-    if (sent != picture_sent_) picture_changed_ = now;
-    picture_sent_ = sent;
+    advised_.spare = {};
+    if (std::exchange(picture_sent_, chunk.sent) != chunk.sent) picture_changed_ = now;
     // A starved line leaves the map.
     for (const auto& [line, wishes] : std::map(lines)) {
-      if (sent >= wishes.since) {
-        if (made.chunk.size() <= line->media().max_chunk_bytes()) line->send(made.number, made.chunk);
+      if (chunk.sent >= wishes.since) {
+        if (chunk.bytes.size() <= line->media().max_chunk_bytes()) line->send(chunk.number, chunk.bytes);
       } else if (now >= picture_changed_ + kStillAfter) {
         wishes.on_starved();
       }
@@ -74,9 +73,8 @@ class Sender::Maker {
   std::map<stage::FeedLine*, Wishes> lines;
 
  private:
-  Transcoder& transcoder_;
-  const Time began_ = steady_now();
-  transcoding::Advice advised_{number};
+  ChunkSource& source_;
+  ChunkSource::Advice advised_;
   Time picture_sent_ = kLongAgo;
   Time picture_changed_ = kLongAgo;
 };
@@ -94,11 +92,15 @@ class Sender::Airing final : stage::FeedLine::Listener {
   const Time offered;
 
  private:
+  bool on_offer_answered(const SeatDevices& seat, const Battle& battle) override {
+    return sender_.take_verdict(seat, battle);
+  }
+
   void on_opened() override {
     if (line.media().codec != CodecKind::h264)
       return line.end({Code::unsupported, "a stream needs a battle whose codec is h264"});
     spdlog::info("host {} is on air in {}", sender_.grant_.host, to_string(line.battle()));
-    const Time opened = steady_now();
+    const Time opened = sender_.source_->now();
     maker_ = sender_.maker_for(line);
     maker_->lines[&line] = {.since = opened, .on_starved = [this] { take_own_maker(); }};
     maker_->follow_wishes();
@@ -113,7 +115,6 @@ class Sender::Airing final : stage::FeedLine::Listener {
 
   void on_chunk_answered(uint32_t number, const Error& /*answer*/,
                          const stage::FeedLine::Advice& advice) override {
-    sender_.take_as_chosen();
     Maker::Wishes& wishes = maker_->lines.at(&line);
     wishes.spare = advice.spare;
     if (advice.index) wishes.offset = *advice.index - number;
@@ -141,73 +142,86 @@ class Sender::Airing final : stage::FeedLine::Listener {
   std::shared_ptr<Maker> maker_;
 };
 
-Sender::Sender(Surroundings& surroundings, Grant grant)
-    : surroundings_(surroundings), grant_(std::move(grant)), connected_(surroundings.node.now()) {}
+Sender::Sender(Surroundings& surroundings, Grant grant, SenderProtocol protocol,
+               std::unique_ptr<ChunkSource> source)
+    : surroundings_(surroundings),
+      grant_(std::move(grant)),
+      protocol_(protocol),
+      dial_{devices::id_of(grant_, protocol), surroundings.node.world().random() | 1U},
+      connected_(surroundings.node.now()),
+      source_(std::move(source)) {}
 
-Sender::~Sender() {
-  airings_.clear();
-  surroundings_.discard(std::move(transcoder_));
-}
+Sender::~Sender() = default;
 
-void Sender::start(std::shared_ptr<Pipe> pipe, const char* format) {
-  pipe_ = std::move(pipe);
-  const auto listener = [post = surroundings_.post, weak = weak_from_this()](transcoding::Report report) {
-    post([weak, report = std::move(report)] {
-      if (const auto self = weak.lock(); self && !self->ending_)
-        std::visit([&](const auto& each) { self->take(each); }, report);
-    });
-  };
-  try {
-    transcoder_ = std::make_shared<Transcoder>(pipe_, format, listener);
-    pulse();
-  } catch (const std::system_error& error) {
-    end({Code::overloaded, std::string("this ingest node cannot take the stream: ") + error.what()});
+void Sender::on_first_picture() {
+  if (std::exchange(has_picture_, true)) return;
+  // An encoder that she has never used is her choice, so she has left all that came before it.
+  if (devices::find(known_, dial_.encoder) == nullptr) {
+    is_new_ = true;
+    Devices news = earlier_;
+    for (KnownEncoder& other : news.encoders) other.left = true;
+    news.encoders.push_back({dial_.encoder, protocol_, grant_.battle.has_value()});
+    devices::merge(known_, news);
   }
-}
-
-void Sender::pulse() {
-  constexpr Duration kEvery = 250ms;
-  // Pulses are counted and not timed, so that a pause of the whole machine ends no stream.
-  constexpr int kMostUnanswered = 10s / kEvery;
-  pulse_.set_in(kEvery);
-  ++unanswered_pulses_;
-  if (unanswered_pulses_ > kMostUnanswered) return transcoder_->stop();
-  pipe_->check_on_sender();
-  transcoder_->order(transcoding::Pulse{(steady_now() - pipe_->answered()).count()});
-}
-
-void Sender::take(const transcoding::FirstPicture& /*news*/) {
-  if (has_picture_) return;
-  has_picture_ = true;
   surroundings_.on_change(*this);
 }
 
-void Sender::take(const transcoding::Made& made) {
+void Sender::on_chunk(uint64_t output, const ChunkSource::Chunk& chunk) {
   const auto found = std::ranges::find_if(
-      airings_, [&](const auto& airing) { return airing->maker_ && airing->maker_->number == made.encoder; });
+      airings_, [&](const auto& airing) { return airing->maker_ && airing->maker_->number == output; });
   // The copy keeps a maker whose last line leaves it meanwhile.
-  if (found != airings_.end()) std::shared_ptr((*found)->maker_)->deliver(made);
+  if (found != airings_.end()) std::shared_ptr((*found)->maker_)->deliver(chunk);
 }
 
-void Sender::take(const transcoding::Counts& counts) {
-  if (!transcoder_->is_reader_stuck()) unanswered_pulses_ = 0;
-  surroundings_.troubles.losses += counts.losses;
-  surroundings_.troubles.sound_gaps += counts.sound_gaps;
-  surroundings_.troubles.frames_left_out += counts.frames_left_out;
+void Sender::learn(const Devices& known) {
+  if (surroundings_.node.now() < connected_ + kDesksAnswer) devices::merge(earlier_, known);
+  const bool was_left = is_left();
+  devices::merge(known_, known);
+  devices::trim(known_, dial_.encoder);
+  // A redial seems new only until her desks have answered.
+  was_chosen_ |= is_new_ && !grant_.battle && !is_left();
+  if (was_left || !is_left()) return;
+  if (!was_chosen_)
+    spdlog::info("host {} had left this encoder, so it stays off the air until she picks it", grant_.host);
+  give_way();
 }
+
+bool Sender::take_verdict(const SeatDevices& seat, const Battle& battle) {
+  learn(grant_.battle ? seat.known : devices::for_other_battles(seat.known));
+  const bool is_spare = devices::standing(seat, dial_, battle) == devices::Standing::spare;
+  if (!std::exchange(is_spare_, is_spare) && is_spare)
+    spdlog::info("host {} sends on another connection with this token, so this one is its spare",
+                 grant_.host);
+  const bool is_live = seat.holder == dial_ && !is_left();
+  was_chosen_ |= is_live;
+  return is_live;
+}
+
+bool Sender::is_left() const { return devices::has_left(known_, dial_); }
 
 void Sender::offer(const BattleId& battle) {
+  const Node& node = surroundings_.node;
   for (const auto& airing : airings_) since_ = std::max(since_, airing->line.since());
   std::erase_if(airings_, [](const auto& airing) { return airing->line.over(); });
-  const bool fed =
-      std::ranges::any_of(airings_, [&](const auto& airing) { return airing->line.battle() == battle; });
-  if (fed || !has_picture_ || displaced_ || ending_) return;
+  if (ending_ || std::ranges::count(battles(), battle) > 0) return;
+  const bool has_offers = node.format() >= command::OfferEncoder::kSince;
+  const bool may_air = has_picture_ && source_->silence() < devices::kSilence && (has_offers || !is_left());
+  if ((!may_air && !grant_.battle) || !is_time_to_offer(battle)) return;
+  stage::FeedLine& line = airings_.emplace_back(std::make_shared<Airing>(*this))->line;
+  // A token for one battle must not outlast that.
+  if (!may_air) return line.look_at(battle);
+  if (has_offers) line.offer_as(dial_, known_);
+  line.start(battle, since_, (node.now() - connected_) / 1ms);
+}
+
+// A spare lets its twin get to each new battle first.
+bool Sender::is_time_to_offer(const BattleId& battle) {
   const Time now = surroundings_.node.now();
-  if (redialled_ && now < first_offers_.try_emplace(battle, now).first->second + kRedialsWait) return;
-  if (too_new_to_yield()) return;
-  const auto airing = airings_.emplace_back(std::make_shared<Airing>(*this));
-  if (redialled_) airing->line.yield_to_others();
-  airing->line.start(battle, since_, (now - connected_) / 1ms);
+  std::erase_if(next_offers_, [now](const auto& each) { return each.second < now - 5 * seats::kRepeat; });
+  Time& next = next_offers_.try_emplace(battle, is_spare_ ? now + devices::kSilence : now).first->second;
+  if (now < next) return false;
+  if (has_picture_) next = now + kOfferAgain;
+  return true;
 }
 
 // Any number of lobbies may wait for her, so beyond the first few battles a lobby shares the newest encoder.
@@ -226,39 +240,37 @@ std::shared_ptr<Sender::Maker> Sender::maker_for(const stage::FeedLine& line) {
 
 // Otherwise she may be seated again, there or elsewhere.
 void Sender::on_feed_ended(const stage::FeedLine& line, const Error& why) {
-  const bool has_no_other_battle =
-      grant_.battle && (line.barred() || why.code == Code::ended || why.code == Code::unsupported);
-  if (why.code == Code::displaced && !displaced_ && !ending_) {
-    displaced_ = why;
-    give_way_if_displaced();
+  if (ending_) return;
+  if (why.code == Code::displaced && line.since() != 0) {
+    // Before format 11 no shard can tell an encoder whether it is still hers.
+    if (surroundings_.node.format() < command::OfferEncoder::kSince)
+      devices::find(known_, dial_.encoder)->left = true;
+    // It has dialled another node, as it was asked to.
+    is_spare_ |= moving_;
+    give_way();
   }
-  if (displaced_ && !redialled_ && !on_air()) end(*displaced_);
-  if (has_no_other_battle) end(why);
+  if (grant_.battle && (line.barred() || why.code == Code::ended || why.code == Code::unsupported))
+    return end(why);
+  end_if_replaced();
 }
 
-void Sender::note_redial() {
-  if (!redialled_)
-    spdlog::info("host {} had left this encoder, so it yields to any other device", grant_.host);
-  redialled_ = true;
+void Sender::give_way() {
+  for (const auto& airing : airings_) airing->line.give_way();
 }
 
-Duration Sender::silence() const { return steady_now() - std::max(transcoder_->heard(), pipe_->answered()); }
-
-bool Sender::sends() const { return has_picture_ && silence() < kSilentAfter; }
-
-bool Sender::fell_silent_by(Time then) const {
-  constexpr Duration kUnderWay = 500ms;
-  return !sends() && surroundings_.node.now() - silence() < then + kUnderWay;
+void Sender::look_after() {
+  if (is_left()) give_way();
+  for (const auto& airing : airings_) {
+    if (moving_) airing->line.leave(How::soon);
+  }
+  end_if_replaced();
 }
 
-bool Sender::too_new_to_yield() const {
-  return redialled_ && surroundings_.node.now() < connected_ + kGoneAfter;
-}
-
-void Sender::displace() {
-  displaced_ = {Code::displaced, "a newer connection of this host has taken over"};
-  for (const auto& airing : airings_) airing->line.end(*displaced_);
-  if (!redialled_) end(*displaced_);
+// The encoder then tells her what has happened. If it dials again it stays connected, as it would only dial
+// once more. Before format 11, that dial would take the seat.
+void Sender::end_if_replaced() {
+  if (was_chosen_ && stands_by() && !on_air() && surroundings_.node.format() >= command::OfferEncoder::kSince)
+    end({Code::displaced, "a newer connection of this host has taken over"});
 }
 
 bool Sender::check_no_voting_but_in(const std::vector<BattleId>& excepted) {
@@ -273,18 +285,20 @@ bool Sender::check_no_voting_but_in(const std::vector<BattleId>& excepted) {
   return none;
 }
 
-void Sender::give_way_if_displaced() {
-  if (!displaced_) return;
-  for (const auto& airing : airings_) airing->line.give_way();
+void Sender::ask_to_move() {
+  moving_ = true;
+  source_->ask_to_move();
+  look_after();
 }
-
-void Sender::ask_to_move() const { pipe_->ask_to_move(); }
 
 void Sender::end(const Error& why) {
   if (ending_) return;
   ending_ = why;
-  pipe_->close(why);
-  for (const auto& airing : airings_) airing->line.end(why);
+  source_->close(why);
+  for (const auto& airing : airings_) {
+    airing->line.leave(How::gone);
+    airing->line.end(why);
+  }
   surroundings_.on_change(*this);
 }
 

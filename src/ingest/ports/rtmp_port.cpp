@@ -35,8 +35,8 @@ constexpr Duration kAcceptPause = 100ms;
 // Carries a connection's FLV to the thread that reads it.
 class FlvPipe final : public Pipe {
  public:
-  FlvPipe(std::string caller, std::function<void()> on_move, std::function<void(const Error&)> on_close)
-      : caller_(std::move(caller)), on_move_(std::move(on_move)), on_close_(std::move(on_close)) {}
+  FlvPipe(std::function<void()> on_move, std::function<void(const Error&)> on_close)
+      : on_move_(std::move(on_move)), on_close_(std::move(on_close)) {}
 
   void write(std::string_view bytes) {
     const std::scoped_lock lock(mutex_);
@@ -70,7 +70,6 @@ class FlvPipe final : public Pipe {
   }
   Time answered() const override { return answered_; }
   void note_answer() { answered_ = steady_now(); }
-  std::string caller() const override { return caller_; }
   void ask_to_move() override { on_move_(); }
   void close(const Error& why) override {
     finish();
@@ -78,7 +77,6 @@ class FlvPipe final : public Pipe {
   }
 
  private:
-  std::string caller_;
   std::function<void()> on_move_;
   std::function<void(const Error&)> on_close_;
   std::mutex mutex_;
@@ -135,11 +133,8 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
   }
 
   void on_publish(std::string_view key) override {
-    ErrorCode gone;
-    const std::string caller =
-        (tls_ ? "rtmps " : "rtmp ") + socket_.remote_endpoint(gone).address().to_string();
     const auto pipe =
-        std::make_shared<FlvPipe>(caller, posted(&Connection::ask_to_move), posted(&Connection::refuse));
+        std::make_shared<FlvPipe>(posted(&Connection::ask_to_move), posted(&Connection::refuse));
     take_(key, pipe);
     pipe_ = pipe;
     expire_in(kPingAfter);

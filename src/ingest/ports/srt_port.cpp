@@ -22,7 +22,7 @@ constexpr Duration kTimeToProve = 500ms;
 
 class SrtPipe final : public Pipe {
  public:
-  SrtPipe(SRTSOCKET socket, std::string caller) : socket_(socket), caller_(std::move(caller)) {
+  explicit SrtPipe(SRTSOCKET socket) : socket_(socket) {
     int size = sizeof latency_ms_;
     srt_getsockflag(socket_, SRTO_RCVLATENCY, &latency_ms_, &size);
     const bool waits = false;
@@ -43,7 +43,6 @@ class SrtPipe final : public Pipe {
   bool take_loss() override { return std::exchange(lost_, false); }
   Duration delay() const override { return latency_ms_ * 1ms; }
   Time answered() const override { return answered_; }
-  std::string caller() const override { return caller_; }
 
   // libsrt does not show keep-alives. But a connection carries data both ways, and she acknowledges what she
   // gets.
@@ -70,7 +69,6 @@ class SrtPipe final : public Pipe {
 
  private:
   SRTSOCKET socket_;
-  std::string caller_;
   std::atomic<Time> heard_ = steady_now();
   Time asked_ = kLongAgo;
   int answers_ = 0;
@@ -156,9 +154,7 @@ void SrtPort::report_unproven() {
 
 void SrtPort::accept() {
   while (srt_getsockstate(socket_) == SRTS_LISTENING) {
-    boost::asio::ip::udp::endpoint from;
-    auto from_size = static_cast<int>(from.capacity());
-    const SRTSOCKET caller = srt_accept(socket_, from.data(), &from_size);
+    const SRTSOCKET caller = srt_accept(socket_, nullptr, nullptr);
     if (caller == SRT_INVALID_SOCK) continue;
     {
       const std::scoped_lock lock(mutex_);
@@ -167,7 +163,7 @@ void SrtPort::accept() {
     std::string id(kLongestStreamId + 1, 0);
     auto size = static_cast<int>(id.size());
     id.resize(srt_getsockflag(caller, SRTO_STREAMID, id.data(), &size) == 0 ? size : 0);
-    take_(std::move(id), std::make_shared<SrtPipe>(caller, "srt " + from.address().to_string()));
+    take_(std::move(id), std::make_shared<SrtPipe>(caller));
   }
 }
 

@@ -34,6 +34,19 @@ uint8_t sending_unseen(const Staged& staged, Time now) {
   return seats;
 }
 
+// See Answer.
+SeatDevices devices_asked_for(const Staged& staged, const command::Command& command) {
+  const Host* host = nullptr;
+  if (const auto* read = std::get_if<command::Read>(&command))
+    host = find_host(staged.battle, read->devices_of);
+  if (const auto* offer = std::get_if<command::OfferEncoder>(&command))
+    host = find_host(staged.battle, offer->host);
+  if (const auto* pick = std::get_if<command::PickEncoder>(&command))
+    host = find_host(staged.battle, pick->host);
+  const size_t number = host != nullptr ? host - staged.battle.hosts.data() : SIZE_MAX;
+  return number < staged.devices.size() ? staged.devices[number] : SeatDevices();
+}
+
 }  // namespace
 
 Desk::Desk(Term& term, const Uses& uses, Bars& bars)
@@ -56,6 +69,7 @@ void Desk::ask(Ask request, std::function<void(Answer)> send) {
       Answer served{number, {}, **result, ticket, tag};
       if (const auto* read = std::get_if<command::Read>(&command); read != nullptr && staged != nullptr)
         add_extras(*staged, *read, served);
+      if (staged != nullptr) served.devices = devices_asked_for(*staged, command);
       return send(std::move(served));
     }
     if (result.error().code == kLegacyFirst) {

@@ -74,6 +74,9 @@ struct BattleState {
   UsageBook usage{};
   // See step::RecallTime.
   uint32_t recalled_ms = 0;
+  wire::Since<11> since11{};
+  // By host number. It may be shorter than the hosts. See Seating.
+  std::vector<SeatDevices> devices{};
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }

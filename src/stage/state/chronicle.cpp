@@ -20,6 +20,9 @@ struct Description {
   Found operator()(const command::Create& /*call*/) const { return {}; }
   Found operator()(const command::Read& /*call*/) const { return {}; }
   Found operator()(const command::Reserve& /*call*/) const { return {}; }
+  Found operator()(const command::OfferEncoder& /*call*/) const { return {}; }
+  Found operator()(const command::PickEncoder& /*call*/) const { return {}; }
+  Found operator()(const command::LeaveSeat& /*call*/) const { return {}; }
   Found operator()(const command::Start& /*call*/) const { return as(Kind::started); }
   Found operator()(const command::SeatHost& call) const { return as(Kind::seated, call.host.id); }
   Found operator()(const command::UnseatHost& call) const {

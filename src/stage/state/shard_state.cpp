@@ -62,6 +62,7 @@ class ShardState::Applier {
         close_futile_lobby(*staged);
         check_heard(*staged, step.command);
         run_in_order(*staged, step);
+        run_on_devices(*staged, step.command);
       }
       result = staged != nullptr ? &staged->battle : &create(step).battle;
       const std::optional<BattleId> next = next_named_by(step.command);
@@ -86,6 +87,7 @@ class ShardState::Applier {
     staged->timeline.add_chunk(seat, step.sequence, step.digest);
     staged->newest_chunks[seat] = step.digest;
     staged->chunks_came[seat] = now_;
+    if (rules_.knows_devices) Seating(*staged).note_chunk(step.source.host);
     tell(&Observer::on_chunk, *staged, seat);
     tell(&Observer::on_feed, step.source.feed, step.sequence, Code::ok);
   }
@@ -515,6 +517,16 @@ class ShardState::Applier {
                          : run_it();
   }
 
+  void run_on_devices(Staged& staged, const command::Command& command) {
+    Seating seating(staged);
+    if (const auto* offer = std::get_if<command::OfferEncoder>(&command))
+      seating.run(*offer, books_.past_devices, next_number(books_.last_ticket), wall_ms_);
+    if (const auto* pick = std::get_if<command::PickEncoder>(&command))
+      end_feed(seating.run(*pick, next_number(books_.last_ticket)), Code::displaced);
+    if (const auto* leave = std::get_if<command::LeaveSeat>(&command))
+      end_feed(seating.run(*leave), Code::ended);
+  }
+
   // Says whether the command has changed the battle, or brought its end forward.
   bool run(Staged& staged, const command::Command& command) {
     const bool settled = staged.sequence != 0;
@@ -566,6 +578,7 @@ class ShardState::Applier {
     // It may have been named before the upgrade was finalized.
     if (rules_.reserves_next && battle.created_in < 10 && battle.next)
       books_.unreserved.add(*battle.next, wall_ms_);
+    if (battle.phase == Phase::ended) books_.past_devices.keep(staged, wall_ms_);
     if (battle.taken_down) staged.timeline = {};
     if (battle.phase != Phase::voting) staged.roster = {};
     tell(&Observer::on_change, staged);
@@ -589,6 +602,7 @@ class ShardState::Applier {
     if (step.feed.rank() > queue.feed.rank()) {
       end_feed(std::exchange(queue.feed, step.feed), Code::displaced);
       queue.sequence = 0;
+      if (rules_.knows_devices) Seating(*staged).note_feed(step.host, step.feed);
     }
     return staged;
   }

@@ -11,6 +11,7 @@
 #include "stage/state/early_bans.h"
 #include "stage/state/reservations.h"
 #include "stage/state/retention.h"
+#include "stage/state/seating.h"
 
 namespace duelcast::stage {
 
@@ -86,6 +87,8 @@ struct ShardBooks {
   Reservations reservations{};
   // The nexts that its battles have named, and that their own shards may not have reserved.
   Reservations unreserved{};
+  wire::Since<11> since11{};
+  PastDevices past_devices{};
 
   // Whether that result is kept, even if its sequence is dropped.
   bool spares(const FinalName& name) const;

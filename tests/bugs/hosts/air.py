@@ -1,4 +1,5 @@
 """A small fleet with ingest nodes, real senders, and what a battle shows of them."""
+import json
 import os
 import subprocess
 import tempfile
@@ -41,6 +42,28 @@ def ffmpeg(words, **options):
 
 def feeding(fleet, battle, host="ana"):
     return host in fleet.insist("GET", f"battles/{battle}")["feeding"]
+
+
+def devices(fleet, battle, key):
+    """Gives Ana's, and their tag."""
+    status, text, headers = fleet.send("GET", f"battles/{battle}/hosts/ana/devices", headers=as_host(key))
+    return (json.loads(text)["devices"], headers["ETag"]) if status == 200 else ([], None)
+
+
+def as_host(key):
+    return {"Authorization": f"Bearer {key}"}
+
+
+def pick(fleet, battle, key, state="off"):
+    """Taps the button of her encoder that is in that state."""
+
+    def tap():
+        all, tag = devices(fleet, battle, key)
+        for device in (each for each in all if each["state"] == state):
+            path, headers = f"battles/{battle}/hosts/ana/live-device", {**as_host(key), "If-Match": tag}
+            return fleet.send("PUT", path, {"id": device["id"]}, headers=headers)[0] == 200
+
+    need(tap, "she has picked her encoder")
 
 
 def phone(fleet, battle, key, *more, **options):

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """The connection of Ana's encoder breaks, and she goes live on another device. The encoder then dials again by itself, which
 looks just like her starting it. The device should keep the seat. CONTROL=1: the encoder does not dial again."""
-# KNOWN BUG: her later device is stopped
 import subprocess
 import air
 from rig import CONTROL, main, need, wait

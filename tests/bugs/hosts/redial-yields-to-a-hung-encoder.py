@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-"""A host moves to a second encoder at another node. It hangs just as she goes back to the first, which should get on air. It is
-a race with the node's beat of a second, so four hosts do that a quarter second apart. CONTROL=1: the second ones are killed."""
-# KNOWN BUG: are off the air
+"""A host is on air at one node. Her encoder hangs just as she starts another with the same token at a second node, which must
+get on air. Four hosts do that a quarter second apart, to meet every part of a node's beat. CONTROL=1: the first ones are killed."""
 import signal
 import time
 import air
@@ -21,16 +20,15 @@ def case(fleet):
     def off_air_at(node):
         return len(HOSTS) - node.metric("ingest_senders_on_air")
 
-    for node in (here, there):
-        encoders = [dial(node, key) for key in keys]
-        need(lambda: not off_air_at(node), f"all are on air at {node.name}")
+    encoders = [dial(there, key) for key in keys]
+    need(lambda: not off_air_at(there), "all are on air")
     time.sleep(2)
-    for second, key in zip(encoders, keys):
+    for first, key in zip(encoders, keys):
         dial(here, key)
         time.sleep(0.25)
-        second.send_signal(signal.SIGKILL if CONTROL else signal.SIGSTOP)
+        first.send_signal(signal.SIGKILL if CONTROL else signal.SIGSTOP)
     back = wait(lambda: not off_air_at(here), 7)
-    return back, f"{off_air_at(here):.0f} of the first encoders are off the air"
+    return back, f"{off_air_at(here):.0f} of the later encoders are off the air"
 
 
 main(case)

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """Ana sends only sound, with a token for one battle. Her connection should end with that battle, and free her place at the
 node. CONTROL=1: she sends a picture too."""
-# KNOWN BUG: still connected
 import air
 from rig import CONTROL, main, need, wait
 

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """Ana turns from her encoder to another device, and the encoder's node is then stopped. The encoder dials the other node after
 5 s, by itself. The device should keep the seat. CONTROL=1: the first node runs on."""
-# KNOWN BUG: her later device is stopped
 import time
 import air
 from rig import CONTROL, main, need, wait

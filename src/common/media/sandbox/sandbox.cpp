@@ -85,8 +85,10 @@ void enter_sandbox() {
   for (const char* call : {"rt_sigaction", "rt_sigprocmask", "rt_sigreturn", "sigaltstack"}) allow(call);
   for (const char* call : {"clock_gettime", "clock_nanosleep", "nanosleep", "restart_syscall"}) allow(call);
   for (const char* call : {"getpid", "gettid", "getrandom"}) allow(call);
-  // UBSan tests whether memory can be read by writing it to a pipe.
-  for (const char* call : {"pipe", "pipe2"}) allow(call);
+#ifdef __SANITIZE_ADDRESS__
+  // UBSan tests whether memory can be read by writing it to a pipe that does not block.
+  for (const char* call : {"pipe", "pipe2", "fcntl"}) allow(call);
+#endif
   allow("clone", scmp_arg_cmp{0, SCMP_CMP_MASKED_EQ, CLONE_THREAD, CLONE_THREAD});
   allow("tgkill", scmp_arg_cmp{0, SCMP_CMP_EQ, static_cast<scmp_datum_t>(getpid())});
   seccomp_attr_set(filter.get(), SCMP_FLTATR_CTL_TSYNC, 1);

@@ -1,0 +1,47 @@
+# Which of a host's devices is live
+
+**Problem.** An encoder that a host had left running dialled again and put its unattended camera on air. 0.10.0 remembered such an encoder for 30 s in the node that had disconnected it, by token, protocol and IP address.
+Twelve cases on real processes had each added a rule to that, in five files, and four were still expected to fail. A broken connection or a stopped node made the dial look new.
+So did a balancer with two addresses: in a model-made trial her phone lost the seat after 2.7 s with ffmpeg (3 of 3), and after 5.2 s with OBS 29. The simulator could not run any of it, since the rules lay between the sockets.
+
+**The rule.** A redial and a new start send the same bytes, so neither is a choice. A token that she has never used is one, and so is a tap. `src/common/feeds/devices.h` has the rest.
+
+## Where the memory lives
+
+Only the last row was built. The others lost on paper.
+
+| Option | Why |
+|---|---|
+| In the node, with the address left out of the key | It closes the balancer's case alone |
+| In each battle, passed to `next` as bans are | An encoder's token names a room, and it feeds every battle that seats her. A rematch is mostly created before it is named, and many battles never are. The encoder would be on air before the list came |
+| In one shard for each host | Every start of a feed would need two cells, and one sick cell would keep other cells' hosts off the air |
+| **In each battle's log, merged through her desks** | The battle's own shard decides, and needs no other. The copies merge in any order, so desks and senders can pass them on |
+
+A shard also keeps what an ended battle knew for 30 minutes, and tells the desks each second, if she has left or picked an encoder. That covers a restart of every ingest node in a break. A desk that has just started waits 1.5 s for that word.
+
+**What remains.** The first offer to a new battle is judged without the past only if all of these meet: her connection has broken, both her desks have restarted, the new battle is in another shard, and the earlier shard has not reached a desk since.
+An encoder that was disconnected during the whole battle in which she first used an app is known only to the desks. So a restart of both forgets it.
+
+## Two encoders with one token
+
+Nothing tells them apart, so one of them can always pass for the other's redial.
+
+| Option | Why |
+|---|---|
+| The newer takes over, as in 0.10.0 | The older dials again and is then the newer |
+| The newer takes over once, and only that connection may have the seat | Each hiccup of a phone's network would then need a tap |
+| **The one that sends keeps the seat, and the other is its spare** | It is what a primary and a backup need. Only a person's pick between the two pins a connection |
+
+The cost is that a second encoder with the same token and protocol no longer takes over by itself.
+
+A displaced encoder is still disconnected once, which is the only way to tell a person at OBS. Its redial then stays connected.
+
+## What the seeds found
+
+`HerDevices/Evening.*` plays 12 turns of a host and her battles, each with a fault, on the real ingest logic. It fails for a frame of a device that had lost the seat, and if the chosen one does not come back.
+Of the first 1,200 seeds, 10 failed. None showed a wrong device. In each, the encoder that she had chosen stayed off the air:
+
+- A shard kept only battles in which she had left an encoder. So after all desks had restarted, an older shard's "left" outlived her later pick. Picks are now kept too.
+- An encoder that got the seat back by a redial marked all others as left, also a new one that had yet to ask. It now marks only those that a shard has dated.
+
+After both, the same 1,200 seeds passed.

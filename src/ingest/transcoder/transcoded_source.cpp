@@ -1,0 +1,91 @@
+#include "ingest/transcoder/transcoded_source.h"
+
+#include "ingest/media/source.h"
+
+namespace duelcast::ingest {
+
+TranscodedSource::Surroundings::Surroundings(Node& node, Post post)
+    : node_(node),
+      post_(std::move(post)),
+      losses_(node.metrics().counter("ingest_losses_total", "Losses that SRT could not repair")),
+      sound_gaps_(
+          node.metrics().counter("ingest_sound_gaps_total", "Times that a sender's sound broke off on air")),
+      frames_left_out_(node.metrics().counter("ingest_frames_left_out_total",
+                                              "Frames that were given up for want of CPU")) {}
+
+TranscodedSource::~TranscodedSource() {
+  if (surroundings_.winding_up_) return;
+  surroundings_.node_.world().work(
+      Workers::bulk, [threads = std::move(transcoder_)]() mutable { threads.reset(); }, [] {});
+}
+
+void TranscodedSource::open(Listener& listener) {
+  listener_ = &listener;
+  is_open_ = std::make_shared<bool>();
+  const auto pass_on = [this, post = surroundings_.post_,
+                        open = std::weak_ptr(is_open_)](transcoding::Report report) {
+    post([this, open, report = std::move(report)] {
+      if (!open.expired()) std::visit([this](const auto& each) { take(each); }, report);
+    });
+  };
+  try {
+    transcoder_ = std::make_shared<Transcoder>(pipe_, format_, pass_on);
+    pulse();
+  } catch (const std::system_error& error) {
+    pass_on(Error{Code::overloaded, std::string("this ingest node cannot take the stream: ") + error.what()});
+  }
+}
+
+void TranscodedSource::start(uint64_t output, const Media& media) {
+  began_[output] = now();
+  transcoder_->order(transcoding::Start{output, media});
+}
+
+void TranscodedSource::advise(uint64_t output, const Advice& advice) {
+  transcoder_->order(
+      transcoding::Advice{output, static_cast<uint8_t>(advice.rung), advice.spare.count(), advice.offset});
+}
+
+void TranscodedSource::stop(uint64_t output) {
+  began_.erase(output);
+  transcoder_->order(transcoding::Stop{output});
+}
+
+void TranscodedSource::close(const Error& why) {
+  is_open_.reset();
+  pipe_->close(why);
+}
+
+Duration TranscodedSource::silence() const {
+  return now() - std::max(transcoder_->heard(), pipe_->answered());
+}
+
+Time TranscodedSource::now() const { return steady_now(); }
+
+void TranscodedSource::pulse() {
+  constexpr Duration kEvery = 250ms;
+  // Pulses are counted and not timed, so that a pause of the whole machine ends no stream.
+  constexpr int kMostUnanswered = 10s / kEvery;
+  pulse_.set_in(kEvery);
+  ++unanswered_pulses_;
+  if (unanswered_pulses_ > kMostUnanswered) return transcoder_->stop();
+  pipe_->check_on_sender();
+  transcoder_->order(transcoding::Pulse{(now() - pipe_->answered()).count()});
+}
+
+void TranscodedSource::take(const transcoding::Made& made) {
+  const auto found = began_.find(made.encoder);
+  if (found == began_.end()) return;
+  const Time began = found->second;
+  const Time sent = began + Duration(std::min<uint64_t>(made.oldest_us, (now() - began).count()));
+  listener_->on_chunk(made.encoder, {made.number, sent, made.chunk});
+}
+
+void TranscodedSource::take(const transcoding::Counts& counts) {
+  if (!transcoder_->is_reader_stuck()) unanswered_pulses_ = 0;
+  surroundings_.losses_ += counts.losses;
+  surroundings_.sound_gaps_ += counts.sound_gaps;
+  surroundings_.frames_left_out_ += counts.frames_left_out;
+}
+
+}  // namespace duelcast::ingest

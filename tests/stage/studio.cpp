@@ -1,0 +1,240 @@
+#include "stage/studio.h"
+
+#include "common/feeds/devices.h"
+
+namespace duelcast::test {
+namespace {
+
+constexpr Duration kSegment = 250ms;
+
+Bytes chunk_of(const std::string& device, Time now) {
+  return Bytes(wire::encode(Frame{device, static_cast<uint64_t>(now.time_since_epoch().count())}));
+}
+
+}  // namespace
+
+// One connection, in its ingest node.
+class SimEncoder::Source final : public ingest::ChunkSource {
+ public:
+  Source(SimEncoder& encoder, Node& node) : encoder_(&encoder), node_(node) {}
+  ~Source() override { hang_up(); }
+
+  void open(Listener& listener) override {
+    listener_ = &listener;
+    encoder_->link_ = this;
+    beat_.set_in(encoder_->studio_.sim.between(300ms, 900ms));
+  }
+  void start(uint64_t output, const Media& /*media*/) override { outputs_.insert(output); }
+  void advise(uint64_t /*output*/, const Advice& /*advice*/) override {}
+  void stop(uint64_t output) override { outputs_.erase(output); }
+  void ask_to_move() override {}
+  void close(const Error& /*why*/) override {
+    beat_.cancel();
+    hang_up();
+  }
+  Duration silence() const override { return now() - heard_; }
+  Time now() const override { return node_.now(); }
+
+  void lose(bool silently) {
+    ends_at_ = now() + (silently ? 30s : 0s);
+    hang_up();
+  }
+
+ private:
+  void hang_up() {
+    SimEncoder* encoder = std::exchange(encoder_, nullptr);
+    if (encoder == nullptr || encoder->link_ != this) return;
+    encoder->link_ = nullptr;
+    encoder->dial_again();
+  }
+
+  void beat() {
+    if (now() >= ends_at_) return listener_->on_ended({Code::ended, "the sender has left"});
+    beat_.set_in(kSegment);
+    if (encoder_ == nullptr || encoder_->stalled) return;
+    heard_ = now();
+    if (!encoder_->has_camera) return;
+    const Chunk chunk{++number_, now(), chunk_of(encoder_->name, encoder_->studio_.sim.now())};
+    for (const uint64_t output : std::set(outputs_)) listener_->on_chunk(output, chunk);
+    if (number_ == 1) listener_->on_first_picture();
+  }
+
+  SimEncoder* encoder_;
+  Node& node_;
+  Listener* listener_ = nullptr;
+  std::set<uint64_t> outputs_;
+  uint32_t number_ = 0;
+  Time heard_ = kLongAgo;
+  Time ends_at_ = kNever;
+  Timer beat_{node_, [this] { beat(); }};
+};
+
+void SimEncoder::dial(NodeId to) {
+  is_on_ = true;
+  Sim& sim = studio_.sim;
+  node = to != NodeId::none ? to : studio_.ingests[sim.rng()() % studio_.ingests.size()];
+  ++dials;
+  if (!sim.running(node) || sim.paused(node)) return dial_again();
+  try {
+    studio_.senders_.at(node)->take(token_, protocol_, std::make_unique<Source>(*this, sim.node(node)));
+  } catch (const Refusal&) {
+    dial_again();
+  }
+}
+
+void SimEncoder::dial_again() {
+  studio_.sim.after(2s, [this, dial = dials] {
+    if (is_on_ && dial == dials) this->dial();
+  });
+}
+
+void SimEncoder::switch_off() {
+  is_on_ = false;
+  break_connection();
+}
+
+void SimEncoder::break_connection(bool silently) {
+  if (link_ != nullptr) link_->lose(silently);
+}
+
+uint64_t SimEncoder::id() const {
+  return devices::id_of(check_token(studio_.keys_, token_, std::nullopt).grant, protocol_);
+}
+
+void SimApp::feed(const BattleId& battle) {
+  if (is_off_) return;
+  if (!chosen_) chosen_ = studio_.sim.now();
+  if (line_ && line_->open()) since_ = line_->since();
+  line_ = std::make_unique<stage::FeedLine>(studio_.app_lines_, Grant{{}, "room0", "host0"},
+                                            static_cast<Listener&>(*this));
+  line_->start(battle, since_, (studio_.sim.now() - *chosen_) / 1ms);
+}
+
+void SimApp::stop() {
+  is_off_ = true;
+  line_->leave(command::LeaveSeat::How::stopped);
+  line_.reset();
+}
+
+void SimApp::on_ended(const Error& why) {
+  is_off_ |= why.code == Code::displaced;
+  if (!is_transient(why.code)) return;
+  studio_.sim.after(100ms, [this, line = line_->id()] {
+    if (line_ && line_->id() == line) feed(BattleId(line_->battle()));
+  });
+}
+
+void SimApp::send(uint64_t line) {
+  if (!line_ || line_->id() != line || !line_->open()) return;
+  since_ = line_->since();
+  studio_.sim.after(0s, studio_.mixers[1]->node.id(), [this, line] {
+    if (line_ && line_->id() == line && line_->open()) line_->send(0, chunk_of(name, studio_.sim.now()));
+  });
+  studio_.sim.after(kSegment, [this, line] { send(line); });
+}
+
+Studio::Studio(uint64_t seed, size_t ingest_nodes)
+    : StageTest({}, seed, ingest_nodes),
+      ingests(sim.fleet().with_role(Role::ingest).begin(), sim.fleet().with_role(Role::ingest).end()) {
+  for (const NodeId id : ingests) start_ingest(id);
+  mixers[0]->may_be_held_up = true;
+  sim.run_for(2s);
+}
+
+Studio::~Studio() {
+  for (const NodeId id : ingests) {
+    if (sim.running(id)) sim.crash(id);
+  }
+}
+
+void Studio::start_ingest(NodeId id) { senders_[id] = &sim.start<ingest::Senders>(id, keys_); }
+
+BattleId Studio::open_battle(bool lobby, std::optional<LogNumber> shard) {
+  BattleSpec spec = small_spec();
+  spec.media = {.codec = CodecKind::h264};
+  spec.manual_start = lobby;
+  spec.result_ms = 5000;
+  BattleId id = mint();
+  while (shard && id.shard.log != shard) id = mint();
+  mixers[0]->source.follow(must(id, command::Create{spec}).id);
+  return id;
+}
+
+void Studio::end_battle(const BattleId& id) {
+  must(id, command::End{});
+  wait_for([&] { return !cuts(id).empty() && newest(id).header.has(CutHeader::kLast); });
+}
+
+std::string Studio::new_token(std::optional<BattleId> battle) {
+  const auto expires_s = static_cast<int64_t>(sim.wall_ms() / 1000) + 86'400 + ++tokens_;
+  return sign_token(keys_.tokens[0], {TokenRole::host, {battle, battle ? "" : "room0", "host0"}, expires_s});
+}
+
+SimEncoder& Studio::encoder(const std::string& name, std::string token, SenderProtocol protocol,
+                            NodeId node) {
+  SimEncoder& made =
+      encoders_.emplace_back(*this, name, token.empty() ? new_token() : std::move(token), protocol);
+  made.dial(node);
+  return made;
+}
+
+SimApp& Studio::app(const std::string& name, const BattleId& battle) {
+  SimApp& made = apps_.emplace_back(*this, name);
+  made.feed(battle);
+  return made;
+}
+
+Studio::Reading Studio::read_devices(const BattleId& id) {
+  std::optional<StageClient::Ruling> ruling;
+  edges[0]->client.run(id, command::Read{.devices_of = "host0"}, {}, [&](const auto& got) { ruling = got; });
+  wait_for([&] { return ruling.has_value(); });
+  return {ruling->devices, devices::revision(ruling->devices, ruling->result().value()->hosts[0])};
+}
+
+Code Studio::pick(const BattleId& id, const SimEncoder* encoder, std::optional<Reading> seen) {
+  if (!seen) seen = read_devices(id);
+  uint64_t connection = 0;
+  for (const auto& [dial, at] : seen->seat.offers) {
+    if (encoder != nullptr && dial.encoder == encoder->id()) connection = dial.connection;
+  }
+  if (encoder != nullptr && connection == 0) return Code::not_found;
+  std::optional<Code> code;
+  edges[0]->client.run(id, command::PickEncoder{"host0", connection, seen->revision}, {},
+                       [&](const StageClient::Ruling& ruling) { code = ruling.error.code; });
+  wait_for([&] { return code.has_value(); });
+  return *code;
+}
+
+std::vector<Frame> Studio::frames(const BattleId& id) {
+  std::vector<Frame> all;
+  for (const Bytes& chunk : live_chunks(id, 0)) all.push_back(wire::decode<Frame>(chunk));
+  return all;
+}
+
+std::string Studio::showing(const BattleId& id) {
+  if (cuts(id).empty() || newest(id).tiles[0].state == TileState::placeholder) return "";
+  const Bytes& chunk = newest(id).tiles[0].chunk;
+  return chunk.empty() ? "" : wire::decode<Frame>(chunk).device;
+}
+
+std::string Studio::shown_since(const BattleId& id, Time then) {
+  std::string names;
+  std::string last;
+  for (const Frame& frame : frames(id)) {
+    if (frame.made() < then || std::exchange(last, frame.device) == frame.device) continue;
+    names += (names.empty() ? "" : " ") + frame.device;
+  }
+  return names;
+}
+
+bool Studio::comes_on(const BattleId& id, const std::string& device, Duration limit) {
+  const size_t before = cuts(id).size();
+  return sim.run_until(
+      [&] {
+        return cuts(id).size() > before && newest(id).tiles[0].state == TileState::live &&
+               showing(id) == device;
+      },
+      limit);
+}
+
+}  // namespace duelcast::test
