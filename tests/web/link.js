@@ -1,12 +1,12 @@
 // The browser's link to the edges, which a test can slow down or darken below TCP. Other clients have other addresses.
-import { Network, run } from "../auditor/cluster/network.ts";
+import { assertIsolated, run } from "../bugs/lab/process.mjs";
 
 const hosts = (edges) => edges.map((edge) => new URL(edge).hostname);
 
 export class Link {
   /** Call it before the cluster starts. It refuses any network but the test's own. */
   static async open() {
-    await Network.open();
+    assertIsolated();
     await run("ip", "link set lo mtu 1500 gso_max_segs 1".split(" "));
     await run("tc", "qdisc add dev lo root handle 1: htb".split(" "));
     await run("tc", "class add dev lo parent 1: classid 1:1 htb rate 450kbit".split(" "));

@@ -9,13 +9,13 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { BRIDGE } from "../../web/client/layouts.js";
 import { decode } from "../../web/client/messages.js";
-import { isPrivate, rerunInPrivate } from "../auditor/cluster/network.ts";
+import { isolate } from "../bugs/lab/process.mjs";
 import { Cluster, until } from "../support/cluster.js";
 import { oneNameRecipe, startNginx } from "../support/nginx.js";
 import { bigSeatIs, makeBig, newPage, openPhone, recordFrames, suspend } from "./browser.js";
 import { Link } from "./link.js";
 
-if (!isPrivate()) process.exit(rerunInPrivate());
+isolate();
 
 const NAMES = ["Amber", "Blue"];
 const SEGMENT_S = 0.25;

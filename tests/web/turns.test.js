@@ -3,12 +3,12 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { isPrivate, rerunInPrivate } from "../auditor/cluster/network.ts";
+import { isolate } from "../bugs/lab/process.mjs";
 import { Cluster } from "../support/cluster.js";
 import { newPage, openPhone } from "./browser.js";
 import { Link } from "./link.js";
 
-if (!isPrivate()) process.exit(rerunInPrivate());
+isolate();
 
 const PHONES = 4;
 // Enough for twenty turns.
