@@ -20,6 +20,7 @@ SIMPLE_PROPERTIES = {"COST", "ENVIRONMENT", "LABELS", "PROCESSORS", "SKIP_REGULA
 SOLITARY_CASES = {
     # It gauges its cores, and would take crowded ones for slow.
     "api/proxy-restart-under-a-crowd.mjs",
+    "pages/old-chunk-stops-host.mjs",
     "record/large-audience-hides-a-lost-edge.mjs",
     "record/rolling-restarts-force-close.mjs",
     "record/two-edges-movers-force-close.mjs",

@@ -4,19 +4,16 @@
 import { execFileSync } from "node:child_process";
 import { CONTROL, happens, main, sleep, until } from "./lab.mjs";
 
-// Without a GPU, drawing 30 large frames a second takes most of the page's thread. A chunk's size goes by its bitrate.
-const FPS = 12;
-
 await main(async (lab) => {
   const film = `${lab.folder}/film.y4m`;
-  execFileSync("ffmpeg", `-v error -f lavfi -i testsrc2=s=1280x720:r=${FPS}:d=1 -pix_fmt yuv420p ${film}`.split(" "));
+  execFileSync("ffmpeg", `-v error -f lavfi -i testsrc2=s=1280x720:r=30:d=1 -pix_fmt yuv420p ${film}`.split(" "));
   const browser = await lab.browser([`--use-file-for-fake-video-capture=${film}`, ...(await lab.slowPath(400))]);
   const mint = async () => (await lab.call("POST", "battle-ids")).id;
   const create = (round, id, next) => {
     const media = round % 2 || CONTROL ? { segment_ms: 250 } : { segment_ms: 1000, rungs_kbit: [300, 600, 1200, 4000] };
     return lab.create(
       ["Ana", "Bo"],
-      { sizes: ["portrait0"], media: { codec: "h264", fps: FPS, ...media }, result_s: 0, next },
+      { sizes: ["portrait0"], media: { codec: "h264", ...media }, result_s: 0, next },
       id,
     );
   };
