@@ -1,5 +1,6 @@
 // Draws a show's words and buttons around its picture.
 import { GRID, LEADER, seatFocus, tilesOf } from "./client/layouts.js";
+import { sidesOf } from "./show.js";
 
 /**
  * @typedef {import("./client/messages.js").Segment} Segment
@@ -23,7 +24,7 @@ const drawn = new Map();
  * @param {unknown} inputs
  * @param {() => (Node | string)[]} children
  */
-function fill(id, inputs, children) {
+export function fill(id, inputs, children) {
   const key = JSON.stringify(inputs ?? null);
   if (drawn.get(id) !== key) element(id).replaceChildren(...children());
   drawn.set(id, key);
@@ -136,7 +137,7 @@ function drawVotes(show) {
 }
 
 /**
- * @param {Show} show
+ * @param {Pick<Show, "sides">} show
  * @param {import("./show.js").Result} result
  * @param {import("./show.js").Battle} [battle] If it is not the one that is watched.
  */
@@ -152,6 +153,16 @@ function resultOf(show, result, battle) {
   if (winners.length > 1) return `${doubt}A tie at ${points}${forfeit}`;
   if (forfeit) return `${doubt}${winners[0].name} wins${forfeit}`;
   return `${doubt}${winners[0].name} ${result.inexact ? "is ahead" : "wins"} with ${points}`;
+}
+
+/** @param {import("./show.js").Battle} battle It has its final. */
+export function finalOf(battle) {
+  const counts = battle.hosts.map(({ points }) => points ?? 0);
+  return resultOf(
+    { sides: sidesOf },
+    { counts, lost: battle.outcome === "lost", inexact: battle.outcome !== "exact" },
+    battle,
+  );
 }
 
 /**

@@ -1,17 +1,36 @@
-// The host's camera and microphone, and her mute, which outlasts every stream and a reload.
-import { Kept } from "./kept.js";
+// The host's camera and microphone, and her mute, which holds in every later stream and tab of this browser.
 
+const MUTED = "duelcast.host.muted";
 const CAMERA = { facingMode: "user", width: { ideal: 1280 }, height: { ideal: 720 } };
 const MICROPHONE = { echoCancellation: true };
+
+/** Nothing if the browser denies the page its storage. */
+function readMute() {
+  try {
+    // Only a write shows that a later mute can be kept.
+    localStorage[MUTED] ??= "false";
+    return localStorage[MUTED] === "true";
+  } catch {
+    return undefined;
+  }
+}
+
+/** @param {boolean} muted */
+function keepMute(muted) {
+  try {
+    localStorage[MUTED] = String(muted);
+  } catch {
+    // A page without storage starts muted anyway.
+  }
+}
 
 export class Devices {
   /** @type {MediaStream | undefined} */
   stream;
   /** What was wrong when they were last opened. */
   trouble = "";
-  /** @type {Kept<boolean>} */
-  #kept = new Kept("host");
-  #muted = this.#kept.get("muted") ?? false;
+  /** A page that cannot tell whether she has muted herself must not let her be heard. */
+  #muted = readMute() ?? true;
   #openings = 0;
 
   get muted() {
@@ -20,7 +39,13 @@ export class Devices {
 
   set muted(muted) {
     this.#muted = muted;
+    keepMute(muted);
     this.#applyMute();
+  }
+
+  /** The kinds of her tracks that the system has taken for now, as it does for a phone call. */
+  get interrupted() {
+    return (this.stream?.getTracks() ?? []).filter(({ muted }) => muted).map(({ kind }) => kind);
   }
 
   /** Gives nothing if there is no camera, or if they were closed or opened again meanwhile. */
@@ -30,6 +55,8 @@ export class Devices {
     const { stream, trouble } = await ask();
     if (opening !== this.#openings) return void release(stream);
     [this.stream, this.trouble] = [stream, trouble];
+    // She may have muted herself in another tab.
+    this.#muted ||= readMute() ?? false;
     this.#applyMute();
     return stream;
   }
@@ -42,7 +69,6 @@ export class Devices {
 
   #applyMute() {
     for (const track of this.stream?.getAudioTracks() ?? []) track.enabled = !this.#muted;
-    this.#kept.set("muted", this.#muted);
   }
 }
 

@@ -2,42 +2,93 @@
 import { claimsOf } from "./client/claims.js";
 import { Refusal } from "./client/dialer.js";
 import { Edges } from "./client/edges.js";
+import { callOnDevices } from "./host-others.js";
 
 const ASK_AGAIN_MS = 2000;
 
 /**
+ * @typedef {import("./show.js").Battle} Battle
  * @typedef {object} Verdict
  * @property {string} code "ok", or the code with which a Host would end.
  * @property {string} [name] Hers.
+ * @property {string} [seatedIn] The running battle that seats her.
+ * @property {string} [start] Where a Host must begin, if it is beyond a battle that has removed her.
+ * @property {Battle} [decided] The last battle of hers that has a result.
+ * @property {boolean} [isPast] Another battle has followed that one.
  */
+
+/**
+ * The battle, or only the next one if it has removed her.
+ * @param {Edges} edges
+ * @param {string} edge
+ * @param {string} id
+ * @returns {Promise<Battle | {removed: true, next?: string | null}>}
+ */
+async function read(edges, edge, id) {
+  try {
+    return await (await edges.get(`battles/${id}`)).json();
+  } catch (error) {
+    if (!(error instanceof Refusal) || error.code !== "forbidden") throw error;
+    const token = edges.lastToken;
+    const { removed, next } = await callOnDevices(edge, { battle: id, host: claimsOf(token).sub ?? "", token });
+    if (!removed) throw error;
+    return { removed, next };
+  }
+}
 
 /**
  * Goes on to the battle that is running, as a Host does.
  * @param {Edges} edges
+ * @param {string} edge
  * @param {string} first
- * @param {string} token
  * @returns {Promise<Verdict>}
  */
-async function judge(edges, first, token) {
+async function judge(edges, edge, first) {
   const passed = new Set();
+  /** @type {Verdict} It holds if no later battle has her among its hosts. */
+  let sofar = { code: "forbidden" };
+  let id = first;
   try {
-    for (let id = first; ; ) {
-      const { phase, taken_down, next, media, hosts } = await (await edges.get(`battles/${id}`)).json();
-      if (phase !== "ended") {
-        const own = hosts.find((/** @type {{id: string}} */ host) => host.id === claimsOf(token).sub);
-        if (!own || own.seat === null) return { code: id === first ? "forbidden" : "ended" };
-        return { code: media.codec === "h264" ? "ok" : "unsupported", name: own.name };
-      }
+    while (!passed.has(id)) {
+      const battle = await read(edges, edge, id);
       passed.add(id);
-      if (!next || passed.has(next)) return { code: taken_down ? "taken_down" : "ended" };
-      id = next;
+      if ("removed" in battle) {
+        sofar = { code: "forbidden", start: battle.next ?? undefined };
+        if (!battle.next) break;
+        id = battle.next;
+        continue;
+      }
+      sofar = judgeOne(sofar, battle, id, claimsOf(edges.lastToken).sub);
+      if (battle.phase !== "ended" || !battle.next) break;
+      [id, sofar.isPast] = [battle.next, true];
     }
+    return sofar;
   } catch (error) {
     const code = error instanceof Refusal ? error.code : "malformed";
+    if (id === first) return { code };
     // A next battle may be named before it is created, and need not list her room.
-    if (passed.size > 0 && code === "unknown_battle") return { code: "ok" };
-    return { code: passed.size > 0 && code === "forbidden" ? "ended" : code };
+    if (code === "unknown_battle") return sofar.start === id ? sofar : { ...sofar, code: "ok" };
+    return code === "forbidden" ? sofar : { code };
   }
+}
+
+/**
+ * @param {Verdict} sofar By the battles before it.
+ * @param {Battle} battle
+ * @param {string} id
+ * @param {string} [sub]
+ * @returns {Verdict}
+ */
+function judgeOne(sofar, battle, id, sub) {
+  const { phase, taken_down, outcome, media, hosts } = battle;
+  const own = /** @type {{name: string, seat?: number | null} | undefined} */ (hosts.find((host) => host.id === sub));
+  if (!own) return sofar;
+  const { start } = sofar;
+  const decided = outcome === "pending" || taken_down ? undefined : battle;
+  if (phase === "ended") return { code: taken_down ? "taken_down" : "ended", start, decided };
+  if (own.seat === null) return { code: "forbidden", start };
+  const code = media.codec === "h264" ? "ok" : "unsupported";
+  return { code, name: own.name, seatedIn: id, start, decided: decided ?? sofar.decided, isPast: !decided };
 }
 
 /**
@@ -53,7 +104,7 @@ export function watchLink(edge, battle, token, tell, atOnce) {
   const edges = new Edges([edge], token);
   let stopped = false;
   const look = async () => {
-    const verdict = await judge(edges, battle, token);
+    const verdict = await judge(edges, edge, battle);
     if (stopped) return;
     timer = setTimeout(look, ASK_AGAIN_MS);
     tell(verdict);

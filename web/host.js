@@ -4,9 +4,10 @@ import { Ballots } from "./ballots.js";
 import { canHost } from "./client/camera.js";
 import { claimsOf } from "./client/claims.js";
 import { Host } from "./client/host.js";
-import { element, lastResultOf, statusOf, write } from "./controls.js";
+import { element, fill, finalOf, lastResultOf, statusOf, write } from "./controls.js";
 import { Devices } from "./host-devices.js";
 import { watchLink } from "./host-link.js";
+import { OtherDevices } from "./host-others.js";
 import { Link } from "./link.js";
 import { canPlay } from "./screen.js";
 import { Show } from "./show.js";
@@ -18,6 +19,8 @@ const NOT_THROUGH_MS = 5000;
 const STALLED_MS = 3000;
 // A tap that comes sooner after a button has changed was meant for what it was before.
 const SETTLING_MS = 600;
+// How often it asks for her other devices. A page that is live hears at once if another takes over.
+const OTHERS_EVERY_MS = { offAir: 1500, live: 5000 };
 const DEAD_LINKS = new Map([
   ["ended", "The battle has ended."],
   ["taken_down", "The battle was taken down."],
@@ -27,7 +30,7 @@ const DEAD_LINKS = new Map([
   ["unsupported", "This battle takes no real video."],
 ]);
 const ENDINGS = new Map([
-  ["displaced", "You went live on another device."],
+  ["displaced", "This page was stopped from another device."],
   ["no_camera", "Your camera or microphone has stopped."],
 ]);
 
@@ -40,6 +43,7 @@ const seat = () => JSON.stringify([given("battle"), claimsOf(given("token")).sub
 
 const link = new Link();
 const devices = new Devices();
+const others = new OtherDevices(EDGE);
 /**
  * @typedef {object} Live
  * @property {Host} host
@@ -69,13 +73,14 @@ let verdict = { code: "ok" };
 let followedSeat = "";
 let stopWatchingLink = () => {};
 /** When each button last changed its meaning or its place. */
-const changedAt = { live: -Infinity, look: -Infinity, microphone: -Infinity };
+const changedAt = { live: -Infinity, look: -Infinity, microphone: -Infinity, others: -Infinity };
 /** @type {Promise<WakeLockSentinel | undefined> | undefined} */
 let wakeLock;
 
-function openShow() {
+/** @param {string} battle */
+function openShow(battle) {
   closeShow();
-  show = canPlay() ? new Show(video("picture"), EDGE, given("battle"), link, new Ballots(), "portrait0") : undefined;
+  show = canPlay() ? new Show(video("picture"), EDGE, battle, link, new Ballots(), "portrait0") : undefined;
 }
 
 /** @param {boolean} atOnce */
@@ -83,7 +88,8 @@ function checkLink(atOnce) {
   link.token = given("token");
   const take = (/** @type {typeof verdict} */ latest) => {
     verdict = latest;
-    if (verdict.code === "ended" && !show) openShow();
+    // The show has kept her battle's last picture. It would go on to battles that are not hers.
+    if (verdict.code !== "unauthorized" && (verdict.code !== "ended" || verdict.isPast)) closeShow();
   };
   stopWatchingLink = watchLink(EDGE, given("battle"), link.token, take, atOnce);
 }
@@ -96,14 +102,17 @@ async function goLive() {
   if (!stream) return;
   stopWatchingLink();
   let token = link.token;
-  let fed = given("battle");
+  const first = verdict.start ?? given("battle");
+  let fed = first;
   const host = new Host(EDGE, token, fed, stream, {
     started: (battle) => {
       fed = battle;
       own.waits = false;
+      others.leaveOut(host.since);
+      others.assume(undefined);
       if (link.token === given("token") || battle !== given("battle")) return;
       takeTokenFor(battle);
-      openShow();
+      openShow(battle);
     },
     answered: (code, message) => {
       trouble = code === "ok" || code === "superseded" ? "" : `Your picture cannot be shown: ${message}`;
@@ -119,7 +128,7 @@ async function goLive() {
   });
   const own = { host, sub: claimsOf(token).sub, waits: false, liveAt: performance.now(), viewAt: performance.now() };
   live = own;
-  openShow();
+  openShow(first);
   keepAwakeWhileLive();
 }
 
@@ -145,11 +154,15 @@ function stop() {
 
 /** @param {string} code Why, or "ok" if she has chosen to. */
 function leaveAir(code) {
+  const [battle, hadSeat] = [live?.host.battle, !!live?.host.since];
   stop();
   if (code !== "ended") closeShow();
-  verdict = { ...verdict, code: DEAD_LINKS.has(code) ? code : "ok" };
+  const isDead = DEAD_LINKS.has(code);
+  verdict = isDead ? { code } : { code: "ok", name: verdict.name, start: verdict.start, seatedIn: battle };
   if (code !== verdict.code) trouble = ENDINGS.get(code) ?? `You cannot go live (${code}).`;
-  checkLink(false);
+  // If this device had her seat to the last, no other is on air.
+  others.assume(hadSeat && !isDead && code !== "displaced" ? [] : undefined);
+  checkLink(!isDead);
 }
 
 function addressTrouble() {
@@ -218,6 +231,7 @@ function observe(live) {
 function wordsWhile({ host, sub, waits, liveAt, viewAt, wasBlanked }) {
   const now = performance.now();
   if (!host.feeding) {
+    if (devices.interrupted.length > 0) return ["Connecting", wordsWhileInterrupted(devices.interrupted)[1]];
     if (waits) return ["Waiting for a valid link", link.trouble];
     if (show?.viewer.awaitsToken || show?.awaitingNext) return ["Connecting", show.trouble];
     return ["Connecting", now - liveAt > NOT_THROUGH_MS ? "Your picture is not getting through." : ""];
@@ -225,6 +239,7 @@ function wordsWhile({ host, sub, waits, liveAt, viewAt, wasBlanked }) {
   const stalled = now - viewAt > STALLED_MS;
   const known = host.moderation ?? (stalled ? undefined : show?.hostWithId(host.battle, sub));
   if (known?.blanked) return ["Nobody sees or hears you", "A moderator has hidden you."];
+  if (devices.interrupted.length > 0) return wordsWhileInterrupted(devices.interrupted);
   const muted = known?.muted ? "A moderator has muted you." : "";
   if (stalled) {
     const cause = show?.viewer.awaitsToken ? link.trouble : "The battle's picture has stalled.";
@@ -234,15 +249,60 @@ function wordsWhile({ host, sub, waits, liveAt, viewAt, wasBlanked }) {
   return !known && wasBlanked ? ["You are sending", ""] : ["You are live", muted];
 }
 
+/**
+ * @param {string[]} kinds Of the tracks that bring nothing.
+ * @returns {[status: string, notice: string]}
+ */
+function wordsWhileInterrupted(kinds) {
+  const status =
+    kinds.length > 1 ? "Nobody sees or hears you" : kinds[0] === "video" ? "Nobody sees you" : "Nobody hears you";
+  const taken = kinds.length > 1 ? "camera and microphone" : kinds[0] === "video" ? "camera" : "microphone";
+  return [status, `The system has taken your ${taken}, as it does for a call. You are back when that ends.`];
+}
+
+const liveElsewhere = () => (live ? undefined : others.all?.find(({ state }) => state === "live"));
+
 /** @returns {[status: string, notice: string]} */
-const wordsOffAir = () => [verdict.name ? `${verdict.name}, you are off air` : "You are off air", linkTrouble()];
+function wordsOffAir() {
+  const you = verdict.name ? `${verdict.name}, you are` : "You are";
+  const elsewhere = liveElsewhere();
+  if (elsewhere) {
+    const where = elsewhere.kind === "app" ? "another device" : "your encoder";
+    return [
+      `${you} live on ${where}`,
+      `Viewers get the picture and sound of ${where}. Muting this page does not mute it.`,
+    ];
+  }
+  return [others.all ? `${you} off air` : "This device is off air", linkTrouble() || trouble];
+}
 
 /** The clock or the result. Her own battle's result stays when the show goes on without her. */
 function battleLine() {
+  if (!live && verdict.decided) return `${verdict.isPast ? "Last battle: " : ""}${finalOf(verdict.decided)}`;
   if (!show) return "";
   const recalled = lastResultOf(show);
   lastResult = recalled || (live ? "" : lastResult);
   return lastResult || statusOf(show);
+}
+
+/** Her encoders that are off the air each get a button, and so does stopping the device that is on air. */
+function drawOthers() {
+  const battle = live ? live.host.battle : (verdict.seatedIn ?? "");
+  const seat = { battle, host: claimsOf(link.token).sub ?? "", token: link.token };
+  others.follow(seat, live ? OTHERS_EVERY_MS.live : OTHERS_EVERY_MS.offAir);
+  const waiting = others.all?.filter(({ state }) => state !== "live") ?? [];
+  const choices = waiting.map(({ id, kind }, place) => ({
+    id,
+    label: `Go live on my encoder${waiting.length > 1 ? ` ${place + 1} (${kind.toUpperCase()})` : ""}`,
+  }));
+  if (liveElsewhere()) choices.push({ id: "", label: "Take me off air" });
+  fill("others", choices, () => {
+    changedAt.others = performance.now();
+    return choices.map(({ id, label }) =>
+      Object.assign(document.createElement("button"), { type: "button", value: id, textContent: label }),
+    );
+  });
+  for (const button of element("others").children) button.ariaDisabled = String(isSettling("others"));
 }
 
 /** @param {keyof typeof changedAt} id */
@@ -259,15 +319,25 @@ function drawButton(id, label) {
 
 function draw() {
   if (live) observe(live);
+  drawOthers();
+  // The page now says where she is live, and stops saying so when she is not.
+  if (liveElsewhere()) trouble = "";
   const [status, notice] = live ? wordsWhile(live) : wordsOffAir();
   write("status", status);
   write("battle", battleLine());
-  write("notice", trouble || notice || devices.trouble || (devices.muted ? "Your microphone is off." : ""));
+  write(
+    "notice",
+    others.trouble ||
+      (live && trouble) ||
+      notice ||
+      devices.trouble ||
+      (devices.muted ? "Your microphone is off." : ""),
+  );
   drawButton("live", live ? "Stop" : "Go live");
   element("live").disabled = !live && !mayGoLive();
   drawButton("look", devices.stream ? "Camera off" : "Check my camera");
   element("look").hidden = !!live || !isSecureContext;
-  drawButton("microphone", devices.muted ? "Unmute me" : "Mute me");
+  drawButton("microphone", `${devices.muted ? "Unmute" : "Mute"} ${liveElsewhere() ? "this page" : "me"}`);
   element("microphone").className = devices.muted ? "muted" : "";
   const mirror = video("mirror");
   if (mirror.srcObject !== (devices.stream ?? null)) mirror.srcObject = devices.stream ?? null;
@@ -277,13 +347,13 @@ function draw() {
 /**
  * The second tap of a double tap must not undo the first.
  * @param {keyof typeof changedAt} id
- * @param {() => unknown} act
+ * @param {(tapped: HTMLButtonElement) => unknown} act
  */
 function onTap(id, act) {
-  element(id).onclick = () => {
-    if (isSettling(id)) return;
+  element(id).onclick = ({ target }) => {
+    if (isSettling(id) || !(target instanceof HTMLButtonElement)) return;
     changedAt[id] = performance.now();
-    act();
+    act(target);
     draw();
   };
 }
@@ -298,6 +368,9 @@ onTap("look", () => (devices.stream ? devices.close() : devices.open()));
 onTap("microphone", () => {
   devices.muted = !devices.muted;
 });
+onTap("others", ({ value }) => others.pick(value));
+// A page that comes back from the browser's cache must not go on sending by itself.
+addEventListener("pagehide", () => live && leaveAir("ok"));
 addEventListener("hashchange", followAddress);
 document.addEventListener("visibilitychange", keepAwakeWhileLive);
 followAddress();

@@ -366,7 +366,7 @@ test("her link for the next battle keeps her on air in both, and her viewer's li
   await until("her move", () => feeding(next));
   await sees("Starting soon");
   await visit(next, token({ role: "viewer" }));
-  await sees("You are off air");
+  await sees("This device is off air");
 });
 
 test("a renewal and a second tap while the camera opens put her on air once", async () => {

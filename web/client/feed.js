@@ -1,6 +1,6 @@
 // A host's feed to one battle, carried across connections. The owner makes the chunks and decides when to send them.
 import { Connection } from "./connection.js";
-import { encodeChunk, encodeStartFeed } from "./messages.js";
+import { encodeChunk, encodeStartFeed, encodeStopFeed } from "./messages.js";
 
 /**
  * @typedef {object} FeedListener
@@ -86,6 +86,11 @@ export class Feed {
     return this.#started && !this.#connection.racing;
   }
 
+  /** Names this device among the host's. It is 0 until the feed has started. */
+  get since() {
+    return this.#since;
+  }
+
   /** The unanswered chunks beyond those that the round trip explains. */
   get heldUp() {
     return this.#unanswered.size - Math.round(this.#roundTripMs / this.#segmentMs);
@@ -106,6 +111,12 @@ export class Feed {
 
   dropWaiting() {
     this.#waiting = undefined;
+  }
+
+  /** Closes it for good, so that her tile holds no last frame. */
+  stop() {
+    if (this.#started) this.#connection.send(encodeStopFeed());
+    this.close();
   }
 
   close() {

@@ -88,6 +88,11 @@ export class Host {
     return this.#feed.feeding && performance.now() - this.#takenAt < HELD_MS;
   }
 
+  /** Among her devices, this one's ID is `app-` and this number. It is 0 until the feed has started. */
+  get since() {
+    return this.#feed.since;
+  }
+
   /** Whether a moderator has blanked or muted her, if her feed has told. It outlasts her token, as the feed does. */
   get moderation() {
     return this.#feed.moderation;
@@ -139,10 +144,10 @@ export class Host {
     else this.#laterTokens.set(battle, token);
   }
 
-  /** The stream's tracks stay open. */
+  /** Her picture goes at once. The stream's tracks stay open. */
   close() {
     this.#closed = true;
-    this.#feed.close();
+    this.#feed.stop();
     for (const edges of [this.#edges, ...this.#searches]) edges.close();
     this.#camera?.close();
   }

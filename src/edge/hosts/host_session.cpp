@@ -66,6 +66,9 @@ void HostSession::on_message(std::string_view message) {
   } else if (type == protocol::Chunk::kType) {
     if (!feeding()) throw Refusal(Code::malformed, "a chunk came before FeedStarted");
     forward(reader.get<protocol::Chunk>());
+  } else if (type == protocol::StopFeed::kType) {
+    line_.leave(command::LeaveSeat::How::stopped);
+    end(Code::ended, "the host has stopped");
   }
 }
 

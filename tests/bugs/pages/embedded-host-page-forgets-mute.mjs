@@ -1,7 +1,6 @@
 #!/usr/bin/env node
 // A host mutes herself in a frame of another site, which the browser denies storage, and reloads. She should still be muted.
 // CONTROL=1: the page is in no frame.
-// KNOWN BUG: her button says "Mute me"
 import { createServer } from "node:http";
 import { CONTROL, main } from "./lab.mjs";
 
@@ -13,7 +12,9 @@ main(async (lab) => {
   await page.goto(CONTROL ? link : "http://127.0.0.1:8099/");
   const at = (what) => (CONTROL ? page : page.frameLocator("iframe")).locator(what);
   await at("text=Ana, you are off air").waitFor();
-  await at("#microphone").click();
+  // A page that can remember nothing starts muted, so she first speaks.
+  if (!CONTROL) await at("text=Unmute me").click();
+  await at("text=/^Mute me$/").click();
   await at("text=Unmute me").waitFor();
   await page.reload();
   await at("text=Ana, you are off air").waitFor();
