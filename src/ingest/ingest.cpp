@@ -4,7 +4,7 @@
 
 #include "ingest/node/senders.h"
 #include "ingest/ports/rtmp_port.h"
-#include "ingest/ports/srt_port.h"
+#include "ingest/srt/sandboxed_port.h"
 #include "ingest/transcoder/transcoded_source.h"
 
 namespace duelcast::ingest {
@@ -61,6 +61,7 @@ class Ingest::Parts : public Part {
   // From any thread.
   void post(std::function<void()> work) { boost::asio::post(io_, std::move(work)); }
 
+  // It gives the signature only of a token that would be taken.
   std::string check_srt_caller(std::string_view stream_id) {
     std::string signature = senders_.gate().missing_signature(stream_id, wall_ms());
     senders_.gate().admit(token_of_srt(stream_id, signature), wall_ms());
@@ -92,7 +93,7 @@ class Ingest::Parts : public Part {
   Senders senders_;
   std::optional<RtmpPort> rtmp_;
   std::optional<RtmpPort> rtmps_;
-  std::optional<SrtPort> srt_;
+  std::optional<srt::SandboxedPort> srt_;
 };
 
 Ingest::Ingest(boost::asio::io_context& io, Node& node, const Ports& ports, Keys keys, TlsContext tls)

@@ -337,7 +337,7 @@ TEST_F(IngestRole, ASendersMediaIsReadInASandboxWithoutSecretsAndAHangThereEndsH
   start();
   const auto encoder = send(film(100), url(kRtmp, anas_key()));
   until_on_air(create(mint()));
-  const Ran children = shell(fmt::format("pgrep -P {}", cluster->pid("ingest0")));
+  const Ran children = shell(fmt::format("pgrep -x transcode -P {}", cluster->pid("ingest0")));
   ASSERT_EQ(children.status, 0);
   const pid_t child = std::stoi(children.output);
   const auto shown = [&](const char* command) {

@@ -1,6 +1,8 @@
 #include "commands/commands.h"
 #include "common/media/sandbox/decoder.h"
 #include "common/media/sandbox/desk.h"
+#include "ingest/srt/child.h"
+#include "ingest/srt/messages.h"
 #include "ingest/transcoder/child.h"
 #include "ingest/transcoder/messages.h"
 
@@ -9,6 +11,7 @@ namespace duelcast {
 // Only nodes run these, so the help leaves them out.
 void add_children(CLI::App& app) {
   app.add_subcommand(ingest::transcoding::kCommand)->group("")->callback(ingest::run_transcoder);
+  app.add_subcommand(ingest::srt::kCommand)->group("")->callback(ingest::srt::run_child);
   app.add_subcommand(decoding::kCommand)->group("")->callback(decoding::run_decoder);
 }
 

@@ -6,10 +6,10 @@
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
-#include <condition_variable>
 #include <deque>
 
 #include "ingest/media/source.h"
+#include "ingest/ports/queued_pipe.h"
 #include "ingest/ports/rtmp_session.h"
 
 namespace duelcast::ingest {
@@ -27,68 +27,9 @@ constexpr Duration kSenderSilence = 30s;
 constexpr Duration kPingAfter = 500ms;
 // Closing with unread input would reset the connection before the sender has read why.
 constexpr Duration kLinger = 2s;
-constexpr size_t kMostUnreadBytes = 32 << 20;
 constexpr size_t kMostUnsentBytes = 64 << 10;
 // After a failed accept, as when descriptors have run out.
 constexpr Duration kAcceptPause = 100ms;
-
-// Carries a connection's FLV to the thread that reads it.
-class FlvPipe final : public Pipe {
- public:
-  FlvPipe(std::function<void()> on_move, std::function<void(const Error&)> on_close)
-      : on_move_(std::move(on_move)), on_close_(std::move(on_close)) {}
-
-  void write(std::string_view bytes) {
-    const std::scoped_lock lock(mutex_);
-    if (bytes_ > kMostUnreadBytes)
-      throw Refusal(Code::too_large, "the stream comes faster than it is played");
-    bytes_ += parts_.emplace_back(bytes).size();
-    written_.notify_one();
-  }
-  void finish(std::optional<Error> fault = {}) {
-    const std::scoped_lock lock(mutex_);
-    if (!std::exchange(finished_, true)) fault_ = std::move(fault);
-    written_.notify_one();
-  }
-
-  size_t read(std::span<char> room) override {
-    std::unique_lock lock(mutex_);
-    written_.wait(lock, [this] { return finished_ || !parts_.empty(); });
-    if (finished_) return 0;
-    const size_t count = parts_.front().copy(room.data(), room.size(), taken_);
-    bytes_ -= count;
-    taken_ += count;
-    if (taken_ == parts_.front().size()) {
-      parts_.pop_front();
-      taken_ = 0;
-    }
-    return count;
-  }
-  std::optional<Error> fault() override {
-    const std::scoped_lock lock(mutex_);
-    return fault_;
-  }
-  Time answered() const override { return answered_; }
-  void note_answer() { answered_ = steady_now(); }
-  void ask_to_move() override { on_move_(); }
-  void close(const Error& why) override {
-    finish();
-    on_close_(why);
-  }
-
- private:
-  std::function<void()> on_move_;
-  std::function<void(const Error&)> on_close_;
-  std::mutex mutex_;
-  std::condition_variable written_;
-  std::deque<std::string> parts_;
-  // Of the first part.
-  size_t taken_ = 0;
-  size_t bytes_ = 0;
-  std::atomic<Time> answered_ = kLongAgo;
-  bool finished_ = false;
-  std::optional<Error> fault_;
-};
 
 class Connection final : RtmpSession::Listener, public std::enable_shared_from_this<Connection> {
  public:
@@ -134,7 +75,7 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
 
   void on_publish(std::string_view key) override {
     const auto pipe =
-        std::make_shared<FlvPipe>(posted(&Connection::ask_to_move), posted(&Connection::refuse));
+        std::make_shared<QueuedPipe>(posted(&Connection::refuse), posted(&Connection::ask_to_move));
     take_(key, pipe);
     pipe_ = pipe;
     expire_in(kPingAfter);
@@ -232,7 +173,7 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
   Idle idle_;
   asio::steady_timer timer_;
   RtmpSession session_{*this};
-  std::shared_ptr<FlvPipe> pipe_;
+  std::shared_ptr<QueuedPipe> pipe_;
   std::array<char, 16 << 10> room_{};
   std::string sending_;
   std::string unsent_;

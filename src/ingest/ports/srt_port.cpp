@@ -1,5 +1,6 @@
 #include "ingest/ports/srt_port.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <srt/access_control.h>
 #include <srt/srt.h>
@@ -85,33 +86,45 @@ int reason_for(Code code) {
   return code == Code::forbidden ? SRT_REJX_FORBIDDEN : SRT_REJX_UNAUTHORIZED;
 }
 
-SRTSOCKET new_socket() {
+}  // namespace
+
+Descriptor bind_for_srt(const boost::asio::ip::udp::endpoint& endpoint) {
+  Descriptor bound(socket(endpoint.protocol().family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const int no = 0;
+  if (endpoint.address().is_v6()) setsockopt(bound.get(), IPPROTO_IPV6, IPV6_V6ONLY, &no, sizeof no);
+  if (bound && bind(bound.get(), endpoint.data(), endpoint.size()) == 0) return bound;
+  const std::string cause = std::generic_category().message(errno);
+  throw Refusal(Code::malformed, fmt::format("cannot listen for SRT on {}, port {}: {}",
+                                             endpoint.address().to_string(), endpoint.port(), cause));
+}
+
+void start_srt() {
   static std::once_flag started;
   std::call_once(started, [] {
     srt_startup();
     srt_setloglevel(LOG_CRIT);
   });
-  return srt_create_socket();
 }
 
-}  // namespace
-
 SrtPort::SrtPort(const boost::asio::ip::udp::endpoint& endpoint, Check check, Take take, Refused refused)
-    : check_(std::move(check)), take_(std::move(take)), refused_(std::move(refused)), socket_(new_socket()) {
+    : SrtPort(fcntl(bind_for_srt(endpoint).get(), F_DUPFD_CLOEXEC, 0), std::move(check), std::move(take),
+              std::move(refused)) {}
+
+SrtPort::SrtPort(int socket, Check check, Take take, Refused refused)
+    : check_(std::move(check)), take_(std::move(take)), refused_(std::move(refused)) {
+  start_srt();
+  socket_ = srt_create_socket();
   const int no = 0;
   srt_setsockflag(socket_, SRTO_UDP_RCVBUF, &kUdpBufferBytes, sizeof kUdpBufferBytes);
-  // Or a second process could bind the same port, and take some of the packets.
   srt_setsockflag(socket_, SRTO_REUSEADDR, &no, sizeof no);
-  if (endpoint.address().is_v6()) srt_setsockflag(socket_, SRTO_IPV6ONLY, &no, sizeof no);
+  srt_setsockflag(socket_, SRTO_IPV6ONLY, &no, sizeof no);
   const auto on_call = [](void* self, SRTSOCKET caller, int /*version*/, const sockaddr* /*peer*/,
                           const char* id) { return static_cast<SrtPort*>(self)->check(caller, id); };
-  if (srt_listen_callback(socket_, on_call, this) != 0 ||
-      srt_bind(socket_, endpoint.data(), static_cast<int>(endpoint.size())) != 0 ||
+  if (srt_listen_callback(socket_, on_call, this) != 0 || srt_bind_acquire(socket_, socket) != 0 ||
       srt_listen(socket_, kBacklog) != 0) {
     const std::string cause = srt_getlasterror_str();
     srt_close(socket_);
-    throw Refusal(Code::malformed, fmt::format("cannot listen for SRT on {}, port {}: {}",
-                                               endpoint.address().to_string(), endpoint.port(), cause));
+    throw Refusal(Code::malformed, "cannot listen for SRT: " + cause);
   }
   acceptor_ = std::jthread([this] { accept(); });
   reporter_ = std::jthread([this](const std::stop_token& stop) {

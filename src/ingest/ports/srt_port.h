@@ -5,11 +5,17 @@
 #include <mutex>
 #include <thread>
 
+#include "base/descriptor.h"
 #include "ingest/media/pipe.h"
 
 namespace duelcast::ingest {
 
-// One UDP port for many senders of SRT. Its functions are called on threads of its own.
+// Throws Refusal if it cannot.
+Descriptor bind_for_srt(const boost::asio::ip::udp::endpoint& endpoint);
+// A port does that itself. A process calls it before it enters a sandbox.
+void start_srt();
+
+// One UDP port for many senders of SRT, in this process. Its functions are called on threads of its own.
 class SrtPort {
  public:
   // Gives the passphrase that a caller with this stream ID must know, or an empty one for none. It may throw
@@ -18,7 +24,8 @@ class SrtPort {
   using Take = std::function<void(std::string stream_id, std::shared_ptr<Pipe> pipe)>;
   using Refused = std::function<void(const std::string& why)>;
 
-  // Throws Refusal if it cannot listen.
+  // Both throw Refusal if it cannot listen. The socket is from `bind_for_srt`, and libsrt closes it.
+  SrtPort(int socket, Check check, Take take, Refused refused);
   SrtPort(
       const boost::asio::ip::udp::endpoint& endpoint, Check check, Take take,
       Refused refused = [](const std::string& /*why*/) {});
@@ -36,7 +43,7 @@ class SrtPort {
   Check check_;
   Take take_;
   Refused refused_;
-  int socket_;
+  int socket_ = 0;
   std::mutex mutex_;
   // The callers that have passed the check and are not accepted yet, each with its time.
   std::map<int, Time> proving_;

@@ -3,6 +3,18 @@
 #include <sys/socket.h>
 
 namespace duelcast::ingest {
+namespace {
+
+void set_time_limit(const Descriptor& socket, int option, Duration time) {
+  const timeval limit{time / 1s, time % 1s / 1us};
+  setsockopt(socket.get(), SOL_SOCKET, option, &limit, sizeof limit);
+}
+
+}  // namespace
+
+void Channel::limit_sending(Duration time) { set_time_limit(socket_, SO_SNDTIMEO, time); }
+
+void Channel::limit_receiving(Duration time) { set_time_limit(socket_, SO_RCVTIMEO, time); }
 
 bool Channel::send_bytes(const std::string& bytes, IfFull if_full) {
   const std::string frame = wire::encode(static_cast<uint32_t>(bytes.size())) + bytes;

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/descriptor.h"
+#include "base/time.h"
 #include "base/wire.h"
 
 namespace duelcast::ingest {
@@ -24,6 +25,10 @@ class Channel {
     const std::optional<Bytes> bytes = receive_bytes();
     return bytes ? std::optional(wire::decode<Message>(*bytes)) : std::nullopt;
   }
+  // A `send` or `receive` that gets no further for so long then fails. A pause of this process starts the
+  // time anew.
+  void limit_sending(Duration time);
+  void limit_receiving(Duration time);
   // From any thread. It ends every wait at both ends.
   void shut();
 

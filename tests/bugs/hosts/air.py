@@ -100,8 +100,9 @@ def redialling(nodes, key, source=PLAIN):
     return dials
 
 
-def children(node):
-    return subprocess.run(["pgrep", "-P", str(node.process.pid)], stdout=subprocess.PIPE, text=True).stdout.split()
+def children(node, name="transcode"):
+    words = ["pgrep", "-x", name, "-P", str(node.process.pid)]
+    return subprocess.run(words, stdout=subprocess.PIPE, text=True).stdout.split()
 
 
 def sandboxed_below(process):
@@ -113,5 +114,5 @@ def sandboxed_below(process):
 
 
 def threads(node):
-    """Its own and its children's."""
+    """Its own and its transcoders'."""
     return {int(thread) for each in [node.process.pid, *children(node)] for thread in os.listdir(f"/proc/{each}/task")}

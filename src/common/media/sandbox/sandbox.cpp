@@ -70,7 +70,7 @@ std::string made_plain(std::string words) {
 
 void forbid_dumps() { prctl(PR_SET_DUMPABLE, 0); }
 
-void enter_sandbox() {
+void enter_sandbox(std::optional<int> udp_socket) {
   forbid_dumps();
   // With ENOSYS, the C library starts threads by `clone`, whose flags a filter can read, and not by `clone3`.
   const std::unique_ptr<void, void (*)(void*)> filter(seccomp_init(SCMP_ACT_ERRNO(ENOSYS)), seccomp_release);
@@ -85,12 +85,15 @@ void enter_sandbox() {
   for (const char* call : {"rt_sigaction", "rt_sigprocmask", "rt_sigreturn", "sigaltstack"}) allow(call);
   for (const char* call : {"clock_gettime", "clock_nanosleep", "nanosleep", "restart_syscall"}) allow(call);
   for (const char* call : {"getpid", "gettid", "getrandom"}) allow(call);
-#ifdef __SANITIZE_ADDRESS__
-  // UBSan tests whether memory can be read by writing it to a pipe that does not block.
-  for (const char* call : {"pipe", "pipe2", "fcntl"}) allow(call);
-#endif
   allow("clone", scmp_arg_cmp{0, SCMP_CMP_MASKED_EQ, CLONE_THREAD, CLONE_THREAD});
   allow("tgkill", scmp_arg_cmp{0, SCMP_CMP_EQ, static_cast<scmp_datum_t>(getpid())});
+  if (udp_socket) {
+    for (const char* call : {"recvmsg", "sendmsg", "getsockname", "getsockopt", "setsockopt"})
+      allow(call, scmp_arg_cmp{0, SCMP_CMP_EQ, static_cast<scmp_datum_t>(*udp_socket)});
+    for (const char* call : {"select", "pselect6"}) allow(call);
+    allow("prctl", scmp_arg_cmp{0, SCMP_CMP_EQ, PR_SET_NAME});
+    allow("prctl", scmp_arg_cmp{0, SCMP_CMP_EQ, PR_GET_NAME});
+  }
   seccomp_attr_set(filter.get(), SCMP_FLTATR_CTL_TSYNC, 1);
   if (seccomp_load(filter.get()) != 0)
     throw Refusal(Code::unavailable, "this node's kernel gives no seccomp sandbox");

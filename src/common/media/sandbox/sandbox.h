@@ -1,6 +1,7 @@
 // Child processes in which hosts' media can do no harm.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/descriptor.h"
@@ -20,6 +21,7 @@ void forbid_dumps();
 
 // From now on the process gives no dump, and can only compute, and use the descriptors that it has. It can
 // open no file or socket, run no program, and neither signal nor inspect another process. Throws Refusal.
-void enter_sandbox();
+// It may also set up that UDP socket and wait for it.
+void enter_sandbox(std::optional<int> udp_socket = {});
 
 }  // namespace duelcast
