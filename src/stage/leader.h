@@ -33,7 +33,11 @@ class Leader {
     }
     if constexpr (std::is_same_v<Request, Ask>) {
       scorer_.when_informed(request, [=, this, &replies] {
-        desk_.ask(request, [from, &replies](Answer answer) { replies.send(from, std::move(answer)); });
+        const bool reads = std::holds_alternative<command::Read>(request.command);
+        desk_.ask(request, [this, reads, from, &replies](Answer answer) {
+          if (reads && answer.battle) answer.battle->close_awaits = cutter_.close_awaits(answer.battle->id);
+          replies.send(from, std::move(answer));
+        });
       });
     } else if constexpr (std::is_same_v<Request, List>) {
       desk_.list(from, request);

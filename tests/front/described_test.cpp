@@ -84,7 +84,13 @@ TEST_F(Described, ABattleWithEverythingHasEveryKey) {
   ok("PUT", battle + "/bans/troll");
   const json::value given = ok("POST", battle + "/close", kKey, R"({"forfeit": "bo"})");
   const json::value& schemas = api.document().at_pointer("/components/schemas");
-  EXPECT_EQ(keys_of(given), keys_of(schemas.at_pointer("/Battle/properties")));
+  // One key is there only while a timed close waits.
+  const std::string late = create(R"("voting_s": 1, "await_sign_off": true)");
+  sim.run_for(8s);
+  EXPECT_EQ(ok("GET", late).at("close_awaits"), json::parse(R"([{"what": "sign_off", "where": null}])"));
+  Keys keys = keys_of(given);
+  keys.emplace("close_awaits");
+  EXPECT_EQ(keys, keys_of(schemas.at_pointer("/Battle/properties")));
   EXPECT_EQ(given.at_pointer("/media/codec_version"),
             schemas.at_pointer("/Media/properties/codec_version/default"));
 }

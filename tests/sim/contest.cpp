@@ -8,6 +8,15 @@
 
 namespace duelcast::test {
 
+void change_edges(Cluster& cluster, const std::function<void(std::vector<Member>&)>& change) {
+  std::vector<Member> members;
+  std::vector<Cell> cells;
+  for (const auto& [id, member] : cluster.sim().fleet().members()) members.push_back(member);
+  for (const auto& [number, cell] : cluster.sim().fleet().cells()) cells.push_back(cell);
+  change(members);
+  cluster.sim().change_fleet(std::make_shared<const Fleet>(members, cells, cluster.sim().fleet().settings()));
+}
+
 Contest::Contest(uint64_t seed, Duration lag, const Shape& shape, Duration voting,
                  std::optional<size_t> audience)
     : cluster((spdlog::set_level(spdlog::level::critical), shape), seed), lag_(lag) {

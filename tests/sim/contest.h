@@ -12,6 +12,9 @@ inline constexpr Duration kClose = kVoting + deadline::kGrace;
 // What a spell that is long, or that ends after zero, may add to the second by which any close may be late.
 constexpr Duration allowed_for(Duration spell) { return spell + 5s; }
 
+// Gives every node a fleet file with the changed members.
+void change_edges(Cluster& cluster, const std::function<void(std::vector<Member>&)>& change);
+
 // Viewers who are spread over the edges tap all along, also after their countdown has run out. Their screens
 // are `lag` behind what they have received.
 class Contest {

@@ -1,6 +1,7 @@
 // Plays random battles and prints how each closed, to compare rules for the wait: see journal/roster.md.
 #include <fmt/format.h>
 
+#include <cmath>
 #include <random>
 
 #include "sim/contest.h"
@@ -11,7 +12,16 @@ namespace {
 // Its story follows from its seed alone, so other releases can play it too. Times count from zero.
 class RandomClose {
  public:
-  explicit RandomClose(uint64_t seed) : seed_(seed), random_(seed) {}
+  // Outages end at `back`.
+  explicit RandomClose(uint64_t seed, Duration back = 12s) : seed_(seed), back_(back), random_(seed) {}
+
+  // Each later group is up to 20 times as large, so that edges list only a sample. Some voters move, and some
+  // use HTTP.
+  void plan_crowds() {
+    most_times_ = 20;
+    add_group(Fate::moves, draw(1, 4), -20s, 2s);
+    for (int64_t voters = draw(0, 10); voters > 0; --voters) add_http_voter();
+  }
 
   // One group is cut off across the close, while others stay, leave or vanish.
   void plan_outage() {
@@ -44,13 +54,14 @@ class RandomClose {
     }
     const uint64_t lacking = taps_ - final->points.at(0).total();
     EXPECT_GE(final->voter_count.value().unheard, lacking) << seed_;
-    fmt::print("seed {} lacking {} forced {} closed {}:{}\n", seed_, lacking,
-               final->outcome == Outcome::forced, final->closed_ms - final->created_ms - kZero / 1ms, story_);
+    fmt::print("seed {} unheard {} lacking {} forced {} closed {}:{}\n", seed_, final->voter_count->unheard,
+               lacking, final->outcome == Outcome::forced, final->closed_ms - final->created_ms - kZero / 1ms,
+               story_);
     return final->outcome;
   }
 
  private:
-  enum class Fate : uint8_t { stays, leaves, vanishes, cut_off };
+  enum class Fate : uint8_t { stays, leaves, vanishes, cut_off, moves };
   static constexpr Duration kZero = 40s;
 
   int64_t draw(int64_t least, int64_t most) {
@@ -63,33 +74,55 @@ class RandomClose {
   void tap(SimViewer& viewer) { viewer.resend({.battle = contest_.battle, .vote = {{++taps_, 1}, 0}}); }
 
   void add_group(Fate fate, int64_t count, Duration earliest, Duration latest) {
+    if (most_times_ > 1) count *= draw(1, most_times_);
     const bool watching = draw(0, 3) != 0;
     const bool reset = draw(0, 1) != 0;
     const int64_t edge = draw(0, 2);
     const Duration first = between(earliest, latest);
     const Duration last = count > 1 && draw(0, 1) != 0 ? std::min(latest, first + between(0s, 5s)) : first;
-    story_ += fmt::format(" {} {} at edge{} {}{} {}..{};", count, watching ? "watching" : "blind", edge,
-                          std::array{"stay", "leave", "vanish", "are cut off"}[static_cast<size_t>(fate)],
-                          reset && fate >= Fate::vanishes ? " by reset" : "", first / 1ms, last / 1ms);
+    story_ +=
+        fmt::format(" {} {} at edge{} {}{} {}..{};", count, watching ? "watching" : "blind", edge,
+                    std::array{"stay", "leave", "vanish", "are cut off", "move"}[static_cast<size_t>(fate)],
+                    reset && fate >= Fate::vanishes ? " by reset" : "", first / 1ms, last / 1ms);
     for (; count > 0; --count) {
       const Duration end = between(first, last);
       at(between(-kZero + 1s, -kZero + 11s), [=, this] {
         SimViewer* viewer = &cluster_.add_viewer(edge, {.battle = contest_.battle});
         watching ? viewer->join(contest_.battle, {}) : tap(*viewer);
         if (fate == Fate::leaves) at(end, [=] { viewer->close(); });
-        if (fate < Fate::vanishes) return;
+        if (fate == Fate::moves) at(end, [=] { viewer->line().lose_address(); });
+        if (fate < Fate::vanishes || fate == Fate::moves) return;
         at(end, [=] {
           viewer->line().offline = true;
           if (reset) viewer->line().reset_at_edges();
         });
         if (fate != Fate::cut_off) return;
         at(-200ms, [=, this] { tap(*viewer); });
-        at(12s, [=] { viewer->go_offline(false); });
+        at(back_, [=] { viewer->go_offline(false); });
       });
     }
   }
 
+  // It votes at one edge and signs off at another, or else its last vote reaches none.
+  void add_http_voter() {
+    const Grant grant{.battle = contest_.battle, .token = random_(), .visit = random_() >> 16U};
+    const auto at_edge = [this](Duration when, std::function<void(Edge&)> use) {
+      at(when, [this, edge = node_id(fmt::format("edge{}", draw(0, 2))), use = std::move(use)] {
+        if (auto* running = cluster_.edge(edge)) use(running->edge);
+      });
+    };
+    at_edge(between(-30s, -16s), [=, this](Edge& edge) {
+      edge.vote(
+          contest_.battle, {{++taps_, 1}, 0}, [](VoteAnswer) {}, &grant);
+    });
+    if (draw(0, 1) == 0) return at(-200ms, [this] { ++taps_; });
+    at_edge(between(0s, 4s),
+            [=, this](Edge& edge) { edge.note_use(contest_.battle, grant, HttpUse::leave, [](bool) {}); });
+  }
+
   uint64_t seed_;
+  Duration back_;
+  int64_t most_times_ = 1;
   std::mt19937_64 random_;
   Contest contest_{seed_, 0s, kSmallCluster, kZero, 0};
   Cluster& cluster_ = contest_.cluster;
@@ -121,6 +154,19 @@ TEST_P(RandomCloses, CountEveryVoterWhoLacksAVote) {
     seed < 3000 ? battle.plan_outage() : battle.plan_drain();
     battle.play();
   }
+}
+
+// Their outages end 3 to 55 s after zero, evenly on a log scale. Every sixth has none.
+class CrowdedCloses : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Some, CrowdedCloses, testing::Range<uint64_t>(10'000, 10'006));
+INSTANTIATE_TEST_SUITE_P(DISABLED_TheRest, CrowdedCloses, testing::Range<uint64_t>(10'006, 10'300));
+
+TEST_P(CrowdedCloses, CountEveryVoterWhoLacksAVote) {
+  const double share = static_cast<double>(std::mt19937_64(~GetParam())() % 1000) / 1000;
+  RandomClose battle(GetParam(), from_seconds(3 * std::pow(55.0 / 3, share)));
+  battle.plan_crowds();
+  GetParam() % 6 != 0 ? battle.plan_outage() : battle.plan_drain();
+  battle.play();
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 
 #include "contracts/messages/delivery.h"
 #include "contracts/placement/homes.h"
-#include "sim/cluster.h"
+#include "sim/contest.h"
 #include "support/fleet_draft.h"
 #include "support/known_bug.h"
 
@@ -409,6 +409,26 @@ TEST_P(Regions, ACloseDoesNotAwaitADeadOneWhoseSpectatorHasGone) {
   const BattlePtr final = final_after_a_spectators_region_dies(false);
   EXPECT_EQ(final->voter_count.value().unheard, 1);
   EXPECT_KNOWN_BUG(EXPECT_EQ(final->outcome, Outcome::exact), "Outcome::exact");
+}
+
+TEST_P(Regions, ACloseNamesADeadOneAndAwaitsItNoLongerOnceItIsDrained) {
+  const BattleId battle = create(kHome, 10s);
+  const std::vector<SimViewer*> near = audience(battle, kHome);
+  SimViewer& far = cluster.add_viewer(kMachines);
+  far.join(battle, {});
+  cluster.run_for(2s);
+  far.go_offline(true);
+  cluster.power_off_region(kAbroad);
+  cluster.run_for(20s);
+  EXPECT_EQ((*cluster.command(battle, command::Read{}))->close_awaits,
+            (std::vector<Awaited>{{"region", "region1"}}));
+
+  change_edges(cluster, [](std::vector<Member>& members) {
+    for (Member& member : members) member.draining = member.region == "region1";
+  });
+  const BattlePtr final = final_of(battle, *near[0]);
+  EXPECT_EQ(final->outcome, Outcome::exact);
+  EXPECT_EQ(final->voter_count.value().unheard, 1);
 }
 
 TEST_P(Regions, ACloseAwaitsAnIsolatedOneThatHadNoVoterOnASocket) {

@@ -711,15 +711,6 @@ TEST(Voters, WhoDoNotWatchAtAnEdgeHaveTheTimeToMoveWhenItPauses) {
   }
 }
 
-void change_edges(Cluster& cluster, const std::function<void(std::vector<Member>&)>& change) {
-  std::vector<Member> members;
-  std::vector<Cell> cells;
-  for (const auto& [id, member] : cluster.sim().fleet().members()) members.push_back(member);
-  for (const auto& [number, cell] : cluster.sim().fleet().cells()) cells.push_back(cell);
-  change(members);
-  cluster.sim().change_fleet(std::make_shared<const Fleet>(members, cells, cluster.sim().fleet().settings()));
-}
-
 TEST(Voters, WhoWereSentOnAreNotMissedIfTheyOnlyVoteOrHaveLeftSince) {
   for (const bool watching : {false, true}) {
     Cluster cluster;
@@ -867,6 +858,25 @@ TEST(Witnesses, AreThoseOfThePresentFleet) {
   });
   contest.run_to(30s);
   EXPECT_LE(contest.judge(), 35s + 1s + allowed_for(2s));
+}
+
+TEST(Witnesses, AreTheServingEdgesOnceAllVotersOfTheNamedOnesHaveMoved) {
+  for (const bool one_is_missing : {false, true}) {
+    Contest contest(1, 0s, {.edges = 8, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, 30s,
+                    0);
+    Cluster& cluster = contest.cluster;
+    const Homes& homes = cluster.sim().fleet().homes();
+    const uint64_t nonce = contest.battle.nonce;
+    auto named = homes.apart(homes.home_of(nonce), Role::edge, nonce, 1 + Homes::kNeighbours);
+    named.resize(Homes::kNamedEdges);
+    const auto viewers =
+        join(cluster, contest.battle, 6, std::stoi(cluster.sim().fleet().find(named[0])->name.substr(4)));
+    contest.run_to(10s);
+    viewers[0]->line().offline = one_is_missing;
+    for (const NodeId edge : named) cluster.crash(edge);
+    expect_unheard(await_final(cluster, contest.battle), one_is_missing ? Outcome::forced : Outcome::exact,
+                   one_is_missing ? 1 : 0);
+  }
 }
 
 TEST(Witnesses, NoneDrains) {

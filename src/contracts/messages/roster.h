@@ -31,7 +31,7 @@ inline constexpr Duration kRecent = 60s;
 inline constexpr Duration kVotedLately = 15s;
 
 // Whether the edges of a battle that was created in that format number its voters, and list only some names.
-constexpr bool is_numbered(Format created_in) { return created_in >= 12; }
+constexpr bool is_numbered(Format created_in) { return created_in >= 11; }
 
 // An edge gives each run that it counts the next of these, from 1 on.
 using Number = uint64_t;
@@ -126,6 +126,9 @@ struct Entry {
   When voted;
   wire::Since<10> since10{};
   std::vector<Visit> visits{};
+  wire::Since<11> since11{};
+  // The name of its token's `sub`, by which it can be banned, unless that is its own.
+  Name person = 0;
 
   bool has(Flag flag) const { return (flags & flag) != 0; }
   // By an edge whose own sample has been halved so often.

@@ -197,6 +197,15 @@ struct VoterCount {
   bool operator==(const VoterCount&) const = default;
 };
 
+// What a timed close waits for, and the node or region that is the cause, if one is. docs/close.md has the
+// words.
+struct Awaited {
+  std::string what;
+  std::string where{};
+
+  bool operator==(const Awaited&) const = default;
+};
+
 // One bit for each host, by its number.
 using HostSet = uint64_t;
 
@@ -310,6 +319,9 @@ struct Battle {
   Format created_in = kFirstSharedFormat;
   // How many of its bans it has not inherited. Only counted if it was created in format 10 or later.
   uint64_t own_bans = 0;
+  wire::Since<11> since11{};
+  // Only in the answer to a Read, once the grace is over.
+  std::vector<Awaited> close_awaits{};
 
   bool started() const { return !spec.manual_start || started_ms != 0; }
   bool in_lobby() const { return phase == Phase::voting && !started(); }

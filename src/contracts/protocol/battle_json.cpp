@@ -227,6 +227,14 @@ void add_voter_count(const std::optional<VoterCount>& count, json::object& out) 
   out["unheard_recent_voters"] = count ? json::value(count->unheard_recent) : json::value();
 }
 
+void add_awaited(const std::vector<Awaited>& awaited, json::object& out) {
+  json::array list;
+  for (const auto& [what, where] : awaited)
+    list.push_back(
+        json::object{{"what", what}, {"where", where.empty() ? json::value() : json::value(where)}});
+  if (!list.empty()) out["close_awaits"] = std::move(list);
+}
+
 HostNumber read_number(const JsonReader& id, const std::vector<Host>& roster) {
   const auto found = std::ranges::find(roster, id.text(), [](const Host& host) { return host.spec.id; });
   if (found == roster.end()) id.refuse("must be one of the hosts");
@@ -337,6 +345,7 @@ json::object battle_to_json(const Battle& battle, bool for_platform) {
     // Earlier releases did not count it.
     if (battle.ballot.kinds_apart)
       out["usage"] = {{"peak_viewers", peak}, {"viewer_s", viewer_ms / 1000}, {"bytes", bytes}};
+    add_awaited(battle.close_awaits, out);
     if (!battle.banned.empty()) out["banned_viewers"] = battle.banned.size();
   } else {
     out.erase("reference");

@@ -14,6 +14,8 @@ constexpr size_t kSampleNames = 64;
 // in every report, and more only this often.
 constexpr size_t kFewItems = 2 * kSampleNames;
 constexpr Duration kRepeatEvery = 1s;
+// An audience that has doubled is expected to do so again within this time.
+constexpr Duration kRush = 500ms;
 
 uint8_t halvings_to(size_t most, size_t names) { return std::bit_width(names > 0 ? (names - 1) / most : 0); }
 
@@ -34,6 +36,8 @@ void RosterReporter::note_audience(size_t names) {
   if (!numbered_ || least <= sample_) return;
   sample_ = least;
   sample_report_ = next();
+  rush_until_ = node_.now() + kRush;
+  absl::erase_if(held_, [this](const auto& each) { return !lists(each.first, each.second); });
   absl::erase_if(unsaved_, [this](const auto& each) { return !lists(each.first, each.second.first); });
 }
 
@@ -81,6 +85,12 @@ void RosterReporter::note(Duration within) {
 
 void RosterReporter::note(roster::Name name, const roster::Entry& entry, Duration within) {
   if (!lists(name, entry)) return;
+  if (node_.now() < rush_until_ && entry.state == roster::Entry::State::here &&
+      !entry.has(roster::Entry::kSingled)) {
+    held_[name] = entry;
+    return note(within);
+  }
+  held_.erase(name);
   unsaved_[name] = {entry, next()};
   note(within);
 }
@@ -126,6 +136,9 @@ std::optional<roster::Report> RosterReporter::overdue() {
 
 roster::Report RosterReporter::make(Way& way) {
   const Time now = node_.now();
+  if (now >= rush_until_) {
+    for (auto& [name, entry] : std::exchange(held_, {})) unsaved_[name] = {std::move(entry), next()};
+  }
   roster::Report report{battle_, node_.id(), life_, ++made_, {stamp_of(now).count()}, summarize_()};
   const bool few = unsaved_.size() + unsaved_spectators_.size() + unsaved_moves_.size() <= kFewItems;
   const bool repeats = !numbered_ || few || now >= way.repeated + kRepeatEvery;
@@ -159,7 +172,9 @@ void RosterReporter::send() {
 }
 
 void RosterReporter::schedule() {
-  send_.set(saved_ < usual_.last ? sent_at_ + patience_ : std::min(due_, sent_at_ + roster::kReportEvery));
+  send_.set(saved_ < usual_.last
+                ? sent_at_ + patience_
+                : std::min({due_, sent_at_ + roster::kReportEvery, held_.empty() ? kNever : rush_until_}));
 }
 
 }  // namespace duelcast

@@ -91,6 +91,9 @@ class RosterReporter {
   // See Entry::is_listed, and the first report that has its last rise.
   uint8_t sample_ = 0;
   uint64_t sample_report_ = 0;
+  // In a rush, the sample soon loses most of its names again. So those who stay are held back until then.
+  Time rush_until_ = kLongAgo;
+  absl::btree_map<roster::Name, roster::Entry> held_;
   roster::Number given_ = 0;
   NumberSet staying_;
   NumberSet heard_;

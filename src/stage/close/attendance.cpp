@@ -8,6 +8,7 @@
 
 #include "contracts/model/deadlines.h"
 #include "contracts/placement/homes.h"
+#include "stage/close/weights.h"
 #include "stage/state/spectators.h"
 
 namespace duelcast::stage {
@@ -47,6 +48,25 @@ Margins margins_for(const Roster& roster) {
 struct Span {
   Stamp from;
   Stamp to;
+  // See Weights.
+  double voters = 1;
+};
+
+// When voters said goodbye.
+class Goodbyes {
+ public:
+  // The latest comes first.
+  void add(const Span& stay) {
+    sums_.emplace_back(stay.to, stay.voters + (sums_.empty() ? 0 : sums_.back().second));
+  }
+  double since(Stamp when) const {
+    const auto end =
+        std::ranges::partition_point(sums_, [when](const auto& sum) { return sum.first >= when; });
+    return end == sums_.begin() ? 0 : std::prev(end)->second;
+  }
+
+ private:
+  std::vector<std::pair<Stamp, double>> sums_;
 };
 
 // What made it vanish may have begun at any time in the span.
@@ -66,45 +86,49 @@ struct Missing : Span {
 // Those who went one by one, amid half as many `goodbyes` or more, are just part of an audience that is
 // leaving.
 std::optional<Stamp> cut_off(std::span<const Missing> missing, std::span<const Span> heard,
-                             std::span<const Stamp> goodbyes, const auto& sign) {
-  if (std::cmp_less_equal(missing.size(), std::ranges::count(heard, kStillHeard, &Span::to))) return {};
+                             const Goodbyes& goodbyes, const auto& sign) {
+  double surplus = 0;
+  for (const Missing& voter : missing) surplus += voter.voters;
+  for (const Span& span : heard) surplus -= span.to == kStillHeard ? span.voters : 0;
+  if (surplus <= 0) return {};
   // Time runs backwards here.
   enum Kind : uint8_t { last_heard, vanishing_began, fell_silent, vanishing_ended, came };
-  std::vector<std::pair<Stamp, Kind>> events;
-  for (const Span& span : heard) events.insert(events.end(), {{span.from, came}, {span.to, last_heard}});
+  std::vector<std::tuple<Stamp, Kind, double>> events;
+  for (const Span& span : heard)
+    events.insert(events.end(), {{span.from, came, span.voters}, {span.to, last_heard, span.voters}});
   for (const Missing& voter : missing) {
-    events.insert(events.end(),
-                  {{voter.from, vanishing_began},
-                   {std::max(voter.from, std::min(voter.heard, voter.to - kAtOnce)), fell_silent},
-                   {voter.to, vanishing_ended}});
+    events.insert(events.end(), {{voter.from, vanishing_began, voter.voters},
+                                 {std::max(voter.from, std::min(voter.heard, voter.to - kAtOnce)),
+                                  fell_silent, voter.voters},
+                                 {voter.to, vanishing_ended, voter.voters}});
   }
   std::ranges::sort(events, std::greater());
   std::optional<Stamp> first;
-  int64_t present = 0;
-  int64_t most = 0;
-  int64_t group = 0;
-  size_t silent = 0;
+  double present = 0;
+  double most = 0;
+  double group = 0;
+  double silent = 0;
   // The next moment at which a few may have gone at once.
   Stamp at_once = kStillHeard;
-  for (const auto& [when, kind] : events) {
-    if (kind == came) --present;
-    if (kind == last_heard) most = std::max(most, ++present);
-    if (kind == vanishing_began) --group;
-    if (kind == vanishing_ended) ++silent;
+  for (const auto& [when, kind, voters] : events) {
+    if (kind == came) present -= voters;
+    if (kind == last_heard) most = std::max(most, present += voters);
+    if (kind == vanishing_began) group -= voters;
+    if (kind == vanishing_ended) silent += voters;
     if (silent >= kFewVoters) at_once = when;
-    if (kind == fell_silent) --silent;
-    if (kind != vanishing_ended || ++group <= most) continue;
-    const bool drains = at_once > when + kTogether &&
-                        2 * (goodbyes.end() - std::ranges::lower_bound(goodbyes, when - kTogether)) >= group;
-    if ((std::cmp_greater_equal(group, kFewVoters) && !drains) || (most == 0 && sign(when, group)))
-      first = when;
+    if (kind == fell_silent) silent -= voters;
+    if (kind != vanishing_ended) continue;
+    group += voters;
+    if (group <= most) continue;
+    const bool drains = at_once > when + kTogether && 2 * goodbyes.since(when - kTogether) >= group;
+    if ((group >= kFewVoters && !drains) || (most == 0 && sign(when, group))) first = when;
   }
   return first;
 }
 
 // HLS viewers answer no pings, so they count as last heard with the last request for a playlist. Anybody can
 // make one, so it speaks only for the voters who have opened HLS themselves.
-size_t silent_players(const Roster& roster, uint8_t sample, Stamp polled, const Attendance::Moment& moment) {
+size_t silent_players(const Roster& roster, Stamp polled, const Attendance::Moment& moment) {
   // A player leaves without a word. So those who have not just voted count only if the finale's video is
   // missing too.
   const bool idle_too = !moment.fed && polled >= moment.zero - kTogether;
@@ -113,7 +137,6 @@ size_t silent_players(const Roster& roster, uint8_t sample, Stamp polled, const 
   size_t unknown = 0;
   size_t voted_since = 0;
   roster.for_each_name([&](const auto& entries) {
-    if (!roster::is_kept(entries.begin()->first.first, sample)) return;
     Entry all;
     bool on_socket = false;
     bool signed_off = false;
@@ -159,11 +182,11 @@ uint64_t listed_open(const Roster& roster, const Roster::Life& life, const Entry
 
 }  // namespace
 
-// The voters on sockets, each by the edge that heard it last. Groups are compared within the `sample` that
-// all edges have in common.
+// The voters on sockets, each by the edge that heard it last.
 struct Attendance::Audience {
   Audience(const Roster& roster, const Moment& moment)
       : sample(roster.common_sample(std::min(moment.now, moment.zero) - stamp_of(roster::kRecent))),
+        weights(roster),
         margins(sample > 0 ? Margins{} : margins_for(roster)) {
     roster.for_each_name([&](const auto& entries) { add(roster, entries, moment); });
     add_leavers();
@@ -174,10 +197,8 @@ struct Attendance::Audience {
       return voter.to < oldest;
     };
     std::erase_if(missing, has_gone);
-    std::erase_if(all_missing, has_gone);
     match_strangers(sample > 0);
-    all_missing.insert(all_missing.end(), missing.begin(), missing.end());
-    for (const Missing& voter : all_missing) {
+    for (const Missing& voter : missing) {
       if (voter.stranded) stranding.insert(voter.life);
     }
   }
@@ -192,12 +213,12 @@ struct Attendance::Audience {
     Stamp pictured = kStillHeard;
     bool began = false;
     bool through = false;
+    bool singled = false;
     // For a lost edge, whose sockets may have broken before its reports stopped.
     const auto speaks = [&](const Entry& entry, const Roster::Life& life) {
       const bool just_missed = entry.state == Entry::State::silent && *entry.missed >= *life.told - kTogether;
       return moment.now > life.lapses() && (entry.connected() || just_missed) &&
-             roster::is_kept(name, life.sample) && entry.has(Entry::kTraceable) &&
-             (sample == 0 || !entry.has(Entry::kRenews));
+             entry.has(Entry::kTraceable) && (sample == 0 || !entry.has(Entry::kRenews));
     };
     for (const auto& [key, entry] : entries) {
       const Roster::Life& life = roster.lives.at(key.second);
@@ -206,7 +227,7 @@ struct Attendance::Audience {
       const bool lost = moment.now > life.lapses();
       const Stamp when = !entry.connected() ? *entry.heard : lost ? *life.told : kStillHeard;
       if (speaks(entry, life)) {
-        ++had[key.second];
+        had[key.second] += weights.of(life, entry);
         if (last_lost == nullptr || *life.told > *last_lost->told) last_lost = &life;
       }
       if (last == nullptr || std::pair(when, entry.state) > std::pair(last_heard, last->state))
@@ -215,32 +236,33 @@ struct Attendance::Audience {
       if (entry.pictured) pictured = std::min(pictured, *entry.pictured);
       began |= entry.runs > 0 && !entry.has(Entry::kResumed);
       through |= entry.has(Entry::kThrough);
+      singled |= entry.has(Entry::kSingled);
     }
     if (last == nullptr) return;
-    const bool banned = moment.banned != nullptr && moment.banned->contains(name);
+    const bool banned =
+        moment.banned != nullptr && moment.banned->contains(last->person != 0 ? last->person : name);
     const bool left = has_left(*last, entries) || banned;
-    const bool sampled = roster::is_kept(name, sample);
-    if (!sampled && (last_heard == kStillHeard || left || through)) return;
-    if (sampled && !began && pictured != kStillHeard) strangers.push_back(pictured);
+    const double voters = singled ? 1 : weights.of(*last_life, *last);
+    // Any other name may have begun at an edge that did not list it.
+    if (roster::is_kept(name, sample) && !began && pictured != kStillHeard) strangers.push_back(pictured);
     if (last_heard == kStillHeard && last->state == Entry::State::here && !through)
-      return pending.push_back(came);
-    if (last_heard == kStillHeard) return heard.push_back({came, kStillHeard});
+      return pending.push_back({came, kStillHeard, voters});
+    if (last_heard == kStillHeard) return heard.push_back({came, kStillHeard, voters});
     if (left || through)
-      return (left ? leavers : heard).push_back({came, std::max(came, last_heard - kReportDelay)});
+      return (left ? leavers : heard).push_back({came, std::max(came, last_heard - kReportDelay), voters});
     const bool stranded = last->connected();
     const Stamp to = std::max(came, stranded ? last_life->lapses() : *last->missed);
     last_heard -= stamp_of(stranded ? roster::kQuiet : 0us);
     // One who vanished again just after its move has found no way that works.
     const bool for_edge = last_lost != nullptr && to <= *last_lost->told + roster::kQuiet;
     const Roster::Life* lost = for_edge ? last_lost : stranded ? last_life : nullptr;
-    const Missing voter{{std::clamp(last_heard - margins.spread, came, to), to},
-                        last_heard,
-                        last_life,
-                        stranded,
-                        lost,
-                        for_edge};
-    (sampled ? missing : all_missing).push_back(voter);
-    if (sampled) heard.push_back({came, voter.from});
+    missing.push_back({{std::clamp(last_heard - margins.spread, came, to), to, voters},
+                       last_heard,
+                       last_life,
+                       stranded,
+                       lost,
+                       for_edge});
+    heard.push_back({came, missing.back().from, voters});
   }
 
   // One who left just after a voter was missed might have been the next, so it says nothing of that one's
@@ -255,10 +277,9 @@ struct Attendance::Audience {
         began = std::min(began, next->from);
       const Stamp until = std::clamp(began, span.to - margins.before_goodbye - margins.spread,
                                      span.to - margins.before_goodbye);
-      heard.push_back({span.from - (span.to - until), until});
-      goodbyes.push_back(span.to);
+      heard.push_back({span.from - (span.to - until), until, span.voters});
+      goodbyes.add(span);
     }
-    std::ranges::reverse(goodbyes);
   }
 
   // A voter who renews its token as it moves comes as a *stranger*. So each of those stands for one who lost
@@ -277,19 +298,29 @@ struct Attendance::Audience {
     missing = std::move(rest);
   }
 
+  // Whether a lost life had anybody who has been heard nowhere since.
+  bool may_be_at(const Roster& roster, uint64_t id, const Spectators& spectators) const {
+    const Roster::Life& life = roster.lives.at(id);
+    const auto listed = open_runs.find(id);
+    const bool has_unlisted = roster.halvings + life.sample > 0 &&
+                              roster.open_runs(life) > (listed != open_runs.end() ? listed->second : 0);
+    return stranding.contains(&life) || has_unlisted || spectators.stranded(life) > 0 ||
+           life.summary.serves_http;
+  }
+
+  // All edges list the names that are kept after so many halvings.
   uint8_t sample;
+  Weights weights;
   Margins margins;
   std::vector<Missing> missing;
-  // Also those who are listed beside the sample.
-  std::vector<Missing> all_missing;
   std::vector<Span> heard;
   std::vector<Span> leavers;
-  std::vector<Stamp> goodbyes;
-  // When those came who are connected, and have yet to answer the last ping.
-  std::vector<Stamp> pending;
+  Goodbyes goodbyes;
+  // Those who are connected, and have yet to answer the last ping.
+  std::vector<Span> pending;
   std::vector<Stamp> strangers;
   // Of each lost life: its voters whom another edge would report.
-  absl::btree_map<uint64_t, size_t> had;
+  absl::btree_map<uint64_t, double> had;
   // The lost lives that had a voter who has been heard nowhere since, however long ago.
   absl::flat_hash_set<const Roster::Life*> stranding;
   // In a sample of the names: each life's runs that are not cleared.
@@ -323,13 +354,14 @@ bool Attendance::is_back(const Roster& roster, const Roster::Life& lost) const {
 // know doors that they do not. Some always leave when their picture stops, though.
 std::optional<Stamp> Attendance::stranded(const Roster& roster, const Audience& audience, Stamp zero) const {
   struct Count {
-    size_t had = 0;
-    size_t missing = 0;
+    double had = 0;
+    double missing = 0;
   };
   // By edge, so that one edge's movers do not speak for another's voters, and of all under `none`.
   absl::btree_map<NodeId, Count> counts;
-  absl::flat_hash_map<const Roster::Life*, size_t> missing;
-  for (const Missing& voter : audience.all_missing) missing[voter.lost] += voter.speaks_for_edge ? 1 : 0;
+  absl::flat_hash_map<const Roster::Life*, double> missing;
+  for (const Missing& voter : audience.missing)
+    missing[voter.lost] += voter.speaks_for_edge ? voter.voters : 0;
   Stamp first = kStillHeard;
   for (const auto& [number, had] : audience.had) {
     const Roster::Life& life = roster.lives.at(number);
@@ -347,7 +379,8 @@ std::optional<Stamp> Attendance::stranded(const Roster& roster, const Audience& 
 }
 
 // The edges of a region that is silent as a whole may well be running, and hold votes. So it is awaited,
-// unless all whom those edges served on sockets have left or are heard elsewhere.
+// unless all whom those edges served on sockets have left or are heard elsewhere, or the operator has drained
+// it.
 std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& audience, const Fleet& fleet,
                                         const Moment& moment) {
   const Homes& homes = fleet.homes();
@@ -358,21 +391,19 @@ std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& au
   absl::btree_map<RegionNumber, const Roster::Life*> regions;
   for (const auto& [number, life] : roster.lives) {
     if (!is_lost_abroad(life)) continue;
-    const roster::Summary& summary = life.summary;
-    const auto named = audience.open_runs.find(number);
-    const bool has_nameless =
-        roster.halvings + life.sample > 0 &&
-        roster.open_runs(life) > (named != audience.open_runs.end() ? named->second : 0);
-    const bool served = audience.stranding.contains(&life) || has_nameless || spectators.stranded(life) > 0 ||
-                        summary.serves_http;
-    if (!served || is_back(roster, life)) continue;
+    if (!audience.may_be_at(roster, number, spectators) || is_back(roster, life)) continue;
     sought_.insert(life.edge);
     const Roster::Life*& last = regions[homes.region_of(life.edge)];
     if (last == nullptr || *life.told > *last->told) last = &life;
   }
   std::optional<Stamp> first;
+  silent_abroad_ = NodeId::none;
   for (const Roster::Life* last : std::views::values(regions)) {
     const NodeId lost = last->edge;
+    const auto serves_there = [&](NodeId edge) {
+      return !fleet.find(edge)->draining && !homes.is_abroad(edge, lost);
+    };
+    if (std::ranges::none_of(fleet.with_role(Role::edge), serves_there)) continue;
     const auto speaks = [&](NodeId edge, Stamp heard) {
       return moment.now < heard + deadline::kWatcherLost && fleet.find(edge) != nullptr &&
              !homes.is_abroad(edge, lost);
@@ -382,17 +413,33 @@ std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& au
     if (std::ranges::none_of(answered_, [&](const auto& each) { return speaks(each.first, each.second); }) &&
         std::ranges::none_of(std::views::values(roster.lives),
                              [&](const Roster::Life& life) { return speaks(life.edge, *life.told); }))
-      first = std::min(first.value_or(kStillHeard), *last->told);
+      std::tie(first, silent_abroad_) = std::pair(std::min(first.value_or(kStillHeard), *last->told), lost);
   }
   return first;
 }
 
+// An edge that stops in good order has ended its sockets by its last report.
+void Attendance::find_vacated(const Roster& roster, const Audience& audience, Stamp now) {
+  const auto is_lost = [now](const Roster::Life& life) { return now > life.lapses(); };
+  const Spectators spectators(roster, is_lost);
+  absl::flat_hash_set<const Roster::Life*> just_missed;
+  for (const Missing& voter : audience.missing) {
+    if (voter.to >= *voter.life->told - kTogether) just_missed.insert(voter.life);
+  }
+  vacated_.clear();
+  for (const auto& [id, life] : roster.lives) {
+    if (is_lost(life) && !just_missed.contains(&life) && !audience.may_be_at(roster, id, spectators))
+      vacated_.insert(id);
+  }
+}
+
 bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& moment) {
   const Audience audience(roster, moment);
+  find_vacated(roster, audience, moment.now);
   bool outage = false;
   bool deaf = false;
   absl::flat_hash_set<const Roster::Life*> seen;
-  for (const Missing& voter : audience.all_missing) {
+  for (const Missing& voter : audience.missing) {
     deaf |= !voter.stranded && voter.life->summary.deaf;
     if (voter.lost == nullptr || !seen.insert(voter.lost).second) continue;
     const NodeId edge = voter.lost->edge;
@@ -401,18 +448,17 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
     outage |= moment.due && fleet.find(edge) != nullptr && !returns_.contains(edge) &&
               !is_back(roster, *voter.lost);
   }
-  const auto sign = [&](Stamp when, int64_t group) {
+  const auto sign = [&](Stamp when, double group) {
     const bool with_hosts =
         moment.last_fed >= when - roster::kQuiet - kTogether && moment.last_fed < when + 2 * kTogether;
     // Their goodbyes show that clients still got through.
-    const bool reached = std::cmp_greater_equal(
-        audience.goodbyes.end() - std::ranges::upper_bound(audience.goodbyes, when), kFewVoters);
+    const bool reached = audience.goodbyes.since(when + 1ms) >= kFewVoters;
     return outage || (!reached && (deaf || (!moment.fed && (group > 1 || with_hosts))));
   };
 
   std::vector<Missing> missing = audience.missing;
   std::vector<Span> heard = audience.heard;
-  for (const Stamp came : audience.pending) heard.push_back({came, kStillHeard});
+  heard.insert(heard.end(), audience.pending.begin(), audience.pending.end());
   std::optional<Stamp> began = cut_off(missing, heard, audience.goodbyes, sign);
   if (!began && moment.due) began = stranded(roster, audience, moment.zero);
   const std::optional<Stamp> silent_region = parted(roster, audience, fleet, moment);
@@ -428,7 +474,7 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
     polled = std::max(polled, *life.summary.polled);
   if (!began && moment.due && polled > std::max(audience.oldest, kNoStamp) &&
       polled + kPollEvery < moment.deadline - deadline::kLastTap) {
-    missing.resize(missing.size() + silent_players(roster, audience.sample, polled, moment),
+    missing.resize(missing.size() + silent_players(roster, polled, moment),
                    {{polled - kTogether, polled + kPollEvery}});
     began = cut_off(missing, heard, audience.goodbyes, sign);
     players_were_cut_off_ |= began.has_value();
@@ -436,7 +482,7 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
 
   if (began) awaited_from_ = std::min(awaited_from_, *began);
   const size_t awaited = std::ranges::count_if(
-      audience.all_missing, [this](const Missing& voter) { return voter.to >= awaited_from_; });
+      audience.missing, [this](const Missing& voter) { return voter.to >= awaited_from_; });
   const bool returning = moment.now < stirred_ + deadline::kQuietAfterLoss;
   if (const bool fewer = awaited < std::exchange(awaited_, awaited); began || (fewer && returning))
     stirred_ = moment.now;
@@ -447,8 +493,8 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
 
   // Each of the pending is soon either heard or missing. The close waits to see if that can matter.
   missing = audience.missing;
-  for (const Stamp came : audience.pending) {
-    missing.push_back({{std::max(came, moment.zero - kTogether), std::max(came, moment.now)}});
+  for (const auto& [came, to, voters] : audience.pending) {
+    missing.push_back({{std::max(came, moment.zero - kTogether), std::max(came, moment.now), voters}});
   }
   return !cut_off(missing, audience.heard, audience.goodbyes, sign);
 }

@@ -40,6 +40,10 @@ class Attendance {
   void answered(NodeId edge, uint64_t life, Stamp now);
   // The lost edges of missing voters. The close must call them, whether or not they watch.
   const absl::btree_set<NodeId>& sought() const { return sought_; }
+  // That life is lost, and all whom it served at the end have left or are heard elsewhere.
+  bool is_vacated(uint64_t life) const { return vacated_.contains(life); }
+  // A lost edge of a region that is awaited, or none.
+  NodeId silent_abroad() const { return silent_abroad_; }
   // When voters were last cut off, or one of them last came back.
   Stamp stirred() const { return stirred_; }
   // The last leader may have been waiting then.
@@ -65,6 +69,10 @@ class Attendance {
   std::optional<Stamp> parted(const Roster& roster, const Audience& audience, const Fleet& fleet,
                               const Moment& moment);
 
+  void find_vacated(const Roster& roster, const Audience& audience, Stamp now);
+
+  absl::flat_hash_set<uint64_t> vacated_;
+  NodeId silent_abroad_ = NodeId::none;
   absl::btree_set<NodeId> sought_;
   // When each of those last answered.
   absl::btree_map<NodeId, Stamp> answered_;

@@ -25,6 +25,7 @@ constexpr Duration kMostBehind = 2s;
 constexpr Duration kLateClose = 1s;
 constexpr size_t kLoggedWaits = 8;
 // A large roster is looked at less often, so that this takes a small share of the time.
+// Before the deadline no look can end the wait, so one for each call will do.
 constexpr Duration kRestForEntry = 2us;
 constexpr int64_t kSpectatorsPerEntry = 4;
 
@@ -110,10 +111,11 @@ std::vector<NodeId> Close::witnesses() const {
   std::ranges::stable_partition(edges, [this](NodeId id) { return !term_.node.fleet().find(id)->draining; });
   edges.resize(std::min(edges.size(), Homes::kNamedEdges));
   if (std::ranges::any_of(edges, [this](NodeId id) { return term_.node.healthy(id); })) return edges;
-  // If none of these has served the battle, as when they have yet to start, its clients have found others.
+  // If none of these has served the battle, or all whom they served have moved, its clients have found
+  // others.
   std::vector<NodeId> serving;
-  for (const Roster::Life& life : std::views::values(staged_.roster.lives)) {
-    if (std::ranges::count(edges, life.edge) > 0) return edges;
+  for (const auto& [id, life] : staged_.roster.lives) {
+    if (std::ranges::count(edges, life.edge) > 0 && !attendance_.is_vacated(id)) return edges;
     if (age_at(term_.node.now()) <= life.lapses() && term_.node.fleet().find(life.edge) != nullptr &&
         serving.size() < Homes::kNamedEdges)
       serving.push_back(life.edge);
@@ -192,10 +194,14 @@ Time Close::step(const Schedule& schedule) {
   const Time latest = schedule.on_time + deadline::kLatestClose;
   const Time forced = quiet_.deadline > latest ? schedule.on_time + deadline::kLongestStop : latest;
   if (!ripe && now < forced) {
-    note_wait(schedule, signed_off);
+    note_wait(schedule, signed_off, settled);
     return std::min(next_call(), forced);
   }
-  if (awaits_lanes()) return next_call();
+  awaited_.clear();
+  if (awaits_lanes()) {
+    awaited_.push_back({"lanes"});
+    return next_call();
+  }
   if (now > schedule.on_time + kLateClose) {
     std::string waits;
     for (const auto& [what, from] : waits_)
@@ -211,17 +217,29 @@ Time Close::step(const Schedule& schedule) {
   return kNever;
 }
 
-void Close::note_wait(const Schedule& schedule, bool signed_off) {
+void Close::note_wait(const Schedule& schedule, bool signed_off, bool settled) {
   const Time now = term_.node.now();
-  const auto note = [&](std::string what) {
-    const auto same = [&](const auto& wait) { return wait.first == what; };
-    if (std::ranges::none_of(waits_, same)) waits_.emplace_back(std::move(what), now - schedule.on_time);
+  const Fleet& fleet = term_.node.fleet();
+  const auto note = [&](Awaited awaited, std::string words) {
+    awaited_.push_back(std::move(awaited));
+    const auto same = [&](const auto& wait) { return wait.first == words; };
+    if (waits_.size() < kLoggedWaits && std::ranges::none_of(waits_, same))
+      waits_.emplace_back(std::move(words), now - schedule.on_time);
   };
-  if (now < schedule.due + deadline::kCallEvery || waits_.size() >= kLoggedWaits) return;
-  if (now < quiet_.deadline) note(describe(quiet_.blame, term_.node.fleet()));
-  if (attended_ == kNever) note("missing voters");
-  if (!signed_off) note("the platform's sign-off");
-  if (now - deadline::kCallEvery > std::max(quiet_.deadline, attended_)) note("the edges' last votes");
+  awaited_.clear();
+  if (now < schedule.due + deadline::kCallEvery) return;
+  if (now < quiet_.deadline) {
+    const Member* blamed = fleet.find(quiet_.blame.node);
+    note({"quiet", blamed != nullptr ? blamed->name : ""}, describe(quiet_.blame, fleet));
+  }
+  if (const Member* abroad = fleet.find(attendance_.silent_abroad())) {
+    note({"region", abroad->region}, "the region " + abroad->region);
+  } else if (attended_ == kNever) {
+    note({"voters"}, "missing voters");
+  }
+  if (!signed_off) note({"sign_off"}, "the platform's sign-off");
+  if (!settled && now - deadline::kCallEvery > std::max(quiet_.deadline, attended_))
+    note({"votes"}, "the edges' last votes");
 }
 
 // A node's battles call together, so that they share messages.
@@ -264,6 +282,8 @@ void Close::hear_voters(Time due) {
   const bool settled = time_of(roll_.sum().settled) >= quiet_.deadline;
   if (std::exchange(heard_settled_, settled) == settled && now < next_hearing_) return;
   next_hearing_ = now + kRestForEntry * std::ssize(staged_.roster.entries);
+  if (staged_.roster.common_sample(roster::kNoStamp) > 0 && now + deadline::kCallEvery < quiet_.deadline)
+    next_hearing_ = std::max(next_hearing_, roll_.called() + deadline::kCallEvery);
   for (const Roster::Life& life : std::views::values(staged_.roster.lives))
     next_hearing_ += kRestForEntry * std::ssize(life.spectators) / kSpectatorsPerEntry;
   const bool heard = attendance_.heard(staged_.roster, term_.node.fleet(),
@@ -290,7 +310,6 @@ bool Close::awaits_clearings() {
   return busy && now < std::clamp(behind_, quiet_.deadline, quiet_.deadline + kMostBehind) + kLastClearing;
 }
 
-// Those of tokens without a `jti`.
 const absl::flat_hash_set<roster::Name>& Close::banned_names() {
   const Battle& battle = staged_.battle;
   if (const size_t bans = battle.banned.size() + battle.banned_here.size(); bans != bans_) {

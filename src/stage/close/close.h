@@ -45,6 +45,8 @@ class Close {
   std::vector<NodeId> fallbacks() const;
   // Overtime has a close of its own.
   bool of_overtime() const { return overtime_; }
+  // As of the last step.
+  const std::vector<Awaited>& awaited() const { return awaited_; }
 
  private:
   std::vector<NodeId> witnesses() const;
@@ -72,7 +74,7 @@ class Close {
   // Says whether no witness is needed for it, or one has been found.
   bool move_deadline(Time due);
   bool extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, const calls::Mark& sum) const;
-  void note_wait(const Schedule& schedule, bool signed_off);
+  void note_wait(const Schedule& schedule, bool signed_off, bool settled);
   void hear_voters(Time due);
   bool awaits_clearings();
   const absl::flat_hash_set<roster::Name>& banned_names();
@@ -110,6 +112,7 @@ class Close {
   Time behind_ = kLongAgo;
   absl::flat_hash_set<roster::Name> banned_;
   size_t bans_ = 0;
+  std::vector<Awaited> awaited_;
   // For the log: what it has waited for, each with how late it was when that began.
   std::vector<std::pair<std::string, Duration>> waits_;
   bool proposed_ = false;

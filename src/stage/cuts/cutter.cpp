@@ -61,6 +61,11 @@ void Cutter::take(const roster::StampTold& told) {
   if (VotingClock* clock = voting_clock(told.battle)) clock->take(told);
 }
 
+std::vector<Awaited> Cutter::close_awaits(const BattleId& id) {
+  const VotingClock* clock = voting_clock(id);
+  return clock != nullptr ? clock->close().awaited() : std::vector<Awaited>();
+}
+
 void Cutter::on_reported(const roster::Reported& reported) {
   send_back(uses_.rosters, reported);
   if (VotingClock* clock = voting_clock(reported.battle)) clock->on_report();

@@ -70,11 +70,13 @@ class Census {
       for (const auto& [key, entry] : entries) {
         const Roster::Life& life = roster_.lives.at(key.second);
         uint64_t without_visit = entry.runs - entry.cleared;
-        for (const roster::Visit& visit : entry.visits) {
+        for (roster::Visit visit : entry.visits) {
           const bool counted = visit.counted && !life.late;
           const bool open = counted && visit.state == roster::Visit::State::open;
           const bool in_voters = roster_.numbered ? life.numbers.counts(visit.number) : counted;
           const bool in_unheard = roster_.numbered ? life.numbers.is_open(visit.number) : open;
+          // An entry may be reported later than its number.
+          if (in_unheard) visit.state = roster::Visit::State::open;
           Visitor& visitor = visitors[visit.id];
           visitor.add(visit, counted || in_voters || (visit.counted && visit.used), heard);
           visitor.previews = visit.glance && on_socket > *visit.used + kReportDelay;

@@ -55,7 +55,9 @@ uint64_t Roster::take(const roster::Report& report, roster::Stamp now, bool late
     }
     if (roster::is_kept(name, halvings)) {
       if (by_visits && !has_name(name)) ++names;
-      entries[{name, report.life}] = std::move(entry);
+      const bool sampled = numbered && !entry.has(Entry::kSingled);
+      if (entries.insert_or_assign({name, report.life}, std::move(entry)).second && sampled)
+        life.sampled.push_back(name);
     } else {
       NamedRuns runs;
       runs.add(entry);
@@ -74,19 +76,18 @@ void Roster::take_pass(const roster::Pass& pass) {
 }
 
 // Its edge tells no more of the names that its sample has lost.
-void Roster::set_sample(uint64_t life, uint8_t sample) {
-  const uint8_t before = std::exchange(lives.at(life).sample, sample);
-  if (sample <= before) return;
-  auto at = entries.upper_bound({UINT64_MAX >> sample, UINT64_MAX});
-  while (at != entries.end() && roster::is_kept(at->first.first, before)) {
-    const auto [name, its_life] = at->first;
-    if (its_life != life || at->second.is_listed(name, sample)) {
-      ++at;
-      continue;
-    }
-    at = entries.erase(at);
+void Roster::set_sample(uint64_t id, uint8_t sample) {
+  Life& life = lives.at(id);
+  if (sample <= std::exchange(life.sample, sample)) return;
+  const auto lost = std::ranges::stable_partition(
+      life.sampled, [=](roster::Name name) { return roster::is_kept(name, sample); });
+  for (const roster::Name name : lost) {
+    const auto found = entries.find({name, id});
+    if (found == entries.end() || found->second.is_listed(name, sample)) continue;
+    entries.erase(found);
     if (!has_name(name)) --names;
   }
+  life.sampled.erase(lost.begin(), lost.end());
 }
 
 bool Roster::has_name(roster::Name name) const {

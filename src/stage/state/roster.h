@@ -41,7 +41,9 @@ struct Roster {
     std::vector<roster::Spectator> spectators{};
     wire::Since<11> since11{};
     Numbering numbers{};
+    // See Entry::is_listed, and the names that it has listed for being in that.
     uint8_t sample = 0;
+    std::vector<roster::Name> sampled{};
 
     roster::Stamp heard_on_socket(const roster::Entry& entry) const {
       return entry.connected() ? *told : *entry.heard;
@@ -94,7 +96,7 @@ struct Roster {
 
  private:
   void take_pass(const roster::Pass& pass);
-  void set_sample(uint64_t life, uint8_t sample);
+  void set_sample(uint64_t id, uint8_t sample);
   bool has_name(roster::Name name) const;
   void limit_names();
 };
