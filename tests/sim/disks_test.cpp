@@ -127,6 +127,8 @@ TEST_P(Disks, AStageCellThatReturnsEmptyWaitsAndNeverRestartsItsBattles) {
 
 TEST_P(Disks, EveryNodeLosesPowerInAFinaleAndTheSameCutsAndAnExactFinalFollow) {
   vote_gap = 15ms;
+  // The host can only come back to a battle that has not ended.
+  result_time = 30s;
   for (const Duration since_close : {-300ms, 2ms, 5ms, 20ms, 400ms}) {
     if (cluster) TearDown();
     // A stage saves a snapshot only once its cuts have left the window.

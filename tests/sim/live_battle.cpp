@@ -16,7 +16,7 @@ void LiveBattle::start(const Shape& shape) {
   viewers.clear();
   quiet = false;
   cluster.emplace(shape, GetParam());
-  battle = cluster->create();
+  battle = cluster->create(thin_battle(2, 300s, result_time));
   for (size_t i = 0; i < 2 * shape.edges; ++i) {
     cluster->run_for(cluster->sim().between(0ms, 200ms));
     viewers.push_back(&cluster->join(battle, {}, i % shape.edges));

@@ -36,6 +36,7 @@ class LiveBattle : public testing::TestWithParam<uint64_t> {
   BattleId battle;
   std::vector<SimViewer*> viewers;
   Duration vote_gap = 50ms;
+  Duration result_time = 1s;
   bool quiet = false;
 
  private:
