@@ -170,7 +170,7 @@ TEST(Bridge, TakesUnderHalfTheCpuThatX264Would) {
     if (turn % 2 == 1) {
       mix_afresh(cut, {kBridgeFocus, 2});
     } else {
-      const Picture picture = draw_bridge(cut, 2, {16, true});
+      Picture picture = draw_bridge(cut, 2, {16, true});
       open_encoder({.width = picture.width(), .height = picture.height(), .finest = 46})
           ->encode(2, INT_MAX, [&](size_t /*k*/) { return picture; });
     }
