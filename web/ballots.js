@@ -6,8 +6,9 @@ import { randomId } from "./client/wire.js";
 import { Kept } from "./kept.js";
 
 /**
- * @typedef {{battle: string, id: string, host: number, token: string, doubted?: boolean}} Ballot The token names whose
- * vote it is. It is `doubted` once a page has said that it may not have counted.
+ * @typedef {{battle: string, id: number, votes: number}} Visit One that a page has left with so many votes open.
+ * @typedef {{battle: string, id: string, host: number, token: string, doubted?: boolean, visits?: Visit[]}} Ballot The
+ * token names whose vote it is. It is `doubted` once a page has said that it may not have counted.
  */
 
 // A vote's answer that is later than this is worth a word.
@@ -38,6 +39,11 @@ export class Ballots {
    * @type {Set<string>}
    */
   #closed = new Set();
+  /**
+   * For each earlier page's visit, how many of its votes have their verdicts.
+   * @type {Map<number, number>}
+   */
+  #settled = new Map();
   #missed = 0;
   #doubtful = 0;
   /** When the bad news was first drawn as it is now. */
@@ -101,6 +107,20 @@ export class Ballots {
   }
 
   /**
+   * The page goes. If its viewer could not end its visit, the page that settles its votes does that.
+   * @param {Viewer} viewer
+   */
+  handOn(viewer) {
+    const visit = viewer.unendedVisit;
+    if (!visit) return;
+    const ballots = [...this.#open].filter(([, open]) => open.viewer === viewer).map(([ballot]) => ballot);
+    for (const ballot of ballots) {
+      const visits = [...(ballot.visits ?? []), { ...visit, votes: ballots.length }];
+      this.#unanswered.set(ballot.id, { ...ballot, visits });
+    }
+  }
+
+  /**
    * Gives the vote's verdict, and whether that means that it counted.
    * @param {Viewer} viewer
    * @param {Ballot} ballot
@@ -110,6 +130,10 @@ export class Ballots {
     const { verdict } = await viewer.vote(ballot.battle, ballot.host, ballot.id, ballot.token);
     this.#open.delete(ballot);
     this.#unanswered.delete(ballot.id);
+    for (const visit of verdict === "retry" ? [] : (ballot.visits ?? [])) {
+      this.#settled.set(visit.id, (this.#settled.get(visit.id) ?? 0) + 1);
+      if (this.#settled.get(visit.id) === visit.votes) viewer.signOff(visit);
+    }
     return this.#note(ballot, verdict);
   }
 

@@ -83,7 +83,7 @@ const BROKEN_RULES = [
   ["dials while the tally is silent", "viewer", "this.#stale = segment.stale;", ""],
   ["closes a second connection that it needs", "viewer", "if (first.fails)", "if (false)"],
   ["leaves its votes behind", "viewer", "this.#sendVotes([...this.#votes]);", ""],
-  ["leaves a full edge before its answers", "viewer", 'message.code === "overloaded"', "false"],
+  ["leaves a full edge before its answers", "viewer", 'message.code === "overloaded" &&', "false &&"],
   ["waits at a full edge for good", "viewer", "FULL_EDGE_KEPT_MS = 1300", "FULL_EDGE_KEPT_MS = Infinity"],
   ["takes its seat back from a later device", "feed", "this.#battle, this.#since", "this.#battle, 0"],
   ["passes an old choice for a new one", "feed", "this.#since, this.#waitedS()", "this.#since"],

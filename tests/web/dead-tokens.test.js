@@ -178,3 +178,21 @@ test("a late yes to an older token does not let that token's `forbidden` pass fo
   for (const code of ["unauthorized", "ok"]) socket.answer(TOKEN_ANSWER, CODES.indexOf(code));
   assert.equal(await vote(1000), undefined);
 });
+
+test("a voter that closes with no socket signs off by a beacon, unless a vote is open", async (t) => {
+  const sendBeacon = t.mock.fn(() => true);
+  Object.defineProperty(globalThis, "navigator", { value: { sendBeacon }, configurable: true });
+  const { viewer, edges, seen, vote } = play(t);
+  const closeOffline = async (votes) => {
+    for (const edge of edges) edge.dead = false;
+    assert.equal(await vote(), "counted");
+    for (const edge of edges) edge.dead = true;
+    seen.sockets.findLast((socket) => !socket.closed).onclose();
+    if (votes) await vote(100);
+    viewer.close();
+  };
+  await closeOffline(false);
+  assert.match(sendBeacon.mock.calls[0].arguments[0], new RegExp(`${BATTLE}/sign-off\\?visit=socket-\\d+&`));
+  await closeOffline(true);
+  assert.equal(sendBeacon.mock.callCount(), 1);
+});

@@ -454,6 +454,35 @@ test("votes that wait outlast a reload, and stay with the sub that tapped them",
   assert.deepEqual(await pointsOf(id), [2, 2]);
 });
 
+test("a page that is reloaded while its votes wait is heard to the end", async () => {
+  const link = await breakableLink();
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, voting_s: 5 });
+  await open(id);
+  link.cut();
+  for (const seat of [0, 1]) await vote(seat);
+  await page.reload();
+  link.dark = false;
+  await until("the close", async () => (await read(id)).voters !== null);
+  assert.deepEqual([await pointsOf(id), (await read(id)).unheard_voters], [[1, 1], 0]);
+});
+
+test("a page that is hidden is no voter until it is shown again", async () => {
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, voting_s: 4 });
+  const setHidden = (value) => {
+    Object.defineProperty(document, "hidden", { value, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+  };
+  await open(id);
+  await page.evaluate(setHidden, true);
+  await page.waitForSelector("#votes button:disabled");
+  await page.evaluate(setHidden, false);
+  await vote(0);
+  await page.evaluate(setHidden, true);
+  await suspend(browser, 10_000);
+  const { voters, unheard_voters, outcome } = await read(id);
+  assert.deepEqual([await pointsOf(id), outcome, voters, unheard_voters], [[1, 0], "exact", 2, 0]);
+});
+
 /** Gives how many of two waiting votes count. */
 async function reloadWithoutStorage(reload) {
   await page.addInitScript(() =>
@@ -565,7 +594,10 @@ test("a kept vote without a sub stays with the first sub that sends it", async (
 test("a viewer learns that another device has used up her votes, and the next sub has its own", async () => {
   const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, free_votes_per_viewer: 2 });
   const body = JSON.stringify({ id: randomUUID(), host: "host0" });
-  await fetch(`${cluster.edges[0]}/v1/battles/${id}/votes?token=${viewer({ sub: "a" })}`, { method: "POST", body });
+  await fetch(`${cluster.edges[0]}/v1/battles/${id}/votes?visit=${id}&token=${viewer({ sub: "a" })}`, {
+    method: "POST",
+    body,
+  });
   await open(id, viewer({ sub: "a" }));
   await vote(0);
   await sees("Your votes: 1");
