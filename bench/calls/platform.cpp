@@ -128,7 +128,8 @@ void measure_votes(const Trial& trial) {
     voters.emplace_back(battles[rank], sign_token(cluster.file().secrets.keys.tokens.at(0), claims));
   }
   caller.measure("vote", kVotesPerS * trial.size, [&](size_t number, const Caller::Done& done) {
-    caller.send({"POST", battle_path(voters[number].first) + "/votes", voters[number].second,
+    caller.send({"POST", battle_path(voters[number].first) + "/votes?visit=the-tokens-only-one",
+                 voters[number].second,
                  fmt::format(R"({{"id": "{}", "host": "a"}})", to_string(tools::random_vote_id()))},
                 [done](const std::string& body) {
                   require(parse_json(body).at("host") == "a", "a vote was not counted");

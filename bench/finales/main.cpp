@@ -39,7 +39,8 @@ check::Histogram vote_as_viewers(Cluster& cluster, const BattleId& battle, Durat
   for (uint64_t vote = 0; vote < votes; ++vote) {
     const Time due = start + from_seconds(static_cast<double>(vote) / kViewerVotesPerS);
     gateway.run_until([] { return false; }, due - steady_now());
-    gateway.send({"POST", tools::battle_path(battle) + "/votes", tokens[vote % tokens.size()],
+    gateway.send({"POST", tools::battle_path(battle) + "/votes?visit=the-tokens-only-one",
+                  tokens[vote % tokens.size()],
                   fmt::format(R"({{"id": "{}", "host": "a"}})", to_string(tools::random_vote_id()))},
                  [&waits, due](const Result<boost::json::value>& answer) {
                    if (!answer || answer->at("host") != "a")

@@ -195,7 +195,7 @@ export class Play {
       const reply = await this.once(
         b,
         "POST",
-        `battles/${b.id}/votes${vote.visit ? `?visit=${vote.visit}` : ""}`,
+        `battles/${b.id}/votes${vote.sub ? `?visit=${vote.visit ?? "that-never-signs-off"}` : ""}`,
         { id, host: b.names[host], ...(gift ? { points: gift } : {}) },
         token,
       );

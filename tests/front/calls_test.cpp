@@ -58,6 +58,7 @@ TEST_F(Door, APlatformRunsABattleFromItsCreationToItsExactResult) {
   EXPECT_FALSE(ok("GET", battle, viewer).at_pointer("/hosts/1").as_object().contains("points"));
   EXPECT_THAT(serialize(ok("GET", battle, viewer)), testing::Not(HasSubstr("ours")));
 
+  ok("POST", battle + "/enrol" + kVisit, viewer);
   EXPECT_THAT(refusal("POST", battle + "/sign-off", viewer), HasSubstr("needs the ?visit="));
   EXPECT_THAT(refusal("POST", battle + "/sign-off?visit=1", viewer), HasSubstr("visit must be a random"));
   ok("POST", battle + "/sign-off?visit=0123456789abcdef", viewer, R"({"added_s": 0.5})");

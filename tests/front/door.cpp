@@ -26,7 +26,8 @@ Door::Door(const HttpOptions& http, Format format) {
 Response Door::call(std::string_view method, const std::string& target, std::string_view bearer,
                     std::string_view body) {
   std::string& tag = tags[target.substr(0, target.find('/', std::strlen("/v1/battles/")))];
-  Response response = call_if(tag, method, target, body, bearer);
+  const bool is_vote = bearer != kKey && target.starts_with("/v1/battles/") && target.ends_with("/votes");
+  Response response = call_if(tag, method, is_vote ? target + kVisit : target, body, bearer);
   if (response.count("ETag") > 0) tag = response["ETag"];
   return response;
 }

@@ -27,10 +27,12 @@ class Door : public testing::Test {
  protected:
   static constexpr const char* kKey = "the-platform-key";
   static inline const TokenKey kTokenKey{"one", "the token secret"};
+  static inline const std::string kVisit = "?visit=the-doors-own-visit";
 
   explicit Door(const HttpOptions& http = {}, Format format = kFormat);
 
-  // Like a back end, it sends the ETag of the last answer about the battle.
+  // Like a back end, it sends the ETag of the last answer about the battle. Like an app, it gives a vote a
+  // visit.
   Response call(std::string_view method, const std::string& target, std::string_view bearer = kKey,
                 std::string_view body = {});
   // With this If-Match, or none if it is empty. Nothing remembers its answer's ETag.

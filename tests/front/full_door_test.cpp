@@ -21,7 +21,7 @@ class AFullEdge : public Door {
     return peers.emplace_back(connect()).call(handshake_text(path + "?token=" + credential)).result_int();
   }
   std::string vote_text(std::string_view bearer, std::string_view more = "") const {
-    return request_text("POST", battle + "/votes", bearer,
+    return request_text("POST", battle + "/votes" + kVisit, bearer,
                         fmt::format(R"({{"id": "{}", "host": "bo"{}}})", to_string(VoteId{1, 1}), more));
   }
   std::string gift() { return connect().call(vote_text(kKey, R"(, "points": 500)")).body(); }

@@ -108,7 +108,7 @@ TEST_F(Door, ACountedIdIsNotRefusedIfItsRepeatNamesAHostWhoCanNeverBeSeated) {
   };
   const auto answers = [&](const std::string& host) {
     return client->call(request_text("POST", battle + "/votes", kKey, gift_for(host))).body() +
-           client->call(request_text("POST", battle + "/votes", viewer, vote_for(host))).body();
+           client->call(request_text("POST", battle + "/votes" + kVisit, viewer, vote_for(host))).body();
   };
   const auto twice = [](const std::string& text) { return testing::ContainsRegex(text + ".*" + text); };
   loop.tick = [this] { sim.run_for(20ms); };

@@ -4,7 +4,6 @@
 #include "contracts/messages/roster.h"
 #include "contracts/protocol/messages.h"
 #include "front/door.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -33,6 +32,22 @@ class DoorsVoters : public Door {
 TEST_F(DoorsVoters, IncludeOneWhoOnlyFetchesSegments) {
   watch();
   EXPECT_THAT(count(), testing::Pair(1, 1));
+}
+
+TEST_F(DoorsVoters, IncludeOneWhoHasOnlyEnrolled) {
+  EXPECT_THAT(refusal("POST", battle + "/enrol", viewer), testing::HasSubstr("needs ?visit="));
+  EXPECT_GT(ok("POST", battle + "/enrol" + kVisit, viewer).at("time_left_s").to_number<double>(), 10);
+  EXPECT_THAT(count(), testing::Pair(1, 1));
+}
+
+TEST_F(DoorsVoters, NeedAVisitOrAnEnrolmentToVote) {
+  const std::string vote = fmt::format(R"({{"id": "{}", "host": "bo"}})", to_string(VoteId{1, 1}));
+  const auto without_visit = [&] { return call_if("", "POST", battle + "/votes", vote, viewer); };
+  const Response refused = without_visit();
+  EXPECT_EQ(refused.result_int(), 428);
+  EXPECT_THAT(refused.body(), testing::HasSubstr("enrol?visit="));
+  EXPECT_EQ(call("GET", battle + "/segments/grid.portrait0/newest", viewer).result_int(), 200);
+  EXPECT_THAT(without_visit().body(), testing::HasSubstr(R"("verdict":"counted")"));
 }
 
 TEST_F(DoorsVoters, AreNotClearedByASignOffWhileTheCountdownShowsTime) {
@@ -86,42 +101,73 @@ TEST_F(DoorsVoters, OfOneTokenAreFewHoweverManyVisitsItDraws) {
   EXPECT_THAT(count(), testing::Pair(roster::Entry::kMostVisits + 1, 1));
 }
 
-// It sends what the player's page sends: no Leave while the vote waits, and a new visit after the reload.
-class AReloadedPage : public DoorsVoters {
+class AnExpiredToken : public DoorsVoters {
  protected:
-  AReloadedPage() {
+  Peer page_with_a_refused_vote() {
     Peer page = open_socket("/v1/watch", token_for(3));
     EXPECT_EQ(vote(page, 1, kFirstVisit), Verdict::counted);
     sim.run_for(4s);
     EXPECT_EQ(vote(page, 2, kFirstVisit), Verdict::retry);
+    return page;
   }
+  static void send(Peer& page, const auto& message) { page.send(client_frame(protocol::encode(message))); }
 
   std::string token_for(int64_t life_s) const {
     const auto expires = static_cast<int64_t>(sim.wall_ms() / 1000) + life_s;
     return sign_token(kTokenKey, {TokenRole::viewer, {.battle = id_of(battle), .host = "al"}, expires});
   }
   Verdict vote(Peer& page, uint16_t id, protocol::Visit visit) {
-    const protocol::CastVotes votes{.votes = {{id, id_of(battle), {id, 0}, 0}}, .visit = visit};
-    page.send(client_frame(protocol::encode(votes)));
+    send(page, protocol::CastVotes{.votes = {{id, id_of(battle), {id, 0}, 0}}, .visit = visit});
     return next<protocol::VoteAnswers>(page).items.at(0).answer.verdict;
-  }
-  int64_t unheard_after_resending(protocol::Visit visit) {
-    Peer page = open_socket("/v1/watch", token_for(600));
-    EXPECT_EQ(vote(page, 2, visit), Verdict::counted);
-    page.send(client_frame(protocol::encode(protocol::Leave{protocol::Leave::Votes::answered})));
-    ok("GET", battle);
-    return count().second;
   }
 
   static constexpr protocol::Visit kFirstVisit = 7;
 };
 
-TEST_F(AReloadedPage, IsHeardThoughAVoteWaitedForItsToken) {
-  const int64_t unheard = unheard_after_resending(kFirstVisit + 1);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(unheard, 0), "unheard");
+// The Leave has crossed the vote's answer.
+TEST_F(AnExpiredToken, CostsALeaverNothingOnceItsVoteHasCounted) {
+  Peer page = page_with_a_refused_vote();
+  send(page, protocol::Leave{protocol::Leave::Votes::sent});
+  send(page, protocol::NewToken{token_for(600)});
+  EXPECT_EQ(vote(page, 2, kFirstVisit + 1), Verdict::counted);
+  send(page, protocol::Leave{protocol::Leave::Votes::answered});
+  ok("GET", battle);
+  EXPECT_EQ(count().second, 0);
 }
 
-TEST_F(AReloadedPage, IsHeardIfItKeepsItsVisit) { EXPECT_EQ(unheard_after_resending(kFirstVisit), 0); }
+TEST_F(AnExpiredToken, LeavesALeaverUnheardIfTheNextTokenMayNotVote) {
+  Peer page = page_with_a_refused_vote();
+  send(page, protocol::Leave{protocol::Leave::Votes::sent});
+  send(page, protocol::NewToken{token({.battle = id_of(battle), .only_watches = true})});
+  EXPECT_EQ(vote(page, 2, kFirstVisit + 1), Verdict::forbidden);
+  EXPECT_EQ(count().second, 1);
+}
+
+// It sends what the player's page sends: no Leave while the vote waits, and after the reload a new visit and
+// a sign-off of the first.
+class AReloadedPage : public AnExpiredToken {
+ protected:
+  AReloadedPage() { page_with_a_refused_vote(); }
+
+  void resend(protocol::Visit visit) {
+    Peer page = open_socket("/v1/watch", token_for(600));
+    EXPECT_EQ(vote(page, 2, visit), Verdict::counted);
+    send(page, protocol::Leave{protocol::Leave::Votes::answered});
+    ok("GET", battle);
+  }
+};
+
+TEST_F(AReloadedPage, IsHeardThoughAVoteWaitedForItsToken) {
+  resend(kFirstVisit + 1);
+  ok("POST", fmt::format("{}/sign-off?visit=socket-{}", battle, kFirstVisit), token_for(600),
+     R"({"leaves": true})");
+  EXPECT_EQ(count().second, 0);
+}
+
+TEST_F(AReloadedPage, IsHeardIfItKeepsItsVisit) {
+  resend(kFirstVisit);
+  EXPECT_EQ(count().second, 0);
+}
 
 }  // namespace
 }  // namespace duelcast::test

@@ -13,7 +13,7 @@ class ALobbyVoteThatWasRefused : public Door {
     const std::string battle = create(R"("start": "manual")");
     const std::string viewer = token({id_of(battle)});
     const std::string vote = fmt::format(R"({{"id": "{}", "host": "bo"}})", to_string(VoteId{1, 1}));
-    const std::string request = request_text("POST", battle + "/votes", viewer, vote);
+    const std::string request = request_text("POST", battle + "/votes" + kVisit, viewer, vote);
     Peer slow(loop, door->endpoint());
     slow.send(request.substr(0, 10));
     EXPECT_EQ(call("POST", battle + "/votes", viewer, vote).result_int(), 403);
@@ -40,7 +40,7 @@ TEST_F(Door, AVoteFromBeforeTheCreationGetsNoLastingAnswerSinceAHeldUpCopyCanCou
   const std::string battle = "/v1/battles/" + std::string(ok("POST", "/v1/battle-ids").at("id").as_string());
   const std::string viewer = token({id_of(battle)});
   const std::string vote = fmt::format(R"({{"id": "{}", "host": "bo"}})", to_string(VoteId{1, 1}));
-  const std::string request = request_text("POST", battle + "/votes", viewer, vote);
+  const std::string request = request_text("POST", battle + "/votes" + kVisit, viewer, vote);
   Peer slow(loop, door->endpoint());
   slow.send(request.substr(0, 10));
   EXPECT_EQ(call("POST", battle + "/votes", viewer, vote).result_int(), 503);

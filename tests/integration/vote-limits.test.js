@@ -37,7 +37,7 @@ async function sendOnNewSocket(token, battle, ids, host, resume) {
 
 async function sendOverHttp(token, battle, id) {
   const body = JSON.stringify({ id, host: "host0" });
-  const response = await fetch(`${cluster.edges[0]}/v1/battles/${battle}/votes?token=${token}`, {
+  const response = await fetch(`${cluster.edges[0]}/v1/battles/${battle}/votes?visit=${battle}&token=${token}`, {
     method: "POST",
     body,
   });

@@ -27,7 +27,7 @@ class Cluster : public Machines {
 
   static constexpr Duration kPatience = 15s;
 
-  explicit Cluster(const Shape& shape = kSmallCluster, uint64_t seed = 1);
+  explicit Cluster(const Shape& shape = kSmallCluster, uint64_t seed = 1, Format format = kFormat);
   ~Cluster();
 
   // The platform tries each of its calls on one edge after another until it has a lasting answer. It calls a

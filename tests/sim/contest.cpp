@@ -18,8 +18,8 @@ void change_edges(Cluster& cluster, const std::function<void(std::vector<Member>
 }
 
 Contest::Contest(uint64_t seed, Duration lag, const Shape& shape, Duration voting,
-                 std::optional<size_t> audience)
-    : cluster((spdlog::set_level(spdlog::level::critical), shape), seed), lag_(lag) {
+                 std::optional<size_t> audience, Format format)
+    : cluster((spdlog::set_level(spdlog::level::critical), shape), seed, format), lag_(lag) {
   battle = cluster.create(thin_battle(2, voting, 600s));
   created = cluster.now();
   const size_t count = audience.value_or(std::min<size_t>(shape.edges, 4));

@@ -20,7 +20,7 @@ void change_edges(Cluster& cluster, const std::function<void(std::vector<Member>
 class Contest {
  public:
   Contest(uint64_t seed, Duration lag, const Shape& shape = kSmallCluster, Duration voting = kVoting,
-          std::optional<size_t> audience = {});
+          std::optional<size_t> audience = {}, Format format = kFormat);
 
   void run_to(Duration age) { cluster.run_for(created + age - cluster.now()); }
   const CutHeader& on_screen() const { return viewers[0]->segments.back().header; }

@@ -112,6 +112,8 @@ class Line final : public client::Transport, private client::Scout {
   bool gateway = false;
   // If not, its Join has no visit, as in 0.9.0.
   bool shows_visit = true;
+  // If not, it knows no passes, as in 0.10.0.
+  bool shows_pass = true;
   // If not, the edge sees a viewer that sends no reports.
   bool reports = true;
   // If not, its Leave is not sent.

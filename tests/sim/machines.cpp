@@ -17,7 +17,8 @@ EdgeProcess::~EdgeProcess() {
   for (const auto& pipe : pipes) pipe->lose_edge();
 }
 
-Machines::Machines(const Shape& shape, uint64_t seed) : sim_(make_fleet(shape), seed) {
+Machines::Machines(const Shape& shape, uint64_t seed, Format format) : sim_(make_fleet(shape), seed) {
+  sim_.format = format;
   sim_.network().between_regions = shape.between_regions;
   sim_.tap = [this](NodeId, NodeId, const Bytes& message) { add_to_digest(message.view()); };
   for (const auto& [id, member] : sim_.fleet().members()) start(id);

@@ -33,7 +33,7 @@ enum class DiskState : uint8_t { intact, old, empty, flipped_bit };
 class Machines {
  public:
   // Starts every node and founds every cell.
-  Machines(const Shape& shape, uint64_t seed);
+  Machines(const Shape& shape, uint64_t seed, Format format = kFormat);
 
   Sim& sim() { return sim_; }
   Time now() const { return sim_.now(); }

@@ -10,6 +10,8 @@ class OwnWord : public testing::Test {
  protected:
   static constexpr Duration kZero = 20s;
 
+  explicit OwnWord(Format format = kFormat) : contest(1, 0s, kSmallCluster, kZero, 0, format) {}
+
   std::vector<SimViewer*> join(
       size_t count, const std::function<void(Line&)>& prepare = [](Line&) {}) {
     std::vector<SimViewer*> viewers;
@@ -52,7 +54,7 @@ class OwnWord : public testing::Test {
     throw NoProgress("the battle has no final");
   }
 
-  Contest contest{1, 0s, kSmallCluster, kZero, 0};
+  Contest contest;
   Cluster& cluster = contest.cluster;
   BattleId battle = contest.battle;
 };
@@ -237,7 +239,13 @@ TEST_F(OwnWord, IsNotNeededFromABannedViewer) {
   EXPECT_EQ(final()->voter_count, (VoterCount{2, 0, 0}));
 }
 
-TEST_F(OwnWord, IsMissingFromASpectatorWhoMayHaveSignedInAtASilentEdge) {
+// Its apps may offer a vote to a viewer who is not enrolled.
+class OwnWordInFormat10 : public OwnWord {
+ protected:
+  OwnWordInFormat10() : OwnWord(10) {}
+};
+
+TEST_F(OwnWordInFormat10, IsMissingFromASpectatorWhoMayHaveSignedInAtASilentEdge) {
   join(3);
   SimViewer& spectator = cluster.add_viewer(2, {.battle = battle, .only_watches = true});
   spectator.join(battle, {});
@@ -248,7 +256,7 @@ TEST_F(OwnWord, IsMissingFromASpectatorWhoMayHaveSignedInAtASilentEdge) {
   EXPECT_EQ(final()->voter_count, (VoterCount{3, 1, 1}));
 }
 
-TEST_F(OwnWord, IsMissingFromSuchASpectatorThoughItsEarlierSocketLingers) {
+TEST_F(OwnWordInFormat10, IsMissingFromSuchASpectatorThoughItsEarlierSocketLingers) {
   join(3);
   SimViewer& spectator = cluster.add_viewer(1, {.battle = battle, .only_watches = true});
   spectator.use_edges({cluster.member(node_id("edge1")).url, cluster.member(node_id("edge2")).url});
@@ -261,7 +269,7 @@ TEST_F(OwnWord, IsMissingFromSuchASpectatorThoughItsEarlierSocketLingers) {
   EXPECT_EQ(final()->voter_count, (VoterCount{3, 1, 1}));
 }
 
-TEST_F(OwnWord, IsNotNeededFromTheSpectatorsOfAnEdgeThatRestarts) {
+TEST_F(OwnWordInFormat10, IsNotNeededFromTheSpectatorsOfAnEdgeThatRestarts) {
   for (int i = 0; i < 40; ++i)
     cluster.add_viewer(2, {.battle = battle, .only_watches = true}).join(battle, {});
   contest.run_to(kZero - 10s);
@@ -270,21 +278,33 @@ TEST_F(OwnWord, IsNotNeededFromTheSpectatorsOfAnEdgeThatRestarts) {
   EXPECT_EQ(final()->voter_count, (VoterCount{0, 0, 0}));
 }
 
-// No other node knows that this edge has a voter of the battle.
+// No other node knows that this edge has a voter of the battle. The voter has enrolled at another.
 TEST_F(OwnWord, IsMissingFromOneWhoseFirstVoteReachesOnlyASilentEdge) {
   join(3);
+  const Grant voter{.battle = battle, .token = 1, .visit = 2};
+  cluster.edge(node_id("edge0"))->edge.note_use(battle, voter, HttpUse::watch, [](bool) {});
   contest.run_to(kZero - 6s);
   const NodeId silent = node_id("edge2");
   cluster.cut(silent);
   cluster.run_for(2s);
-  const Grant voter{.battle = battle, .token = 1};
   cluster.edge(silent)->edge.vote(
       battle, {{1, 1}, 1}, [](VoteAnswer) {}, &voter);
   cluster.run_for(14s);
   cluster.cut(silent, false);
   const BattlePtr result = final();
-  EXPECT_KNOWN_BUG(EXPECT_GE(result->points.at(1).total() + result->voter_count.value().unheard, 1),
-                   "unheard");
+  EXPECT_EQ(result->voter_count, (VoterCount{4, 1, 1}));
+}
+
+TEST_F(OwnWord, CannotBeMissingFromOneWhomASilentEdgeCouldNotEnrol) {
+  cluster.join(battle, {}, 2);
+  contest.run_to(kZero - 6s);
+  cluster.cut(node_id("edge2"));
+  std::optional<bool> enrolled;
+  cluster.edge(node_id("edge2"))
+      ->edge.note_use(battle, {.battle = battle, .token = 1, .visit = 2}, HttpUse::watch,
+                      [&](bool saved) { enrolled = saved; });
+  EXPECT_EQ(final()->voter_count, (VoterCount{1, 0, 0}));
+  EXPECT_EQ(enrolled, false);
 }
 
 TEST_F(OwnWord, OnASocketAlsoEndsAFetchWithItsToken) {

@@ -79,6 +79,11 @@ void SimViewer::resend(const client::Cast& cast) {
 
 void SimViewer::close() { viewer_.close(machines_.now()); }
 
+void SimViewer::set_hidden(bool hidden) {
+  viewer_.set_hidden(machines_.now(), hidden);
+  line_.arm();
+}
+
 void SimViewer::stall(bool stalled) {
   line_.stalled = stalled;
   if (stalled) note_silent_voter();

@@ -25,6 +25,7 @@ class SimViewer final : private client::ViewerListener {
   // Sends a vote that was first sent elsewhere, or a duplicate.
   void resend(const client::Cast& cast);
   void close();
+  void set_hidden(bool hidden);
   // Like a client of a release before 0.9.0.
   void refuse_chains() { viewer_.take_chains(false); }
   // It stops reading, with the connection open.

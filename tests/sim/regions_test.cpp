@@ -6,7 +6,6 @@
 #include "contracts/placement/homes.h"
 #include "sim/contest.h"
 #include "support/fleet_draft.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -30,6 +29,7 @@ class Regions : public testing::TestWithParam<uint64_t> {
     return shape;
   }
 
+  explicit Regions(Format format = kFormat) : cluster(shape(), GetParam(), format) {}
   void SetUp() override { cluster.run_for(3s); }
 
   BattleId create(RegionNumber region = kHome, Duration voting = 300s) {
@@ -121,7 +121,7 @@ class Regions : public testing::TestWithParam<uint64_t> {
   }
 
   bool full_bitrates = false;
-  Cluster cluster{shape(), GetParam()};
+  Cluster cluster;
 };
 
 TEST_P(Regions, ARenditionCrossesOnceAndOnlyColdTapsAndVotesWaitForTheWay) {
@@ -380,13 +380,20 @@ TEST_P(Regions, ACloseDoesNotAwaitADeadOneThatAllHaveLeft) {
   EXPECT_EQ(final->voter_count, (VoterCount{8, 0, 0}));
 }
 
-TEST_P(Regions, ACloseDoesNotAwaitADeadOneWhoseSpectatorHasMoved) {
+// Its apps may offer a vote to a viewer who is not enrolled, so a spectator may become a voter unseen.
+class RegionsInFormat10 : public Regions {
+ protected:
+  RegionsInFormat10() : Regions(10) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seed, RegionsInFormat10, testing::Values(1, 2), testing::PrintToStringParamName());
+
+TEST_P(RegionsInFormat10, ACloseDoesNotAwaitADeadOneWhoseSpectatorHasMoved) {
   const BattlePtr final = final_after_a_spectators_region_dies(true);
   EXPECT_LE(final->closed_ms - final->created_ms, 26'400);
   EXPECT_EQ(final->voter_count.value().unheard, 0);
 }
 
-TEST_P(Regions, ACloseDoesNotAwaitADeadOneWhoseManySpectatorsHaveMovedAndThenLeft) {
+TEST_P(RegionsInFormat10, ACloseDoesNotAwaitADeadOneWhoseManySpectatorsHaveMovedAndThenLeft) {
   cluster.clients_go_abroad = true;
   const BattleId battle = create(kHome, 20s);
   SimViewer& near = join(battle, edge_of(battle, kHome, 0));
@@ -404,11 +411,11 @@ TEST_P(Regions, ACloseDoesNotAwaitADeadOneWhoseManySpectatorsHaveMovedAndThenLef
   EXPECT_EQ(final->voter_count.value().unheard, 0);
 }
 
-// It might have signed in and voted there, had the region only been cut off.
 TEST_P(Regions, ACloseDoesNotAwaitADeadOneWhoseSpectatorHasGone) {
   const BattlePtr final = final_after_a_spectators_region_dies(false);
-  EXPECT_EQ(final->voter_count.value().unheard, 1);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(final->outcome, Outcome::exact), "Outcome::exact");
+  EXPECT_LE(final->closed_ms - final->created_ms, 26'400);
+  EXPECT_EQ(final->voter_count.value().unheard, 0);
+  EXPECT_EQ(final->outcome, Outcome::exact);
 }
 
 TEST_P(Regions, ACloseNamesADeadOneAndAwaitsItNoLongerOnceItIsDrained) {
@@ -431,7 +438,7 @@ TEST_P(Regions, ACloseNamesADeadOneAndAwaitsItNoLongerOnceItIsDrained) {
   EXPECT_EQ(final->voter_count.value().unheard, 1);
 }
 
-TEST_P(Regions, ACloseAwaitsAnIsolatedOneThatHadNoVoterOnASocket) {
+TEST_P(RegionsInFormat10, ACloseAwaitsAnIsolatedOneThatHadNoVoterOnASocket) {
   for (const bool over_hls : {false, true}) {
     const BattleId battle = create(kHome, 10s);
     const std::vector<SimViewer*> near = audience(battle, kHome);
@@ -455,7 +462,29 @@ TEST_P(Regions, ACloseAwaitsAnIsolatedOneThatHadNoVoterOnASocket) {
   }
 }
 
-TEST_P(Regions, ACloseAwaitsOneThatWasIsolatedOverAMinuteBeforeZero) {
+TEST_P(Regions, ACloseAwaitsAnIsolatedOneWhoseOnlyVoterHasEnrolledOverHttp) {
+  for (const Duration before_zero : {3s, 66s}) {
+    const BattleId battle = create(kHome, before_zero + 4s);
+    SimViewer& near = join(battle, edge_of(battle, kHome, 0));
+    const Grant voter{.battle = battle, .token = 1, .visit = 2};
+    Edge& edge = an_edge(kAbroad);
+    bool enrolled = false;
+    edge.battle(battle, nullptr, {}, [&](const auto& /*copy*/) {
+      edge.note_use(battle, voter, HttpUse::watch, [&](bool saved) { enrolled = saved; });
+    });
+    cluster.await("the enrolment", [&] { return enrolled; });
+    cluster.isolate_region(kAbroad);
+    edge.vote(
+        battle, {{1, 1}, 1}, [](VoteAnswer) {}, &voter);
+    cluster.run_for(before_zero + 17s);
+    cluster.isolate_region(kAbroad, false);
+    const BattlePtr final = final_of(battle, near);
+    EXPECT_EQ(final->points.at(1).total(), 1) << before_zero / 1s;
+    EXPECT_EQ(final->outcome, Outcome::exact);
+  }
+}
+
+TEST_P(RegionsInFormat10, ACloseAwaitsOneThatWasIsolatedOverAMinuteBeforeZero) {
   const BattleId battle = create(kHome, 70s);
   SimViewer& near = join(battle, edge_of(battle, kHome, 0));
   cluster.add_viewer(kMachines, {.battle = battle, .only_watches = true}).join(battle, {});

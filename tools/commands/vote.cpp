@@ -22,7 +22,8 @@ void vote(const VoteOptions& options) {
   if (options.points > 0) body["points"] = options.points;
   const client::HttpRequest request{
       .method = "POST",
-      .target = tools::battle_path(options.access.battle()) + "/votes",
+      .target = tools::battle_path(options.access.battle()) +
+                (options.points > 0 ? "/votes" : "/votes?visit=" + id),
       // Under a limit on free votes each `sub` has IDs of its own, so a repeat needs the same one.
       .bearer =
           options.points > 0 ? options.access.platform_key() : options.access.viewer_token("vote-" + id),

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "common/battles/rules.h"
+#include "contracts/messages/roster.h"
 #include "contracts/protocol/battle_json.h"
 #include "contracts/protocol/json_reader.h"
 #include "edge/api/call.h"
@@ -9,6 +10,10 @@
 
 namespace duelcast::api {
 namespace {
+
+constexpr const char* kEnrolFirst =
+    "this edge does not know the voter, so the vote was not taken: send it again with ?visit=..., and call "
+    "POST battles/ID/enrol?visit=... before you offer votes";
 
 // A vote as its caller sent it.
 struct Sent {
@@ -108,7 +113,17 @@ void cast(const Call& call) {
   if (sent.host.size() > stage::kMaxIdBytes) sent.host = std::string();
   const auto answered = [&edge = call.edge, respond = call.respond, id = call.battle_id(),
                          sent](VoteAnswer answer) { respond(response_to(answer, edge.copy_of(id), sent)); };
-  call.edge.vote(call.battle_id(), vote, answered, sent.grant ? &*sent.grant : nullptr, sent.host);
+  const auto send = [&edge = call.edge, id = call.battle_id(), sent, answered] {
+    edge.vote(id, sent.vote, answered, sent.grant ? &*sent.grant : nullptr, sent.host);
+  };
+  if (!sent.grant || sent.grant->visit != 0 || !roster::is_numbered(call.node.format())) return send();
+  call.edge.battle(
+      call.battle_id(), &*sent.grant, {},
+      [&edge = call.edge, respond = call.respond, sent, send](const Result<BattlePtr>& battle) {
+        const bool unknown =
+            battle ? edge.lacks_voter(**battle, *sent.grant) : is_transient(battle.error().code);
+        unknown ? respond(HttpResponse::error({Code::precondition_required, kEnrolFirst})) : send();
+      });
 }
 
 void withdraw(const Call& call) {

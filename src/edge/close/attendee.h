@@ -57,7 +57,8 @@ struct Attendee {
   Time pictured{};
   // The visit may have a run at another edge, though it has not moved.
   bool travelled = false;
-  // See Entry::kTraceable and kRenews.
+  // See Entry::person, kTraceable and kRenews.
+  roster::Name person = 0;
   bool traceable = false;
   Time renews_from = kNever;
   bool only_watches = false;

@@ -91,6 +91,7 @@ Probing& Crowd::add_socket(Person& person, Attendee& attendee) {
   socket->renews_from = attendee.renews_from;
   socket->only_watches = attendee.only_watches;
   if (person.entry.state == Entry::State::none) person.entry.came.set(reporter.stamp_of(now));
+  person.entry.person = attendee.person;
   if (attendee.traceable) person.entry.flags |= Entry::kTraceable;
   if (closing()) round_.set_by(std::max(hear_from_, now + kRoundGap));
   return *socket;
@@ -317,6 +318,12 @@ Crowd::Spectator Crowd::add_spectator(uint64_t visit) {
 void Crowd::await(Name name, RosterReporter::Saved saved) {
   const auto found = people_.find(name);
   reporter.await(found != people_.end() ? found->second.report : 0, std::move(saved));
+}
+
+bool Crowd::has_enrolled(Name name) const {
+  const auto found = people_.find(name);
+  const auto stays = [](const Visit& visit) { return visit.run().state != roster::Visit::State::left; };
+  return found != people_.end() && std::ranges::any_of(found->second.visits, stays);
 }
 
 std::optional<roster::Pass> Crowd::pass_of(const Attendee& attendee) {

@@ -40,6 +40,8 @@ class Crowd {
   Spectator add_spectator(uint64_t visit);
   // Until the log has the name's open visits.
   void await(roster::Name name, RosterReporter::Saved saved);
+  // Whether the name has a visit here that may yet tap.
+  bool has_enrolled(roster::Name name) const;
   // Nothing if the attendee has no number.
   std::optional<roster::Pass> pass_of(const Attendee& attendee);
 
@@ -53,6 +55,8 @@ class Crowd {
   void go_round(Duration quiet, Hearing& hearing);
   // The process stops soon, so nothing waits to be reported.
   void drain();
+  // The log has all that this crowd knows, or has not answered for too long.
+  bool drained() const;
   void set_deaf(bool deaf);
   bool closing() const { return called_ != kLongAgo; }
   // Their next votes would come here.

@@ -11,6 +11,8 @@ constexpr Duration kPingAgain = 500ms;
 // tells the close when each went.
 constexpr size_t kSmallCrowd = 32;
 constexpr Duration kQuietInFinale = 2s;
+// An edge that stops waits this long after its last voter for the answer to its last report.
+constexpr Duration kLastReport = 1s;
 
 // Its visit ends once its client says that all its votes are answered.
 bool signs_out(Person& person, const Probing& socket) {
@@ -110,7 +112,12 @@ void Crowd::go_round(Duration quiet, Hearing& hearing) {
 
 void Crowd::drain() {
   draining_ = true;
+  used_ = node_.now();
   reporter.note(0us);
+}
+
+bool Crowd::drained() const {
+  return (clearings_.empty() && reporter.idle()) || node_.now() > used_ + kLastReport;
 }
 
 void Crowd::set_deaf(bool deaf) {

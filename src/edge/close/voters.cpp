@@ -14,6 +14,10 @@ static_assert(kTick + deadline::kCallEvery <= roster::kReportAtEnd);
 // From the last report of an edge until its voters have moved.
 constexpr Duration kMove = roster::kReportEvery + deadline::kQuietAfterLoss;
 
+roster::Name name_of(const Grant& grant, const Battle& battle) {
+  return mix64(grant.subject != 0 ? grant.subject : grant.token, battle.ballot.key);
+}
+
 }  // namespace
 
 Voters::Voters(Node& node, Battles& battles) : Part(node), battles_(battles) {
@@ -42,11 +46,13 @@ const Battle* Voters::open(const BattleId& id) {
 std::optional<roster::Name> Voters::admit(const BattleId& id, const Grant& grant) {
   const Battle* battle = battles_.find(id);
   if (battle == nullptr || !grant.votes_in(*battle) || open(id) == nullptr) return std::nullopt;
-  return mix64(grant.subject != 0 ? grant.subject : grant.token, battle->ballot.key);
+  return name_of(grant, *battle);
 }
 
 // A token that is its own name gives its holder another one when it is renewed.
 void Voters::describe_token(Attendee& attendee, const Grant& grant) const {
+  const uint64_t key = battles_.find(attendee.battle)->ballot.key;
+  attendee.person = grant.person != grant.subject ? mix64(grant.person, key) : 0;
   const WallMs left_ms = grant.expires - std::min(grant.expires, node_.world().wall_ms());
   const bool keeps_name = grant.subject != 0 || left_ms > WallMs{48h / 1ms};
   attendee.renews_from = keeps_name ? kNever : node_.now() + 1ms * static_cast<int64_t>(left_ms) - kMove;
@@ -94,7 +100,17 @@ bool Voters::bans(const BattleId& id, const Grant& grant) const {
   return battle != nullptr && grant.banned_in(*battle);
 }
 
+bool Voters::lacks(const Battle& battle, const Grant& grant) {
+  if (!roster::is_numbered(battle.created_in) || battle.phase != Phase::voting || !grant.votes_in(battle))
+    return false;
+  const Crowd* crowd = find(battle.id);
+  return crowd == nullptr || !crowd->has_enrolled(name_of(grant, battle));
+}
+
+// Where only an enrolled voter is offered a vote, a spectator at a lost edge can have none.
 Crowd::Spectator Voters::add_spectator(const BattleId& id, uint64_t visit) {
+  if (const Battle* battle = battles_.find(id); battle == nullptr || roster::is_numbered(battle->created_in))
+    return nullptr;
   return open(id) != nullptr ? find(id)->add_spectator(visit) : nullptr;
 }
 
@@ -139,6 +155,8 @@ void Voters::note_poll(const BattleId& id) {
 void Voters::on_drain() {
   for (Crowd& crowd : std::views::values(crowds_)) crowd.drain();
 }
+
+bool Voters::drained() const { return std::ranges::all_of(std::views::values(crowds_), &Crowd::drained); }
 
 // A battle stays watched while it has a crowd, so that its close calls this edge.
 void Voters::tick() {

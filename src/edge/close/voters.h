@@ -17,7 +17,9 @@ class Voters : public Part {
   // open.
   void take_token(const std::shared_ptr<Attendee>& attendee, const Grant& grant);
   bool bans(const BattleId& id, const Grant& grant) const;
-  // Null unless the battle is here and voting.
+  // Whether the grant may vote in a battle that needs an enrolment first, and this edge knows of none.
+  bool lacks(const Battle& battle, const Grant& grant);
+  // Null unless the battle is here and voting, and counts its spectators.
   Crowd::Spectator add_spectator(const BattleId& id, uint64_t visit);
   // Null once its voting is over, or if the battle has no voters here.
   Crowd* find(const BattleId& id);
@@ -35,6 +37,7 @@ class Voters : public Part {
   void note_message(Time now) { last_message_ = now; }
 
   void on_drain() override;
+  bool drained() const override;
 
  private:
   // Null unless it is here and voting. It then has a crowd.

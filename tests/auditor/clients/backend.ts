@@ -15,7 +15,8 @@ export async function postVote(session: Session, choice: Choice) {
   const { ballot, battle, id, host, gift } = session.cast(choice, "http");
   const body = { id: ballot % 2 ? asUuid(id) : id, host: hostId(host), points: gift || undefined };
   const token = gift ? undefined : session.token({ role: "viewer", battle });
-  const { status, data } = await session.request("POST", `battles/${battle}/votes`, body, token);
+  const path = `battles/${battle}/votes${gift ? "" : `?visit=${crypto.randomUUID()}`}`;
+  const { status, data } = await session.request("POST", path, body, token);
   const answer = JSON.parse(data.toString());
   if (status === 0) return;
   session.record.add("verdict", {

@@ -29,7 +29,11 @@ export async function prepareInquiries(session: Session, edge: Edge, { battle, n
   const repeat = { id: gift.id, host: hostId(number) };
   const questions: [string, string, () => Promise<string>][] = [
     ["the gift again", "already_counted", () => http("POST", "/votes", undefined, { ...repeat, points: 70 })],
-    ["the free vote from the guest's room", "already_counted", () => http("POST", "/votes", fan, repeat)],
+    [
+      "the free vote from the guest's room",
+      "already_counted",
+      () => http("POST", `/votes?visit=${gift.id}`, fan, repeat),
+    ],
     [
       "the free vote in a Vote",
       "already_counted",

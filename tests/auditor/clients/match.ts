@@ -43,7 +43,7 @@ export async function playMatch(session: Session) {
     const send = async () => {
       const token = sub ? session.token({ role: "viewer", battle, sub, jti: freshId() }) : undefined;
       const { verdict, error } = JSON.parse(
-        `${(await session.request("POST", `battles/${battle}/votes`, body, token)).data}`,
+        `${(await session.request("POST", `battles/${battle}/votes?visit=${body.id}`, body, token)).data}`,
       );
       return (verdict ?? error).replace("already_", "");
     };

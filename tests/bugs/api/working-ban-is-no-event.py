@@ -28,7 +28,7 @@ def case(fleet):
 
     def vote():
         body, headers = {"id": secrets.token_hex(16), "host": "a"}, {"Authorization": f"Bearer {token}"}
-        reply = fleet.api("POST", f"battles/{battle}/votes", body, headers=headers)[1]
+        reply = fleet.api("POST", f"battles/{battle}/votes?visit={battle}", body, headers=headers)[1]
         return reply.get("verdict") or reply.get("error")
 
     need(lambda: vote() == "counted", "the viewer votes", 3)

@@ -12,7 +12,7 @@ main(async () => {
   const vote = async (base, host) => {
     const body = JSON.stringify({ id: hex(), host });
     const options = { method: "POST", body, headers: { Authorization: `Bearer ${token}` } };
-    return (await fetch(`${base}/v1/battles/${battle}/votes`, options)).status;
+    return (await fetch(`${base}/v1/battles/${battle}/votes?visit=${battle}`, options)).status;
   };
   await Promise.all(Array.from({ length: 75 }, () => vote(`${PROXY}/edge0`, "ana")));
   const paused = control ? [] : cluster.all("edge").slice(1);

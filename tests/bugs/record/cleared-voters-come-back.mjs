@@ -26,6 +26,8 @@ main({}, async ({ cluster, create, finalOf, control }) => {
   // Each gives the function that taps.
   const twoDevices = (query) => async (id, token, address) => {
     const [phone, tablet] = [address, "127.3.1.1"].map((from) => overHttp(id, token, from, query));
+    // Without a visit, only an enrolled voter may vote.
+    if (query === "") await phone.open();
     await phone.vote();
     await tablet.vote();
     await tablet.signOff();

@@ -8,7 +8,7 @@ main({ proxy: true }, async (lab) => {
   const { cluster, create, control } = lab;
   const battle = await create({ voting_s: 8, result_s: 30 }),
     { zero } = battle,
-    { vote, signOff, judge } = overHttp(lab, battle, { signsOff: true }),
+    { vote, signOff, judge } = overHttp(lab, battle),
     votes = [];
   setInterval(() => now() < zero - 500 && votes.push(...range(18).map(vote)), 500);
   await sleep(zero - 2000 - now());

@@ -3,11 +3,10 @@ import { newId, request, sleep, until } from "./lab.mjs";
 
 export const VIEWERS = "127.3.0.1";
 
-// One that `signsOff` names its visits. Any other is like the clients of 0.8.0, which know of neither.
-export function overHttp({ cluster, finalOf }, battle, { signsOff = false } = {}) {
+export function overHttp({ cluster, finalOf }, battle) {
   const tokenOf = (n) => cluster.viewerToken(battle.id, `v${n}`);
   const visits = newId();
-  const queryOf = (n) => (signsOff ? `?visit=${visits}${n}` : "");
+  const queryOf = (n) => `?visit=${visits}${n}`;
   const urlOf = (n, what, edge = n) =>
     `${cluster.urls[edge % cluster.urls.length]}/v1/battles/${battle.id}/${what}${queryOf(n)}`;
   let polls = 0;

@@ -8,7 +8,7 @@ main({ proxy: true }, async (lab) => {
   const { cluster, create, control } = lab;
   const battle = await create({ voting_s: 24, result_s: 30, media: { codec: "h264" } }),
     { zero } = battle,
-    { vote, play, signOff, judge } = overHttp(lab, battle, { signsOff: true });
+    { vote, play, signOff, judge } = overHttp(lab, battle);
   for (const n of range(18)) play(n);
   if (!control) play(18, "127.3.0.2");
   await sleep(zero - 8000 - now());

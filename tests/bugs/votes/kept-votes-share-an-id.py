@@ -23,7 +23,7 @@ def case(fleet):
     def vote(sub):
         body = {"id": (sub if CONTROL else "1") * 32, "host": "a"}
         headers = {"Authorization": f"Bearer {viewer_token(fleet, battle, sub)}"}
-        return fleet.api("POST", f"battles/{battle}/votes", body, edge=1, timeout=15, headers=headers)[0]
+        return fleet.api("POST", f"battles/{battle}/votes?visit={battle}", body, edge=1, timeout=15, headers=headers)[0]
 
     stage = fleet.stages[0].process
     stage.send_signal(signal.SIGSTOP)
