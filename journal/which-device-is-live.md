@@ -45,3 +45,16 @@ Of the first 1,200 seeds, 10 failed. None showed a wrong device. In each, the en
 - An encoder that got the seat back by a redial marked all others as left, also a new one that had yet to ask. It now marks only those that a shard has dated.
 
 After both, the same 1,200 seeds passed.
+
+Each part was then left out by itself, on 300 seeds and 19 stories:
+
+| Without | Seeds that fail | Of those, with a wrong device on air | Stories that fail |
+|---|---|---|---|
+| Nothing | 0 | 0 | 0 |
+| The desks' memory | 86 | 71 | 10 |
+| A shard's memory of ended battles | 50 | 50 | 1 |
+| A new desk's wait | 0 | 0 | 1 |
+| A new encoder's word that she has left the earlier ones | 0 | 0 | 1 |
+
+The seeds have one battle at a time and no twins. Only the stories cover lobbies beside a battle, spares and the upgrade.
+The upgrade's stories found one more bug: an encoder that had gone on air before `finalize` had no date, so its next dial passed for a new one.

@@ -10,6 +10,8 @@ namespace {
 
 class HerDevices : public Studio {
  protected:
+  explicit HerDevices(Format format = kFormat) : Studio(1, 2, format) {}
+
   // Her encoder has been on air, and she has gone live on her phone.
   void turn_to_phone() {
     ASSERT_TRUE(comes_on(battle, "obs"));
@@ -238,6 +240,51 @@ TEST_F(HerDevices, HerPictureGoesAtOnceWhenSheStopsOrIsBlankedAndAlsoFromTheRema
   sim.run_for(300ms);
   EXPECT_EQ(showing(battle), "");
   EXPECT_EQ(showing(next), "");
+}
+
+class HerDevicesInAnUpgrade : public HerDevices {
+ protected:
+  HerDevicesInAnUpgrade() : HerDevices(10) {}
+
+  void finalize() {
+    for (const auto& [id, member] : sim.fleet().members()) sim.node(id).raise_format(11);
+  }
+};
+
+TEST_F(HerDevicesInAnUpgrade, AnEncoderThatSheHasLeftStaysConnectedAndIsStillLeftAfterFinalize) {
+  turn_to_phone();
+  sim.run_for(5s);
+  phone->stop();
+  sim.run_for(10s);
+  EXPECT_EQ(obs.dials, 1);
+  finalize();
+  sim.run_for(10s);
+  EXPECT_EQ(shown_since(battle), "obs phone");
+  EXPECT_EQ(pick(battle, &obs), Code::ok);
+  EXPECT_TRUE(comes_on(battle, "obs"));
+}
+
+TEST_F(HerDevicesInAnUpgrade, AnEncoderThatWentOnAirBeforeFinalizeKeepsTheSeatUntilSheLeavesIt) {
+  ASSERT_TRUE(comes_on(battle, "obs"));
+  finalize();
+  sim.run_for(5s);
+  obs.break_connection();
+  sim.run_for(2500ms);
+  turn_to_phone();
+  sim.run_for(10s);
+  EXPECT_EQ(shown_since(battle), "obs phone");
+}
+
+TEST_F(HerDevicesInAnUpgrade, AnEncoderThatWentOnAirBeforeFinalizeIsLeftLikeAnyOther) {
+  ASSERT_TRUE(comes_on(battle, "obs"));
+  finalize();
+  sim.run_for(5s);
+  obs.switch_off();
+  app("phone", battle);
+  sim.run_for(5s);
+  obs.dial();
+  sim.run_for(10s);
+  EXPECT_EQ(shown_since(battle), "obs phone");
 }
 
 TEST(MergedDevices, AreTheSameInAnyOrderAndAfterAnyRepeat) {

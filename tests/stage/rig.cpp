@@ -87,7 +87,7 @@ BattleSpec small_spec(size_t hosts) {
   return spec;
 }
 
-StageTest::StageTest(Settings settings, uint64_t seed, size_t ingests)
+StageTest::StageTest(Settings settings, uint64_t seed, size_t ingests, Format format)
     : sim(with_ingests(make_fleet({.edges = 2,
                                    .mixers = 2,
                                    .stage_cells = 1,
@@ -95,6 +95,7 @@ StageTest::StageTest(Settings settings, uint64_t seed, size_t ingests)
                                    .settings = with_frequent_snapshots(settings)}),
                        ingests),
           seed) {
+  sim.format = format;
   boot_cell<Tally>(sim, kTallyCell, disks);
   for (const NodeId id : sim.fleet().with_role(Role::stage)) start_stage(id);
   found_cell(sim, kStageCell);

@@ -94,7 +94,7 @@ BattleSpec small_spec(size_t hosts = 2);
 
 class StageTest : public testing::Test {
  protected:
-  explicit StageTest(Settings settings = {}, uint64_t seed = 1, size_t ingests = 0);
+  explicit StageTest(Settings settings = {}, uint64_t seed = 1, size_t ingests = 0, Format format = kFormat);
 
   void start_stage(NodeId id);
   NodeId leader(const BattleId& id) { return leader_of(sim, kStageCell, id.shard.log); }

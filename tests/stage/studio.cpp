@@ -133,8 +133,8 @@ void SimApp::send(uint64_t line) {
   studio_.sim.after(kSegment, [this, line] { send(line); });
 }
 
-Studio::Studio(uint64_t seed, size_t ingest_nodes)
-    : StageTest({}, seed, ingest_nodes),
+Studio::Studio(uint64_t seed, size_t ingest_nodes, Format format)
+    : StageTest({}, seed, ingest_nodes, format),
       ingests(sim.fleet().with_role(Role::ingest).begin(), sim.fleet().with_role(Role::ingest).end()) {
   for (const NodeId id : ingests) start_ingest(id);
   mixers[0]->may_be_held_up = true;
@@ -151,7 +151,7 @@ void Studio::start_ingest(NodeId id) { senders_[id] = &sim.start<ingest::Senders
 
 BattleId Studio::open_battle(bool lobby, std::optional<LogNumber> shard) {
   BattleSpec spec = small_spec();
-  spec.media = {.codec = CodecKind::h264};
+  spec.media = {.codec = CodecKind::h264, .codec_version = newest_codec_version(sim.format)};
   spec.manual_start = lobby;
   spec.result_ms = 5000;
   BattleId id = mint();

@@ -79,7 +79,7 @@ class SimApp : stage::FeedLine::Listener {
 
 class Studio : public StageTest {
  public:
-  explicit Studio(uint64_t seed = 1, size_t ingests = 2);
+  explicit Studio(uint64_t seed = 1, size_t ingests = 2, Format format = kFormat);
 
   // The nodes go before the devices that they refer to.
   ~Studio() override;

@@ -100,6 +100,9 @@ class Sender::Airing final : stage::FeedLine::Listener {
     if (line.media().codec != CodecKind::h264)
       return line.end({Code::unsupported, "a stream needs a battle whose codec is h264"});
     spdlog::info("host {} is on air in {}", sender_.grant_.host, to_string(line.battle()));
+    // Before format 11 no offer has dated it.
+    KnownEncoder& own = *devices::find(sender_.known_, sender_.dial_.encoder);
+    if (own.since == 0) own.since = line.since();
     const Time opened = sender_.source_->now();
     maker_ = sender_.maker_for(line);
     maker_->lines[&line] = {.since = opened, .on_starved = [this] { take_own_maker(); }};

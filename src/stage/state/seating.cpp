@@ -31,7 +31,7 @@ uint64_t first_date(const Devices& known, const command::OfferEncoder& offer, ui
 }  // namespace
 
 void PastDevices::keep(const BattleState& state, WallMs now) {
-  for (size_t host = 0; host < state.devices.size(); ++host) {
+  for (size_t host = 0; host < std::min(state.devices.size(), state.battle.hosts.size()); ++host) {
     const HostSpec& spec = state.battle.hosts[host].spec;
     const Devices known = devices::for_other_battles(state.devices[host].known);
     // A pick must last as long as the other shards' word that she had left that encoder.
