@@ -46,6 +46,12 @@ class RandomClose {
       add_group(draw(0, 9) < 3 ? Fate::vanishes : Fate::leaves, 1, -27s, last);
   }
 
+  // The same, but a phone hides its page a second before it falls silent.
+  void plan_drain_into_pockets() {
+    hides_ = true;
+    plan_drain();
+  }
+
   Outcome play() {
     BattlePtr final;
     for (Duration age = kZero + 6s; !final || final->phase == Phase::voting; age += 2s) {
@@ -92,6 +98,7 @@ class RandomClose {
         if (fate == Fate::leaves) at(end, [=] { viewer->close(); });
         if (fate == Fate::moves) at(end, [=] { viewer->line().lose_address(); });
         if (fate < Fate::vanishes || fate == Fate::moves) return;
+        if (hides_) at(end - 1s, [=] { viewer->set_hidden(true); });
         at(end, [=] {
           viewer->line().offline = true;
           if (reset) viewer->line().reset_at_edges();
@@ -123,6 +130,7 @@ class RandomClose {
   uint64_t seed_;
   Duration back_;
   int64_t most_times_ = 1;
+  bool hides_ = false;
   std::mt19937_64 random_;
   Contest contest_{seed_, 0s, kSmallCluster, kZero, 0};
   Cluster& cluster_ = contest_.cluster;
@@ -153,6 +161,14 @@ TEST_P(RandomCloses, CountEveryVoterWhoLacksAVote) {
     RandomClose battle(seed);
     seed < 3000 ? battle.plan_outage() : battle.plan_drain();
     battle.play();
+  }
+}
+
+TEST_P(RandomCloses, AreNeverForcedByPhonesThatArePutAway) {
+  for (uint64_t seed = 3000 + GetParam(); seed < 3600; seed += kSlices) {
+    RandomClose battle(seed);
+    battle.plan_drain_into_pockets();
+    EXPECT_EQ(battle.play(), Outcome::exact) << seed;
   }
 }
 
