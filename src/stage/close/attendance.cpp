@@ -188,6 +188,9 @@ struct Attendance::Audience {
       : sample(roster.common_sample(std::min(moment.now, moment.zero) - stamp_of(roster::kRecent))),
         weights(roster),
         margins(sample > 0 ? Margins{} : margins_for(roster)) {
+    // Where edges list only a sample, most movers seem strangers. But all are listed with their visits.
+    const bool by_visits = sample > 0 && roster.halvings == 0;
+    if (by_visits) find_resumes(roster);
     roster.for_each_name([&](const auto& entries) { add(roster, entries, moment); });
     add_leavers();
     for (const Span& span : heard) oldest = std::max(oldest, std::min(span.to, moment.zero));
@@ -197,10 +200,27 @@ struct Attendance::Audience {
       return voter.to < oldest;
     };
     std::erase_if(missing, has_gone);
-    match_strangers(sample > 0);
+    if (!by_visits) match_strangers(roster.halvings > 0);
     for (const Missing& voter : missing) {
       if (voter.stranded) stranding.insert(voter.life);
     }
+  }
+
+  void find_resumes(const Roster& roster) {
+    for (const auto& [key, entry] : roster.entries) {
+      if (!entry.has(Entry::kSingled) || entry.state == Entry::State::none) continue;
+      for (const roster::Visit& visit : entry.visits) {
+        auto& last = resumes.try_emplace(visit.id, *entry.came, key.first).first->second;
+        last = std::max(last, std::pair(*entry.came, key.first));
+      }
+    }
+  }
+  // All its visits have gone on under other names, which now stand for it.
+  bool is_renewed(roster::Name name, const Entry& entry) const {
+    return !entry.visits.empty() && std::ranges::all_of(entry.visits, [&](const roster::Visit& visit) {
+      const auto found = resumes.find(visit.id);
+      return found != resumes.end() && found->second.first > *entry.came && found->second.second != name;
+    });
   }
 
   void add(const Roster& roster, const auto& entries, const Moment& moment) {
@@ -218,7 +238,7 @@ struct Attendance::Audience {
     const auto speaks = [&](const Entry& entry, const Roster::Life& life) {
       const bool just_missed = entry.state == Entry::State::silent && *entry.missed >= *life.told - kTogether;
       return moment.now > life.lapses() && (entry.connected() || just_missed) &&
-             entry.has(Entry::kTraceable) && (sample == 0 || !entry.has(Entry::kRenews));
+             entry.has(Entry::kTraceable) && (roster.halvings == 0 || !entry.has(Entry::kRenews));
     };
     for (const auto& [key, entry] : entries) {
       const Roster::Life& life = roster.lives.at(key.second);
@@ -250,6 +270,7 @@ struct Attendance::Audience {
     if (last_heard == kStillHeard) return heard.push_back({came, kStillHeard, voters});
     if (left || through)
       return (left ? leavers : heard).push_back({came, std::max(came, last_heard - kReportDelay), voters});
+    if (is_renewed(name, *last)) return;
     const bool stranded = last->connected();
     const Stamp to = std::max(came, stranded ? last_life->lapses() : *last->missed);
     last_heard -= stamp_of(stranded ? roster::kQuiet : 0us);
@@ -319,6 +340,8 @@ struct Attendance::Audience {
   // Those who are connected, and have yet to answer the last ping.
   std::vector<Span> pending;
   std::vector<Stamp> strangers;
+  // By visit: when its last listed socket came, and under which name.
+  absl::flat_hash_map<uint64_t, std::pair<Stamp, roster::Name>> resumes;
   // Of each lost life: its voters whom another edge would report.
   absl::btree_map<uint64_t, double> had;
   // The lost lives that had a voter who has been heard nowhere since, however long ago.
