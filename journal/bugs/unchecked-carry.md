@@ -16,7 +16,7 @@ An old machine whose fleet file was not renamed still gave a second result in th
 
 | Way | Fix | Test |
 |---|---|---|
-| 0.9.0 ignores a release | A released folder has a file that 0.9.0 takes for a snapshot of a later version. Raising a real file's version would have finalized the upgrade | `released-folder-meets-0.9.py` applies 0.9.0's rule to the files. The real 0.9.0 was run by hand, and refused |
+| 0.9.0 ignores a release | A released folder has a file that 0.9.0 takes for a snapshot of a later version. Raising a real file's version would have finalized the upgrade | The real 0.9.0 was run by hand, and refused. The file and its test went with 0.11.0, which runs beside no 0.9.0 |
 | A release did not know a place in which the folder had never served | The note names the one place in which it may run, so `--release` takes `--to` | `folder-is-carried-on.py` |
 | A block copy under the same name, or a copy of 0.9.0's folder, cannot tell that it is one | The command marks each carried member in the fleet file, and such a member needs a release. The mark is a comment, which 0.9.0 accepts. It has a hash of the place, so that a later change of address voids it | `block-copy-is-not-released.py` and `earlier-copy-is-not-released.py` |
 
@@ -26,4 +26,17 @@ An old machine whose fleet file was not renamed still gave a second result in th
 
 One way stays open: nobody releases the folder or renames the old file, and the new machine does not see the mark, as it runs 0.9.0 or the comment was dropped.
 The old machine then has the same file and folder as without a move, so it must run. The new one has the same as a machine whose address has changed, which must run too.
-Only a key that 0.9.0 refuses would stop the new one, and with it every other machine that has yet to be upgraded. `unreleased-copy-misses-the-comment.py` is expected to fail.
+Only a key that 0.9.0 refuses would stop the new one, and with it every other machine that has yet to be upgraded.
+
+## The mark becomes a key
+
+After `finalize` no machine can run the earlier release, so the proof ends there. Version 2 of the fleet file has the keys `carry` and `retiring`, and they count in the digest that `status` compares.
+
+| When a file gets version 2 | |
+|---|---|
+| At any edit | Rejected: 0.10.0 refuses it, so no machine could go back |
+| At an edit, if the nodes say that they are finalized | Rejected: the dangerous carry is the one of a fleet that does not answer |
+| Never, with the marks hidden among the names in `[removed]`, which 0.10.0 accepts | Rejected: an operator could not read the file, and joining machines would build on a trick |
+| When it is planned, or given to `finalize` | Chosen. If the file has no marks, only that digit changes, so the operator's comments stay |
+
+`unreleased-copy-misses-the-comment.py` was a known bug, and now holds. The proof stands for a file that still has version 1.

@@ -50,9 +50,7 @@ std::string place_of(const Member& member) { return fmt::format("{:08x}\n", raft
 
 std::string destination_line(std::string_view place) { return fmt::format("{}{}\n", kDestination, place); }
 
-// The bar goes first, since 0.9.0 knows no notes.
 void CarryNotes::release(Disk& disk, std::string_view note) {
-  raft::replace_file(disk, raft::kBarName, raft::frame(std::array{raft::Record{raft::FileHead{}}}));
   raft::replace_file(disk, kPlacesLeft, std::vector{Bytes(std::string(note))});
 }
 
@@ -70,8 +68,8 @@ void CarryNotes::check(Disk& disk, const Fleet& fleet, const NodeEntry& node) co
     throw Refusal(
         Code::malformed,
         fmt::format("this fleet file still has {} on {}, from where --carry-folders has moved it: run "
-                    "on the new file. If that has never been in force, you may delete {} and {} instead",
-                    member.name, member.machine, (folder_ / kPlacesLeft).string(), raft::kBarName));
+                    "on the new file. If that has never been in force, you may delete {} instead",
+                    member.name, member.machine, (folder_ / kPlacesLeft).string()));
   }
   if (note.destination != node.place()) {
     throw Refusal(

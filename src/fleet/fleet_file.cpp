@@ -23,9 +23,12 @@ std::string new_secret() { return absl::BytesToHexString(random_bytes(32)); }
 
 }  // namespace
 
-std::string NodeEntry::carry_prefix() const {
-  return fmt::format("# {} was carried here ({:08x}) by carry ", member.name,
-                     static_cast<uint32_t>(hash64(place())));
+std::string NodeEntry::place_hash() const {
+  return fmt::format("{:08x}", static_cast<uint32_t>(hash64(place())));
+}
+
+std::string NodeEntry::carry_comment() const {
+  return fmt::format("# {} was carried here ({}) by carry ", member.name, place_hash());
 }
 
 std::string NodeEntry::admin_url() const { return url_of("http", address, admin_port); }

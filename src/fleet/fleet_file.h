@@ -38,8 +38,10 @@ struct NodeEntry {
   const std::string& machine_or_address() const { return machine.empty() ? address : machine; }
   // Such as "m1=10.0.0.1".
   std::string place() const { return machine_or_address() + "=" + address; }
-  // How the line that keeps `carry` begins, for this place. It is a comment, as 0.9.0 would refuse a key.
-  std::string carry_prefix() const;
+  // The file keeps `carry` with this hash of the place, so that a later change of address voids it.
+  std::string place_hash() const;
+  // How the comment that keeps `carry` in a file of version 1 begins.
+  std::string carry_comment() const;
   // Such as "http://127.0.0.1:7002".
   std::string admin_url() const;
   std::string default_client_url(bool tls) const;
@@ -84,10 +86,13 @@ struct RemovedCells {
 void check_change(const Fleet& before, const Fleet& after);
 
 struct FleetFile {
-  static constexpr int kVersion = 1;
-  // The line that keeps a cell in `retiring`. It is a comment, since 0.9.0 would refuse a new key.
-  static constexpr std::string_view kRetiring = "# Cell {} drains on if its region is undrained.";
+  static constexpr int kVersion = 2;
+  // Keeps a cell in `retiring`, in a file of version 1.
+  static constexpr std::string_view kRetiringComment = "# Cell {} drains on if its region is undrained.";
 
+  // 0.10.0 reads only version 1, which has comments in place of the keys `carry` and `retiring`. So a file
+  // keeps that version until the upgrade is finalized.
+  int version = kVersion;
   std::vector<NodeEntry> nodes;
   std::vector<Cell> cells;
   Settings settings;
@@ -111,8 +116,12 @@ struct FleetFile {
   // Replaces the file atomically and durably. A new file is readable by its owner only.
   void save(const std::filesystem::path& path) const;
 
-  // Equal for files that say the same, within one release. It leaves out paths, which depend on where a copy
-  // lies, and gives no secret away.
+  // For a fleet that is finalized. Returns whether the file had an earlier version. The operator's comments
+  // stay, unless the file has some that must become keys.
+  static bool raise_version(const std::filesystem::path& path);
+
+  // Equal for files that say the same, within one release. It leaves out the version and paths, which depend
+  // on where a copy lies, and gives no secret away.
   std::string digest() const;
 
   // Throws Refusal as Fleet's constructor does.

@@ -118,7 +118,7 @@ TEST_F(FleetFileTest, AMistakeIsNamedWithItsLineAndNoSecret) {
     std::string complaint;
   };
   const std::vector<Case> cases = {
-      {"version = 1", "version = 2", ":1: version is 2, but this release reads 1"},
+      {"version = 1", "version = 3", ":1: version is 3, but this release reads up to 2"},
       {"version = 1", "version = 1\ncolour = 3", ":2: colour is not a known key"},
       {"[secrets]", "[settings]\nedge_viewer = 5\n[secrets]", ":3: settings.edge_viewer is not a known key"},
       {"[secrets]", "[settings]\nmixer_threads = 0\n[secrets]",
@@ -157,6 +157,42 @@ TEST_F(FleetFileTest, ACellsMembersAndLogsNeverChange) {
   EXPECT_THROW(file.check_change(load(absl::StrReplaceAll(kSmall, {{"tally0", "tally1"}}))), Refusal);
   EXPECT_NO_THROW(
       file.check_change(load(absl::StrReplaceAll(kSmall, {{"edge0", "edge1"}, {"7001", "8001"}}))));
+}
+
+TEST_F(FleetFileTest, TheMarksOfVersion1BecomeKeysThatNeedNoComments) {
+  FleetFile marked = load(kSmall);
+  marked.cells[0].draining = true;
+  marked.retiring.insert(marked.cells[0].number);
+  NodeEntry& member = *std::ranges::find(marked.nodes, 1, [](auto& node) { return node.member.cell; });
+  member.carry = "0123abcd";
+  const auto expect_marks = [&](const FleetFile& file) {
+    EXPECT_EQ(file.retiring, marked.retiring);
+    EXPECT_EQ(file.node(member.member.name).carry, member.carry);
+    EXPECT_EQ(file.digest(), marked.digest());
+  };
+  const std::string old = saved(marked);
+  EXPECT_THAT(old, testing::AllOf(HasSubstr("version = 1"), testing::Not(HasSubstr("carry = "))));
+  expect_marks(load(old));
+  EXPECT_NE(load(absl::StrReplaceAll(old, {{"was carried", ""}})).digest(), marked.digest());
+
+  load(old);
+  ASSERT_TRUE(FleetFile::raise_version(path));
+  const std::string raised = read_whole_file(path);
+  EXPECT_THAT(raised, testing::Not(HasSubstr("#")));
+  expect_marks(load(raised));
+  EXPECT_FALSE(FleetFile::raise_version(path));
+  EXPECT_EQ(load(absl::StrReplaceAll(raised, {{"127.0.0.1", "127.0.0.2"}})).node(member.member.name).carry,
+            "");
+  EXPECT_THAT(complaint_about(absl::StrReplaceAll(raised, {{"-0123abcd", ""}})),
+              HasSubstr("carry must stay"));
+}
+
+TEST_F(FleetFileTest, RaisingTheVersionKeepsTheOperatorsComments) {
+  const std::string text = "# version = 1 was written on day 1\n" + kSmall + "# The end.\n";
+  const std::string digest = load(text).digest();
+  ASSERT_TRUE(FleetFile::raise_version(path));
+  EXPECT_EQ(read_whole_file(path), absl::StrReplaceAll(text, {{"\nversion = 1", "\nversion = 2"}}));
+  EXPECT_EQ(FleetFile::load(path).digest(), digest);
 }
 
 TEST_F(FleetFileTest, TheManualGivesEverySettingsDefault) {

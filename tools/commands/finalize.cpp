@@ -11,6 +11,18 @@ struct FinalizeOptions {
   double wait_s = 30;
 };
 
+// The fleet is finalized by then, so a file that cannot be written is no failure of the command.
+void raise_file_version(const std::filesystem::path& path) {
+  try {
+    if (!FleetFile::raise_version(path)) return;
+    fmt::print(stderr, "{} now has version {}. Make later edits on this copy.\n", path.string(),
+               FleetFile::kVersion);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "{} keeps its version: {}. Run this again on the copy that you edit.\n", path.string(),
+               error.what());
+  }
+}
+
 }  // namespace
 
 void add_finalize(CLI::App& app) {
@@ -22,6 +34,7 @@ void add_finalize(CLI::App& app) {
   command.callback([options] {
     fmt::print("the fleet has format {}\n",
                finalize_fleet(FleetFile::load(options->fleet), from_seconds(options->wait_s)));
+    raise_file_version(options->fleet);
   });
 }
 
