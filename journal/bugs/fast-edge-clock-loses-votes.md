@@ -1,5 +1,7 @@
 # An edge with a fast wall clock took no votes
 
+[One source of time](../fleet-time.md) has replaced all the fixes below, and their tests.
+
 **Found by** a model-made test under clock faults.
 
 **How it showed.** At 2 hours ahead it took every token for expired and kept its viewers. The final had 66 of 186 timely votes, and was `exact`.

@@ -1,6 +1,6 @@
 # A whole stage cell that restarted with its clocks ahead ended a battle early
 
-**Fixed while the tally keeps running, or an edge that has the battle's viewers.**
+**Fixed while the tally keeps running, or a machine nearby.** [Boot clocks](../fleet-time.md#a-restarted-stage) have replaced the second fix.
 
 - **Found by** the author of [the fix for stepped clocks](most-clocks-step-and-close-early.md), as what it left.
 - **Showed:** all members were down for 5 s, and came back 10 minutes ahead. The battle closed at once, as `forced`.

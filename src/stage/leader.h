@@ -58,7 +58,6 @@ class Leader {
   }
 
   void take(const CallPost::Address& from, const calls::Mark& mark) { cutter_.take(from, mark); }
-  void take(const roster::StampTold& told) { cutter_.take(told); }
   void inquire(const BattleId& id) { watchers_.inquire(id); }
   void forget(NodeId peer) {
     watchers_.forget(peer);
@@ -90,15 +89,15 @@ class Leader {
               services_.serials, services_.clients, services_.feeds},
              scorer_.bars()};
   Watchers watchers_{term_, {services_.clients, services_.feeds}, desk_, cuts_};
-  Cutter cutter_{
-      term_,
-      {services_.chunks,
-       services_.rosters,
-       services_.feeds,
-       {services_.archive, services_.choice, services_.lanes, services_.calls, services_.edges_asked}},
-      scorer_,
-      watchers_,
-      cuts_};
+  Cutter cutter_{term_,
+                 {services_.chunks,
+                  services_.rosters,
+                  services_.feeds,
+                  {services_.archive, services_.choice, services_.lanes, services_.calls, services_.time,
+                   services_.edges_asked}},
+                 scorer_,
+                 watchers_,
+                 cuts_};
   std::array<Observer*, 10> observers_{&scorer_, &cutter_,   &janitor_,        &announcer_, &feed_announcer_,
                                        &desk_,   &watchers_, &seat_announcer_, &usage_,     &reserver_};
   // By node and kind of client, until its session ends.

@@ -1,8 +1,9 @@
-// The platform's calls tell an edge the time by which its tokens expire.
+// What an edge answers to tokens while its clock, its neighbour's or the platform's is wrong.
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include "base/crypto.h"
+#include "common/clocks/fleet_time.h"
 #include "front/door.h"
 #include "support/known_bug.h"
 
@@ -19,7 +20,7 @@ class SlowPlatform : public Door {
   void isolate() {
     battle = create();
     sim.crash(node_id("stage0"));
-    sim.run_for(10s);
+    sim.run_for(15s);
   }
   void call_as_platform() {
     const std::string time = std::to_string(sim.wall_ms() / 1000 - 600);
@@ -35,6 +36,17 @@ class SlowPlatform : public Door {
     return call("GET", battle + "/edges", signed_part + "." + signature).result_int();
   }
   int64_t now_s() const { return static_cast<int64_t>(sim.wall_ms() / 1000); }
+
+  // As a machine that has never heard another.
+  void restart_edge() {
+    client.reset();
+    door.reset();
+    sim.crash(node_id("edge0"));
+    Edge& edge = sim.start<Edge>(node_id("edge0"));
+    door.emplace(loop.io, sim.node(node_id("edge0")), edge, FrontDoorOptions{.keys = {{kKey}, {kTokenKey}}});
+    client.emplace(loop, door->endpoint());
+  }
+  std::string fault() { return sim.node(node_id("edge0")).part<FleetTime>()->fault(); }
 
   std::string battle;
 };
@@ -61,11 +73,22 @@ TEST_F(SlowPlatform, RevivesNoTokenOnceAFreshOneHasShownTheTime) {
   for (const char* odd : {"\"noon\"", "-1", "1e300"}) EXPECT_EQ(status_with(now_s() + 60, odd), 200) << odd;
 }
 
-// The edge gets the same inputs as one whose own clock is ten minutes ahead.
 TEST_F(SlowPlatform, RevivesNoTokenThoughNothingRefutesIt) {
   isolate();
   call_as_platform();
-  EXPECT_KNOWN_BUG(EXPECT_EQ(status_with(now_s() - 10), 401), "200");
+  EXPECT_EQ(status_with(now_s() - 10), 401);
+}
+
+// The edge gets the same inputs as one whose own clock is ten minutes ahead.
+TEST_F(SlowPlatform, LeavesAnEdgeThatNoClockHasCheckedUnsure) {
+  isolate();
+  restart_edge();
+  sim.run_for(6s);
+  call_as_platform();
+  EXPECT_EQ(status_with(now_s() - 10), 503);
+  EXPECT_EQ(status_with(now_s() - 700), 401);
+  EXPECT_EQ(status_with(now_s() + 10), 200);
+  EXPECT_THAT(fault(), testing::HasSubstr("Duelcast-Timestamp -60"));
 }
 
 TEST_F(Door, OnlyThePlatformsTimestampCorrectsAClockThatIsAhead) {
@@ -76,11 +99,11 @@ TEST_F(Door, OnlyThePlatformsTimestampCorrectsAClockThatIsAhead) {
   };
   // No other machine's clock is heard from here on.
   sim.crash(node_id("stage0"));
-  sim.run_for(10s);
+  sim.run_for(15s);
   const std::string now = std::to_string(sim.wall_ms() / 1000);
   EXPECT_EQ(read_at(viewer, now).result_int(), 200);
   sim.step_wall_clock(node_id("edge0"), 2h);
-  EXPECT_EQ(read_at(viewer, now).result_int(), 401);
+  EXPECT_EQ(read_at(viewer, now).result_int(), 503);
   for (const std::string& bad : {now + "000", std::string("noon")})
     EXPECT_THAT(read_at(kKey, bad).body(), testing::HasSubstr("Duelcast-Timestamp must be"));
   EXPECT_EQ(read_at(kKey, now).result_int(), 200);
@@ -112,14 +135,15 @@ TEST_F(ASlowEdgeClock, IsCorrectedByThePlatformIfItIsAlone) {
   EXPECT_EQ(status_with(now + 3600, "null", now + 120), 401);
 }
 
-TEST_F(ASlowEdgeClock, IsCorrectedByThePlatformThoughTheOthersAreSlowerStill) {
+TEST_F(ASlowEdgeClock, AndItsNeighbourOutvoteAPlatformThatIsAhead) {
   battle = create();
   const int64_t now = now_s();
   sim.synchronized = {node_id("stage0")};
   sim.run_for(3s);
   sim.step_wall_clock(node_id("edge0"), 3s);
   client->call(stamped(request_text("GET", battle + "/edges", kKey), std::to_string(now + 600)));
-  EXPECT_EQ(status_with(now + 3600, "null", now + 600), 200);
+  EXPECT_EQ(status_with(now + 3600, "null", now + 600), 401);
+  EXPECT_EQ(status_with(now + 60, "null", now), 200);
 }
 
 TEST_F(ASlowEdgeClock, TakesNoTokenThatIsOutOfDateByEveryClock) {
@@ -135,7 +159,8 @@ TEST_F(ASlowEdgeClock, RevivesNoTokenThatHasExpiredByTheOthers) {
   sim.synchronized = {node_id("stage0")};
   sim.step_wall_clock(node_id("edge0"), -2h);
   sim.run_for(3s);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(status_with(now_s() - 1800), 401), "200");
+  EXPECT_EQ(status_with(now_s() - 1800), 401);
+  EXPECT_EQ(fault(), "");
 }
 
 using FastPlatform = SlowPlatform;
@@ -145,19 +170,14 @@ TEST_F(FastPlatform, MakesNoTokenValidEarly) {
   isolate();
   const int64_t tomorrow = now_s() + 24h / 1s;
   client->call(stamped(request_text("GET", battle + "/edges", kKey), std::to_string(tomorrow)));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(status_with(tomorrow + 3600, "null", tomorrow), 401), "200");
+  EXPECT_EQ(status_with(tomorrow + 3600, "null", tomorrow), 503);
 }
 
 using ANewEdge = SlowPlatform;
 
 TEST_F(ANewEdge, CallsNoTokenExpiredUntilItHasAskedOtherMachinesTheTime) {
   isolate();
-  client.reset();
-  door.reset();
-  sim.crash(node_id("edge0"));
-  Edge& edge = sim.start<Edge>(node_id("edge0"));
-  door.emplace(loop.io, sim.node(node_id("edge0")), edge, FrontDoorOptions{.keys = {{kKey}, {kTokenKey}}});
-  client.emplace(loop, door->endpoint());
+  restart_edge();
   EXPECT_EQ(status_with(now_s() - 10), 503);
   EXPECT_EQ(call("GET", battle + "/edges", token({.battle = id_of(battle)}, {"one", "forged"})).result_int(),
             401);
@@ -167,11 +187,24 @@ TEST_F(ANewEdge, CallsNoTokenExpiredUntilItHasAskedOtherMachinesTheTime) {
 
 using ALoneFastClock = SlowPlatform;
 
-TEST_F(ALoneFastClock, RefusesNoValidToken) {
+TEST_F(ALoneFastClock, RefusesNoValidTokenForGood) {
   isolate();
   const int64_t now = now_s();
   sim.step_wall_clock(node_id("edge0"), 2h);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(status_with(now + 600, std::to_string(now)), 200), "401");
+  EXPECT_EQ(status_with(now + 600), 503);
+  EXPECT_THAT(fault(), testing::HasSubstr("its own before a step"));
+  sim.step_wall_clock(node_id("edge0"), -2h);
+  EXPECT_EQ(status_with(now + 600), 200);
+  EXPECT_EQ(fault(), "");
+}
+
+// It gets the same inputs as a right clock that is shown an old token.
+TEST_F(ALoneFastClock, RefusesNoValidTokenThoughItHasNeverSeenAnother) {
+  isolate();
+  sim.step_wall_clock(node_id("edge0"), 2h);
+  restart_edge();
+  sim.run_for(6s);
+  EXPECT_KNOWN_BUG(EXPECT_NE(status_with(now_s() + 600), 401), "401");
 }
 
 }  // namespace

@@ -5,7 +5,6 @@ import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { stringify } from "smol-toml";
 import { binary, Cluster, until } from "../support/cluster.js";
 
@@ -49,26 +48,27 @@ async function loneMachine(t, { aheadMs = 0, receiverBehindMs = 0 }) {
 
 test("neither a webhook's slow clock nor a call that was held up revives a token", async (t) => {
   const { cluster, battle, statuses, state } = await loneMachine(t, { receiverBehindMs: 2 * HOUR_MS });
-  // The edges tell each other once a second.
   const assertExpired = async (story) => {
-    await sleep(1500);
     assert.deepEqual(new Set(await statuses(-10)), new Set([401]), story);
   };
   await cluster.call("POST", `battles/${battle}/close`);
   await until("the webhook", () => cluster.webhookPosts("delivered"));
   await assertExpired("the webhook");
-  await state(0, Date.now());
+  for (const edge of [0, -1]) await state(edge, Date.now());
   await assertExpired("a timely call");
   for (const edge of [0, -1]) await state(edge, Date.now() - HOUR_MS);
   await assertExpired("a late call");
 });
 
-test("a machine that is two hours ahead takes tokens by the platform's timestamp", async (t) => {
-  const { statuses, state } = await loneMachine(t, { aheadMs: 2 * HOUR_MS });
+test("a lone machine two hours ahead of the platform's timestamp refuses no valid token for good", async (t) => {
+  const { cluster, statuses, state } = await loneMachine(t, { aheadMs: 2 * HOUR_MS });
   assert.deepEqual(new Set(await statuses(600)), new Set([401]));
   await state(0, Date.now());
-  await until("every edge to take the token", async () => (await statuses(600)).every((status) => status === 200));
+  await until("every edge to doubt the time", async () => (await statuses(600)).every((status) => status === 503));
   assert.deepEqual(new Set(await statuses(-10)), new Set([401]));
+  assert.deepEqual(new Set(await statuses(3 * 3600)), new Set([200]));
+  const edge = cluster.fleet.node.find((node) => node.role === "edge");
+  assert.match(await cluster.admin(edge, "status"), /cannot tell the time.*Duelcast-Timestamp -720\d s/);
 });
 
 test("a member whose generation file changes asks to be admitted again, and votes go on", async (t) => {

@@ -1,4 +1,5 @@
 // Clocks that are slewed, or that miss a pause of their VM.
+#include "common/clocks/fleet_time.h"
 #include "sim/live_battle.h"
 
 namespace duelcast::test {
@@ -17,6 +18,14 @@ class Clocks : public LiveBattle {
   }
 };
 
+// Of the bound that is further from the true time.
+double error_ms(Cluster& cluster, NodeId edge) {
+  const TimeBounds bounds = cluster.edge(edge)->edge.time().now();
+  const auto truth = static_cast<double>(cluster.sim().wall_ms());
+  return std::max(std::abs(static_cast<double>(bounds.earliest) - truth),
+                  std::abs(static_cast<double>(bounds.latest) - truth));
+}
+
 TEST(TokenClock, TheStagesMachinesOutvoteAnEdgeThatHasFewNeighbours) {
   for (const size_t edges : {1, 2, 3}) {
     Cluster cluster({.edges = edges, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
@@ -25,8 +34,7 @@ TEST(TokenClock, TheStagesMachinesOutvoteAnEdgeThatHasFewNeighbours) {
     const auto lead_after = [&](NodeId stepped, std::chrono::hours step) {
       cluster.sim().step_wall_clock(stepped, step);
       cluster.run_for(8s);
-      return static_cast<double>(cluster.edge(edge)->edge.token_clock()) -
-             static_cast<double>(cluster.sim().wall_ms());
+      return error_ms(cluster, edge);
     };
     EXPECT_NEAR(lead_after(node_id("stage0"), -2h), 0, 100) << edges;
     EXPECT_NEAR(lead_after(edge, 2h), 0, 100) << edges;
@@ -36,16 +44,13 @@ TEST(TokenClock, TheStagesMachinesOutvoteAnEdgeThatHasFewNeighbours) {
 TEST(TokenClock, AnEdgeThatStartsAheadWaitsToBeOutvotedAndStaysSoWhenAMachineDies) {
   Cluster cluster({.edges = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
   const NodeId edge = node_id("edge0");
-  const auto lead = [&] {
-    return static_cast<double>(cluster.edge(edge)->edge.token_clock()) -
-           static_cast<double>(cluster.sim().wall_ms());
-  };
+  const auto lead = [&] { return error_ms(cluster, edge); };
   cluster.sim().step_wall_clock(edge, 2h);
   cluster.crash(edge);
   cluster.restart(edge);
   ASSERT_GT(lead(), 1h / 1ms);
   cluster.await(
-      "other clocks", [&] { return !cluster.edge(edge)->edge.awaits_clocks(); }, 2s);
+      "other clocks", [&] { return cluster.edge(edge)->edge.time().now().sure(); }, 2s);
   EXPECT_NEAR(lead(), 0, 100);
   for (const char* member : {"stage0", "stage1"}) cluster.crash(node_id(member));
   cluster.run_for(10s);

@@ -36,22 +36,31 @@ TEST_F(Delivery, AFullEdgeSendsANewcomerToOneWithRoom) {
   EXPECT_EQ(viewer.lost_connections, 1);
 }
 
-// The other edges are slow to take that viewer in.
+// The other edges are slow to take that viewer in. In the lag, the new picture comes in time on only some
+// seeds. Otherwise the edge must refuse the tap before the client would.
 TEST_F(Taps, AreAnsweredBeforeTheirViewerIsHandedOn) {
-  start();
-  SimViewer& viewer = cluster->join(battle, {}, 0);
-  cluster->run_for(10s);
-  cluster->lag(250ms);
-  for (const char* other : {"edge1", "edge2"}) cluster->sim().pause(node_id(other), true);
-  viewer.switch_to({seat_focus(3), 0});
-  cluster->run_for(10ms);
-  cluster->drain(node_id("edge0"));
-  cluster->run_for(deadline::kTapAtClient - 20ms);
-  EXPECT_THAT(viewer.switches, testing::ElementsAre(Code::ok));
-  EXPECT_EQ(viewer.lost_connections, 1);
-  for (const char* other : {"edge1", "edge2"}) cluster->sim().pause(node_id(other), false);
-  cluster->lag(0ms);
-  cluster->run_for(3s);
+  std::vector<Code> answers;
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
+    SCOPED_TRACE(seed);
+    if (cluster) TearDown();
+    battle = cluster.emplace(kSmallCluster, seed).create(thin_battle(6));
+    cluster->run_for(1s);
+    SimViewer& viewer = cluster->join(battle, {}, 0);
+    cluster->run_for(10s);
+    cluster->lag(250ms);
+    for (const char* other : {"edge1", "edge2"}) cluster->sim().pause(node_id(other), true);
+    viewer.switch_to({seat_focus(3), 0});
+    cluster->run_for(10ms);
+    cluster->drain(node_id("edge0"));
+    cluster->run_for(deadline::kTapAtClient - 20ms);
+    ASSERT_THAT(viewer.switches, testing::ElementsAre(testing::AnyOf(Code::ok, Code::timeout)));
+    answers.push_back(viewer.switches.front());
+    EXPECT_EQ(viewer.lost_connections, 1);
+    for (const char* other : {"edge1", "edge2"}) cluster->sim().pause(node_id(other), false);
+    cluster->lag(0ms);
+    cluster->run_for(3s);
+  }
+  EXPECT_THAT(answers, testing::Contains(Code::ok));
 }
 
 TEST_F(Taps, ThatAreOpenWhenTheirEdgeDiesShowInTheFirstSegmentAtTheNext) {

@@ -94,10 +94,36 @@ TEST(VotingClock, RunsOnAfterTheTallyHasRestartedTooWithMostClocksAhead) {
   for (const NodeId id : members) cluster.sim().step_wall_clock(id, 10min);
   for (const NodeId id : members) cluster.restart(id);
   cluster.run_for(15s);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(read(cluster, battle)->phase, Phase::voting), "Phase::voting");
+  EXPECT_EQ(read(cluster, battle)->phase, Phase::voting);
 }
 
-// The twin of the last test: stage and tally come back with the same disks and clocks.
+// The machines of those roles start anew after 5 s, with clocks that are 10 minutes ahead.
+Phase phase_after_a_reboot(std::initializer_list<Role> roles) {
+  Cluster cluster;
+  const BattleId battle = cluster.create(thin_battle(2, kLength));
+  cluster.run_for(3s);
+  std::vector<NodeId> nodes;
+  for (const Role role : roles) std::ranges::copy(cluster.with_role(role), std::back_inserter(nodes));
+  for (const NodeId id : nodes) cluster.crash(id);
+  cluster.run_for(5s);
+  for (const NodeId id : nodes) {
+    cluster.sim().reboot(id);
+    cluster.sim().step_wall_clock(id, 10min);
+    cluster.restart(id);
+  }
+  cluster.run_for(15s);
+  return read(cluster, battle)->phase;
+}
+
+TEST(VotingClock, RunsOnByAnotherMachinesBootClockAfterItsCellsHaveRebooted) {
+  EXPECT_EQ(phase_after_a_reboot({Role::stage, Role::tally}), Phase::voting);
+}
+
+TEST(VotingClock, RunsOnThoughAllMachinesHaveRebootedWithTheirClocksAhead) {
+  EXPECT_KNOWN_BUG(EXPECT_EQ(phase_after_a_reboot({Role::stage, Role::tally, Role::edge}), Phase::voting),
+                   "Phase::voting");
+}
+
 TEST(VotingClock, HasRunOutAfterStageAndTallyWereDownForThatLong) {
   Cluster cluster;
   const BattleId battle = cluster.create(thin_battle(2, kLength, 3600s));

@@ -98,7 +98,7 @@ void SimEncoder::break_connection(bool silently) {
 }
 
 uint64_t SimEncoder::id() const {
-  return devices::id_of(check_token(studio_.keys_, token_, std::nullopt).grant, protocol_);
+  return devices::id_of(check_token(studio_.keys_, token_, 0).grant, protocol_);
 }
 
 void SimApp::feed(const BattleId& battle) {

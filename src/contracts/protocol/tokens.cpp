@@ -88,14 +88,21 @@ bool is_for_us(const boost::json::value* audience) {
   return audience->is_array() ? std::ranges::count(audience->get_array(), us) > 0 : *audience == us;
 }
 
-Claims read_claims(const JsonReader& reader, std::optional<WallMs> now) {
+// Says whether the token is in date at every time within the bounds.
+bool check_dates(const JsonReader& reader, TimeBounds now) {
+  const auto seconds = [](WallMs time) { return static_cast<double>(time) / 1000; };
   const JsonReader expiry = reader.at("exp");
-  const double now_s = static_cast<double>(now.value_or(0)) / 1000;
-  if (now && expiry.number() <= now_s) expiry.refuse("has passed, so it has expired");
+  if (expiry.number() <= seconds(now.earliest)) expiry.refuse("has passed, so it has expired");
   if (expiry.number() >= kLatestExpiryS) expiry.refuse("must be in seconds, not milliseconds");
-  // The platform's clock may be a little ahead of this one.
-  if (const auto start = reader.find("nbf"); now && start && start->number() > now_s + 60)
-    start->refuse("has not come");
+  // The platform's clock may be a little ahead of the fleet's.
+  const auto start = reader.find("nbf");
+  const double start_s = start ? start->number() - 60 : 0;
+  if (start_s > seconds(now.latest)) start->refuse("has not come");
+  return expiry.number() > seconds(now.latest) && start_s <= seconds(now.earliest);
+}
+
+Claims read_claims(const JsonReader& reader) {
+  const JsonReader expiry = reader.at("exp");
   Claims claims{.expires_s = static_cast<int64_t>(expiry.number())};
   claims.grant.expires = static_cast<WallMs>(expiry.number() * 1000);
 
@@ -143,19 +150,14 @@ std::string sign_token(const TokenKey& key, const Claims& claims) {
   return signed_part + "." + signature_of(key, signed_part);
 }
 
-Claims check_token(const Keys& keys, std::string_view token, std::optional<WallMs> now) {
+Claims check_token(const Keys& keys, std::string_view token, TimeBounds now) {
   const auto [body, key] = verify(keys, std::string(token));
   demand(is_for_us(body.get_object().if_contains("aud")),
          "the token's aud must be \"duelcast\", list it, or be left out");
   try {
-    Claims claims = read_claims(JsonReader(body), now);
+    const bool in_date = check_dates(JsonReader(body), now) || now.sure();
+    Claims claims = read_claims(JsonReader(body));
     claims.grant.key = key;
-    // An odd one is passed over, as nothing requires it.
-    if (const auto* iat = body.get_object().if_contains("iat"); iat != nullptr && iat->is_number()) {
-      const auto issued_s = iat->to_number<double>();
-      if (issued_s > 0 && issued_s < static_cast<double>(claims.expires_s))
-        claims.issued = static_cast<WallMs>(issued_s * 1000);
-    }
     const auto* sub = body.get_object().if_contains("sub");
     if (sub != nullptr && !sub->is_null() && *sub != "") {
       claims.grant.sub = sub->is_string() ? std::string(sub->get_string()) : json_text(*sub);
@@ -165,10 +167,11 @@ Claims check_token(const Keys& keys, std::string_view token, std::optional<WallM
     if (!body.get_object().contains("jti")) claims.grant.subject = claims.grant.person;
     // Only the signed part counts, so that another spelling of the signature makes no other viewer.
     claims.grant.token = hash64(token.substr(0, token.find('.', token.find('.') + 1)));
-    return claims;
+    if (in_date) return claims;
   } catch (const Refusal& refusal) {
     throw Refusal(Code::unauthorized, std::string("the token's ") + refusal.what());
   }
+  throw Refusal(Code::unavailable, "this node is not sure enough of the time to judge the token's dates");
 }
 
 bool is_platform_key(const Keys& keys, std::string_view credential) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "contracts/model/grant.h"
+#include "contracts/model/time_bounds.h"
 
 namespace duelcast {
 
@@ -25,8 +26,6 @@ struct Claims {
   Grant grant;
   // Seconds since 1970.
   int64_t expires_s = 0;
-  // By `iat`, or 0. It is only read.
-  WallMs issued = 0;
 
   // A host watches as a spectator does.
   Grant as_viewer() const {
@@ -38,8 +37,9 @@ struct Claims {
 
 // A JWT, signed with HS256.
 std::string sign_token(const TokenKey& key, const Claims& claims);
-// Throws Refusal(unauthorized). Without `now`, it checks all but the token's dates.
-Claims check_token(const Keys& keys, std::string_view token, std::optional<WallMs> now);
+// A token expires by the earliest time, and starts by the latest. Throws Refusal(unauthorized), or
+// Refusal(unavailable) if the time is not sure and the verdict depends on it.
+Claims check_token(const Keys& keys, std::string_view token, TimeBounds now);
 bool is_platform_key(const Keys& keys, std::string_view credential);
 // Tells one key from another. It never leaves the process.
 uint64_t fingerprint(std::string_view platform_key);

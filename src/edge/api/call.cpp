@@ -8,7 +8,7 @@
 #include <boost/locale/encoding_utf.hpp>
 #include <charconv>
 
-#include "common/clocks/platform_clock.h"
+#include "common/clocks/fleet_time.h"
 #include "contracts/protocol/battle_json.h"
 #include "contracts/protocol/request_body.h"
 
@@ -70,8 +70,8 @@ void check_caller(Call& call, uint8_t allowed) {
   if (!is_platform_key(call.keyring.keys(), credential)) call.claims = call.keyring.check(credential);
   call.request.goes_first = call.from_platform();
   if (const auto time = call.from_platform() ? call.request.header("Duelcast-Timestamp") : ""; !time.empty())
-    call.edge.platform_clock().hear(1000 *
-                                    parse_whole("Duelcast-Timestamp", time, 1'000'000'000, 99'999'999'999));
+    call.edge.time().hear_platform(1000 *
+                                   parse_whole("Duelcast-Timestamp", time, 1'000'000'000, 99'999'999'999));
   const Callers caller = call.from_platform()                   ? kPlatform
                          : call.claims->role == TokenRole::host ? kHost
                                                                 : kViewer;

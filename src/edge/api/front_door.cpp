@@ -26,7 +26,7 @@ HttpOptions for_clients(HttpOptions options, Metrics& metrics, Timer& spare_time
 struct FrontDoor::Parts : Part {
   Parts(boost::asio::io_context& io, Node& node, Edge& edge, FrontDoorOptions options)
       : Part(node),
-        keys(node, edge, std::move(options.keys)),
+        keys(node, std::move(options.keys)),
         limits(node),
         playlists(node, [&edge](const BattleId& id) { return edge.cut_off(id); }),
         spare_time(node,

@@ -1,6 +1,6 @@
 #include "edge/api/keyring.h"
 
-#include "common/clocks/platform_clock.h"
+#include "common/clocks/fleet_time.h"
 #include "contracts/protocol/frame.h"
 #include "edge/api/wrapped_session.h"
 
@@ -42,34 +42,7 @@ std::unique_ptr<Session> Keyring::tie(uint64_t key, Socket& socket, std::unique_
   return tied;
 }
 
-// A token must be in date by this machine's clock, or by the others'.
-Claims Keyring::check(std::string_view token) const {
-  const WallMs own = node_.world().wall_ms();
-  const auto check_at = [&](WallMs now) {
-    Claims claims = check_token(keys_, token, now);
-    if (claims.issued != 0) edge_.platform_clock().has_reached(claims.issued);
-    return claims;
-  };
-  try {
-    return check_at(own);
-  } catch (const Refusal&) {
-    if (edge_.awaits_clocks()) {
-      check_token(keys_, token, std::nullopt);
-      throw Refusal(Code::unavailable, "this edge has just started, and is not sure of the time yet");
-    }
-    const WallMs agreed = edge_.token_clock();
-    const WallMs latest = edge_.latest_token_clock();
-    try {
-      if (latest > own) return check_at(latest);
-    } catch (const Refusal&) {
-      if (agreed >= own) throw;
-    }
-    if (agreed >= own) throw;
-    // Its own date may show that the platform is further on.
-    check_at(agreed);
-    return check_at(edge_.token_clock());
-  }
-}
+Claims Keyring::check(std::string_view token) const { return check_token(keys_, token, fleet_time(node_)); }
 
 Grant Keyring::check_viewer(std::string_view token) const { return check(token).as_viewer(); }
 

@@ -13,7 +13,7 @@ namespace duelcast::api {
 // platform's are closed, and a viewer's goes on watching while its votes wait for a new token.
 class Keyring final : public TokenChecker {
  public:
-  Keyring(Node& node, Edge& edge, Keys keys) : node_(node), edge_(edge) { set(std::move(keys)); }
+  Keyring(Node& node, Keys keys) : node_(node) { set(std::move(keys)); }
 
   const Keys& keys() const { return keys_; }
   void set(Keys keys);
@@ -29,7 +29,6 @@ class Keyring final : public TokenChecker {
   class Tied;
 
   Node& node_;
-  Edge& edge_;
   Keys keys_;
   std::vector<uint64_t> fingerprints_;
   std::set<Tied*> tied_;

@@ -5,15 +5,12 @@
 #include <ranges>
 #include <set>
 
-#include "common/clocks/synchronized_time.h"
-#include "contracts/messages/clocks.h"
 #include "runtime/node/link_use.h"
 
 namespace duelcast {
 namespace {
 
 constexpr Duration kPostEvery = 1s;
-constexpr Duration kClockKept = 5 * kPostEvery;
 // Few posts get through to an edge whose links keep failing.
 constexpr Duration kFootingKept = 10 * kPostEvery;
 constexpr Duration kSoundKept = 1min;
@@ -36,6 +33,7 @@ struct PostLoad {
   static constexpr uint16_t kType = 500 | kNotice;
   // Empty if the edge takes no clients.
   std::optional<uint16_t> permille;
+  // Only edges of 0.10.0 read it.
   WallMs wall_ms = 0;
   bool firm = false;
   // The sender has of late missed the receiver.
@@ -61,23 +59,6 @@ struct Blame {
   static constexpr uint16_t kType = 506 | kNotice;
 };
 
-WallMs time_by(const std::pair<WallMs, Time>& reading, Time now) {
-  return reading.first + (now - reading.second) / 1ms;
-}
-
-std::vector<WallMs> times_by(const auto& readings, Time now) {
-  std::vector<WallMs> times;
-  for (const auto& reading : std::views::values(readings)) {
-    if (now < reading.second + kClockKept) times.push_back(time_by(reading, now));
-  }
-  return times;
-}
-
-WallMs upper_median(std::vector<WallMs> times) {
-  std::ranges::sort(times);
-  return times[times.size() / 2];
-}
-
 }  // namespace
 
 EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
@@ -85,7 +66,6 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
   node.on<PostLoad>([this](NodeId from, PostLoad post) {
     if (std::ranges::count(peers_, from) == 0) return;
     posts_[from] = post.permille ? *post.permille / 1000.0 : kClosed;
-    take_clock(from, post.wall_ms);
     // Lost packets show at both ends of a link. A stall shows at the far one, and an idle node may miss its
     // own.
     const bool stalls = !post.missed && node_.hearing().returns_of(node_.now(), from) > 1;
@@ -105,13 +85,6 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
   node.on<TimeWay>([this](NodeId from, TimeWay way) { node_.send(from, WayTimed{way.sent_us}); });
   node.on<WayTimed>([this](NodeId, WayTimed way) { blame(node_.now() - Time(Duration(way.sent_us))); });
   node.on<Blame>([this](NodeId from, Blame) { judge_link(from, /*blamed=*/true); });
-  node.on<ClockRead>([this](NodeId from, ClockRead read) { take_clock(from, read.wall_ms); });
-  node.on<SynchronizedTime>([this](NodeId from, SynchronizedTime time) {
-    if (node_.fleet().find(from) != nullptr)
-      synchronized_[node_.fleet().homes().machine_of(from)] = {time.wall_ms, node_.now()};
-  });
-  // Ingest nodes judge tokens by the edges' clocks.
-  node.on<AskClock>([this](NodeId from, AskClock /*ask*/) { node_.send(from, ClockRead{token_clock()}); });
   node.on<Knock>([](NodeId, Knock) {});
   EdgeLoads::on_fleet_change();
   post_.set_in(Duration(node.world().random() % kPostEvery.count()));
@@ -124,7 +97,6 @@ void EdgeLoads::on_fleet_change() {
   neighbours_ = machines.size();
   machines.push_back(own);
   peers_.clear();
-  clocks_.clear();
   for (const MachineNumber machine : machines)
     std::ranges::remove_copy(homes.machines()[machine].with_role(Role::edge), std::back_inserter(peers_),
                              node_.id());
@@ -206,67 +178,6 @@ bool EdgeLoads::others_closed() const {
   const auto heard = [this](NodeId peer) { return node_.healthy(peer); };
   return std::ranges::any_of(peers_, heard) &&
          std::ranges::all_of(peers_, [this](NodeId peer) { return of(peer) == kClosed; });
-}
-
-WallMs EdgeLoads::token_clock() const { return std::min(node_.world().wall_ms(), most_clocks()); }
-
-WallMs EdgeLoads::latest_token_clock() const {
-  return std::max({node_.world().wall_ms(), most_clocks(), platform_.now().value_or(0)});
-}
-
-WallMs EdgeLoads::most_clocks() const {
-  const WallMs own = node_.world().wall_ms();
-  std::vector<WallMs> clocks = times_by(synchronized_, node_.now());
-  if (const std::optional<WallMs> here = node_.world().synchronized_ms()) clocks.push_back(*here);
-  // These state whole seconds.
-  if (!clocks.empty()) return upper_median(std::move(clocks)) + 1000;
-  clocks = times_by(clocks_, node_.now());
-  clocks.push_back(own);
-  if (const std::optional<WallMs> platform = platform_.now()) {
-    const bool agrees = *platform + PlatformClock::kSlack / 1ms > own;
-    clocks.insert(clocks.end(), clocks.size() == 1 ? 2 : 1, agrees ? own : *platform);
-  }
-  if (clocks.size() == 1 && outvoted_) return time_by(agreed_, node_.now());
-  if (clocks.size() == 2) clocks.push_back(time_by(agreed_, node_.now()));
-  return upper_median(std::move(clocks));
-}
-
-void EdgeLoads::take_clock(NodeId from, WallMs wall_ms) {
-  const Homes& homes = node_.fleet().homes();
-  if (node_.fleet().find(from) == nullptr || homes.machine_of(from) == homes.machine_of(node_.id())) return;
-  clocks_[homes.machine_of(from)] = {wall_ms, node_.now()};
-  const WallMs own = node_.world().wall_ms();
-  std::vector<WallMs> clocks = times_by(clocks_, node_.now());
-  clocks.push_back(own);
-  const auto is_near = [own](WallMs other) {
-    return 1ms * (std::max(own, other) - std::min(own, other)) < kClockKept;
-  };
-  if (clocks.size() <= 2 && !is_near(wall_ms)) return;
-  agreed_ = {clocks.size() > 2 ? upper_median(std::move(clocks)) : own, node_.now()};
-  outvoted_ = !is_near(agreed_.first);
-  clock_checked_ = true;
-}
-
-bool EdgeLoads::awaits_clocks() const {
-  return !clock_checked_ && node_.now() < started_ + kClockKept &&
-         node_.fleet().homes().machines().size() > 1 && !node_.world().synchronized_ms();
-}
-
-// It takes two other machines to outvote this one.
-void EdgeLoads::ask_clocks() {
-  const Homes& homes = node_.fleet().homes();
-  const MachineNumber own = homes.machine_of(node_.id());
-  std::set<MachineNumber> heard{own};
-  for (const NodeId peer : peers_) {
-    if (node_.healthy(peer)) heard.insert(homes.machine_of(peer));
-  }
-  if (heard.size() > 2 || node_.in_doubt()) return;
-  const std::vector<CellNumber> cells = homes.cells_near(own, Role::stage);
-  if (cells.empty()) return;
-  for (const NodeId member : node_.fleet().find_cell(cells.front())->members) {
-    if (node_.healthy(member) && heard.insert(homes.machine_of(member)).second)
-      node_.send(member, AskClock{});
-  }
 }
 
 // Jams counts by machine. Edges in the same place knock at each other, so their acknowledgements ride along.
@@ -395,10 +306,8 @@ void EdgeLoads::post() {
     if (!node_.healthy(peer)) continue;
     node_.send(peer, post);
     if (choked_ && shares_the_link(peer)) node_.send(peer, Blame{});
-    tell_synchronized_time(node_, peer);
   }
   time_another_way();
-  ask_clocks();
 }
 
 }  // namespace duelcast

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "common/clocks/platform_clock.h"
 #include "contracts/placement/homes.h"
 #include "edge/load/link_losses.h"
 #include "runtime/node/node.h"
@@ -45,18 +44,6 @@ class EdgeLoads : public Part {
   bool choked() const { return choked_; }
   // Is called when that changes.
   std::function<void()> on_choked = [] {};
-  // The upper median of these machines' wall clocks, or this one's if that is earlier. Tokens expire by it,
-  // so that an edge whose clock is ahead does not refuse them all. If they are few, a stage cell's count too.
-  // So does the platform's, which wins a tie. Without that, this one's counts between two as it ran before
-  // any step that the other has not made. If time servers keep any of these machines in step, only those
-  // count.
-  WallMs token_clock() const;
-  // The latest of that median, this machine's clock and the platform's. A token that is in date by it is
-  // valid too.
-  WallMs latest_token_clock() const;
-  // The edge has just started, and too few other machines have told it the time.
-  bool awaits_clocks() const;
-  PlatformClock& platform_clock() { return platform_; }
   // Sends each of the other machines a packet.
   void knock();
 
@@ -74,26 +61,12 @@ class EdgeLoads : public Part {
   void blame(Duration another_way);
   bool shares_the_link(NodeId peer) const;
   void judge_link(NodeId poster, bool blamed);
-  WallMs most_clocks() const;
-  void take_clock(NodeId from, WallMs wall_ms);
-  void ask_clocks();
 
   std::function<double()> own_;
   std::vector<NodeId> peers_;
   absl::btree_map<NodeId, double> posts_;
   // When each node of these machines failed, unless it is back.
   absl::btree_map<NodeId, Time> failed_at_;
-  // By machine: what its wall clock read, and when.
-  absl::btree_map<MachineNumber, std::pair<WallMs, Time>> clocks_;
-  // The same for those that time servers keep in step.
-  absl::btree_map<MachineNumber, std::pair<WallMs, Time>> synchronized_;
-  // The time on which most clocks last agreed, and when. At first it is this machine's.
-  std::pair<WallMs, Time> agreed_{node_.world().wall_ms(), node_.now()};
-  // This machine's clock was then not among them, so it does not count by itself.
-  bool outvoted_ = false;
-  bool clock_checked_ = false;
-  Time started_ = node_.now();
-  PlatformClock platform_{node_};
   // When each last posted, if it then was open, its links held and it did not stall.
   absl::btree_map<NodeId, Time> firm_;
   // The same, whether or not it stalled.

@@ -102,7 +102,6 @@ class Audience : public Part {
   bool draining() const { return draining_; }
   void on_drain() override;
   void on_fleet_change() override;
-  WallMs token_clock() const { return directions_.loads().token_clock(); }
   bool drained() const override { return viewers_.empty(); }
   uint64_t load_of(const BattleId& battle) const override { return streams.readers_of(battle); }
   void add_loads(Loads& loads) const override { streams.add_readers(loads); }

@@ -1,4 +1,5 @@
 // A viewer's votes, and the tokens under which it casts them.
+#include "common/clocks/fleet_time.h"
 #include "edge/viewers/viewer.h"
 
 namespace duelcast {
@@ -82,8 +83,7 @@ void Viewer::share_answers(const BattleId& id, size_t votes) {
 }
 
 bool Viewer::token_lapsed() const {
-  const bool expired =
-      audience_.node().world().wall_ms() >= grant_.expires && audience_.token_clock() >= grant_.expires;
+  const bool expired = fleet_time(audience_.node()).earliest >= grant_.expires;
   return expired || (keys_ != nullptr && !keys_->holds(grant_.key));
 }
 

@@ -17,14 +17,9 @@ void Gate::set(State state) {
   state_ = std::move(state);
 }
 
-// This machine's clock comes first, since slow edges must not put a token's `nbf` in the future.
 Claims Gate::check(std::string_view token, WallMs now) const {
-  try {
-    return check_token(state_.keys, token, now);
-  } catch (const Refusal&) {
-    if (!state_.edges_time) throw;
-    return check_token(state_.keys, token, state_.edges_time);
-  }
+  const WallMs passed = now - std::min(now, state_.wall_ms);
+  return check_token(state_.keys, token, {state_.time.earliest + passed, state_.time.latest + passed});
 }
 
 Grant Gate::admit(std::string_view token, WallMs now) const {
@@ -41,11 +36,6 @@ Grant Gate::admit(std::string_view token, WallMs now) const {
   return claims.grant;
 }
 
-bool Gate::has_expired(const Grant& grant, WallMs now) const {
-  const std::scoped_lock lock(mutex_);
-  return grant.expires <= std::min(now, state_.edges_time.value_or(now));
-}
-
 std::string Gate::missing_signature(std::string_view stream_id, WallMs now) const {
   if (std::ranges::count(stream_id, '.') != 1) return "";
   const std::scoped_lock lock(mutex_);
@@ -54,8 +44,8 @@ std::string Gate::missing_signature(std::string_view stream_id, WallMs now) cons
     try {
       check(fmt::format("{}.{}", stream_id, signature), now);
       return signature;
-    } catch (const Refusal&) {
-      continue;
+    } catch (const Refusal& refusal) {
+      if (refusal.error().code == Code::unavailable) throw;
     }
   }
   throw Refusal(Code::unauthorized, "the stream ID is not the start of a valid token");

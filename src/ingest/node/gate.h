@@ -20,14 +20,14 @@ class Gate {
     bool draining = false;
     // Those who have a sender here. Another of theirs replaces it, and so needs no room.
     std::set<seats::Key> hosts;
-    // See EdgeClocks::correction.
-    std::optional<WallMs> edges_time;
+    // The fleet's time, and this machine's clock at that moment.
+    TimeBounds time;
+    WallMs wall_ms = 0;
   };
 
   void set(State state);
-  // Throws Refusal.
+  // Throws Refusal. `now` is this machine's clock, by which the fleet's time is carried on.
   Grant admit(std::string_view token, WallMs now) const;
-  bool has_expired(const Grant& grant, WallMs now) const;
   // An SRT caller may keep its token's signature off the network, by giving it as the passphrase. This is the
   // signature that would complete such a stream ID, or empty for a whole token. The caller has yet to prove
   // it. Throws Refusal.

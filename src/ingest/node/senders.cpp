@@ -57,6 +57,7 @@ void Senders::set_keys(Keys keys) {
 }
 
 void Senders::take(std::string_view token, SenderProtocol protocol, std::unique_ptr<ChunkSource> source) {
+  inform_gate();
   Grant grant;
   try {
     grant = gate_.admit(token, node_.world().wall_ms());
@@ -128,7 +129,9 @@ std::vector<Sender*> Senders::senders_of(seats::Key host) const {
   return hers;
 }
 
-void Senders::inform_gate() { gate_.set({keys_, room(), draining(), hosts(), clocks_.correction()}); }
+void Senders::inform_gate() {
+  gate_.set({keys_, room(), draining(), hosts(), time_.now(), node_.world().wall_ms()});
+}
 
 // A host keeps the newest of her senders that are starting, and a few that are off the air.
 void Senders::limit_senders_of(seats::Key host) {
@@ -161,14 +164,14 @@ void Senders::look_for_battles(Sender& sender) {
 }
 
 void Senders::offer(Sender& sender, const BattleId& battle) {
-  if (!gate_.has_expired(sender.grant(), node_.world().wall_ms())) sender.offer(battle);
+  if (sender.grant().expires > time_.now().earliest) sender.offer(battle);
 }
 
 // A host dials again, which costs her nothing between two battles.
 void Senders::end_if_due(Sender& sender) {
   if (draining() && !sender.has_battle_to_finish(draining_since_) && sender.check_no_voting_but_in({}))
     sender.end({Code::draining, "this ingest node is draining: use another"});
-  if (sender.battles().empty() && gate_.has_expired(sender.grant(), node_.world().wall_ms()))
+  if (sender.battles().empty() && sender.grant().expires <= time_.now().earliest)
     sender.end({Code::unauthorized, "the token has expired"});
   std::vector<BattleId> out_of_reach = sender.battles();
   std::erase_if(out_of_reach, [this](const BattleId& battle) { return !reach_.cut_off_from(battle.shard); });
@@ -191,7 +194,6 @@ void Senders::tick() {
     sender->look_after();
     if (!sender->ending()) look_for_battles(*sender);
   }
-  clocks_.ask();
 }
 
 void Senders::sweep() {

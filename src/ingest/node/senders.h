@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ingest/node/edge_clocks.h"
+#include "common/clocks/fleet_time.h"
 #include "ingest/node/gate.h"
 #include "ingest/node/seat_desk.h"
 #include "ingest/node/sender.h"
@@ -58,7 +58,7 @@ class Senders : public Part {
   Leaders leaders_{node_};
   stage::FeedLines lines_{node_, leaders_};
   StageReach reach_{node_, lines_};
-  EdgeClocks clocks_{node_};
+  FleetTime time_{node_};
   SeatDesk desk_;
   Sender::Surroundings surroundings_{node_, lines_, [this](Sender& sender) { on_change(sender); }};
   // The newest last.

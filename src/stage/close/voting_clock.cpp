@@ -54,6 +54,7 @@ VotingClock::VotingClock(Term& term, const Uses& uses, const Staged& staged, con
   const bool restarted = undated_.has_value();
   date();
   if (staged.roll) {
+    if (!restarted) born_on_ = staged.roll->born.size();
     const Duration lost = 1ms * static_cast<int64_t>(staged.roll->lost_ms);
     close_->inherit(staged.roll->watchers, lost == 0s ? kLongAgo : std::min(now, created_ + lost));
   }
@@ -77,6 +78,10 @@ Step VotingClock::stamped(step::MakeCut cut) {
   if (const auto wall = uses_.archive.time().agreed(); wall && !undated_) {
     const WallMs born = *wall - cut.age_ms;
     if (std::max(born, roll.born_ms) - std::min(born, roll.born_ms) > kClockErrorMs) roll.born_ms = born;
+  }
+  if (!undated_ && term_.node.format() >= 11 && uses_.time.machines_heard() > born_on_) {
+    born_on_ = uses_.time.machines_heard();
+    roll.born = uses_.time.on_boot_clocks(created_);
   }
   if (const Duration lost = close_->unsettled() - created_; lost > 0s)
     roll.lost_ms = std::max<uint64_t>(roll.lost_ms, lost / 1ms);
@@ -116,7 +121,7 @@ void VotingClock::date() {
 }
 
 // Most clocks may have jumped ahead. So a gap that takes time off the countdown is no longer than a lane that
-// has kept running has lacked the shard. Without such a lane, an edge that has kept running can limit it.
+// has kept running has lacked the shard, or than the boot clocks that have seen the battle begin allow.
 std::optional<Duration> VotingClock::checked(Duration gap, Duration age) {
   const Duration left = staged_.voting_left();
   if (left <= deadline::kGrace || age + gap + left <= staged_.scheduled_close() + deadline::kLongestStop)
@@ -124,30 +129,12 @@ std::optional<Duration> VotingClock::checked(Duration gap, Duration age) {
   const Time now = term_.node.now();
   const std::optional<Time> led = uses_.lanes.last_led(term_.shard);
   if (led && *led != kLongAgo) return std::min(gap, now - *led);
-  if (!inquiry_) ask_edges(age);
-  const auto& [asked, lives, earliest] = *inquiry_;
-  if (!led && now < term_.began + kOthersAnswer) return std::nullopt;
-  if (earliest) return std::min(gap, now - *earliest - age);
-  return lives.empty() || now >= asked + kOthersAnswer ? std::optional(gap) : std::nullopt;
-}
-
-// A life that was first reported after the gap tells nothing, since its age then lacked the gap.
-void VotingClock::ask_edges(Duration age) {
-  Node& node = term_.node;
-  inquiry_ = Inquiry{node.now()};
-  if (node.format() < roster::AskStamp::kSince) return;
-  for (const auto& [number, life] : staged_.roster.lives) {
-    if (*life.since >= age || life.lapses() < age || node.fleet().find(life.edge) == nullptr) continue;
-    inquiry_->lives.emplace(number, *life.since);
-    node.send(life.edge, roster::AskStamp{staged_.battle.id, number});
-  }
-}
-
-// It counts from the question, so an answer that was held up cannot make the battle younger.
-void VotingClock::take(const roster::StampTold& told) {
-  if (!inquiry_ || !inquiry_->lives.contains(told.life)) return;
-  const Time created = inquiry_->began - inquiry_->lives.at(told.life) - *told.now;
-  inquiry_->earliest = std::max(inquiry_->earliest.value_or(created), created);
+  const std::vector<BootMoment>& born = staged_.roll->born;
+  asked_ = std::min(asked_, now);
+  const bool awaits_machines = now < asked_ + kOthersAnswer && uses_.time.ask(born);
+  if (awaits_machines || (!led && now < term_.began + kOthersAnswer)) return std::nullopt;
+  const std::optional<Duration> true_age = uses_.time.since(born);
+  return true_age ? std::min(gap, *true_age - age) : gap;
 }
 
 void VotingClock::on_cut(Time next_slot) {

@@ -16,6 +16,7 @@ class VotingClock {
     LaneChoice& choice;
     LaneWatcher& lanes;
     CallPost& calls;
+    FleetTime& time;
     absl::flat_hash_map<NodeId, Time>& edges_asked;
   };
 
@@ -27,7 +28,6 @@ class VotingClock {
   void on_cut(Time next_slot);
   void take(const CallPost::Address& from, const calls::Mark& mark);
   void take(const roster::Report& report) { close_->take(report); }
-  void take(const roster::StampTold& told);
   void on_report() { step_.set_soon(); }
   const Close& close() const { return *close_; }
 
@@ -43,21 +43,11 @@ class VotingClock {
     Time without_gap;
   };
 
-  // What the edges that had the battle's viewers before such a gap were asked, and have answered.
-  struct Inquiry {
-    Time began;
-    // Each life with an age of the battle by which it had begun.
-    std::map<uint64_t, roster::Stamp> lives{};
-    // The battle was not created before this.
-    std::optional<Time> earliest{};
-  };
-
   // Takes the battle's age from the members' wall clocks, if it needs to.
   void date();
-  // What is left of a gap that the wall clocks show after a cut of that age. Empty while the tally or the
-  // edges are awaited.
+  // What is left of a gap that the wall clocks show after a cut of that age. Empty while other clocks are
+  // awaited.
   std::optional<Duration> checked(Duration gap, Duration age);
-  void ask_edges(Duration age);
   // Says whether a break is on.
   bool look();
   bool may_be_in_break() const;
@@ -71,7 +61,10 @@ class VotingClock {
   Time slot_;
   Time created_;
   std::optional<Undated> undated_;
-  std::optional<Inquiry> inquiry_;
+  // When the machines of Roll::born were first asked for their clocks.
+  Time asked_ = kNever;
+  // So many machines were heard when Roll::born was last noted.
+  size_t born_on_ = 0;
   // When its age was 0, by the newest cut whose age was known.
   WallMs born_by_cuts_;
   // It was created without a tally. Its lanes count as heard at first, which then means nothing.

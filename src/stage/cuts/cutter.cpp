@@ -57,10 +57,6 @@ void Cutter::take(const roster::Report& report) {
   clock != nullptr ? clock->take(report) : term_.propose_later(step::NoteRoster{report, {0}});
 }
 
-void Cutter::take(const roster::StampTold& told) {
-  if (VotingClock* clock = voting_clock(told.battle)) clock->take(told);
-}
-
 std::vector<Awaited> Cutter::close_awaits(const BattleId& id) {
   const VotingClock* clock = voting_clock(id);
   return clock != nullptr ? clock->close().awaited() : std::vector<Awaited>();

@@ -26,7 +26,6 @@ class Cutter : public Observer {
 
   void take(const CallPost::Address& from, const calls::Mark& mark);
   void take(const roster::Report& report);
-  void take(const roster::StampTold& told);
   std::vector<Awaited> close_awaits(const BattleId& id);
 
   void on_change(const Staged& staged) override;

@@ -2,6 +2,7 @@
 // These types read the formats from 5 on, and src/contracts/frozen has the earlier ones.
 #pragma once
 
+#include "contracts/messages/clocks.h"
 #include "contracts/messages/commands.h"
 #include "contracts/messages/lane_report.h"
 #include "contracts/messages/roster.h"
@@ -21,6 +22,9 @@ struct Roll {
   uint64_t lost_ms = 0;
   // When its age was 0, by the wall clocks of most members. 0 if they never agreed.
   WallMs born_ms = 0;
+  wire::Since<11> since11{};
+  // The same moment on the boot clocks of some machines.
+  std::vector<BootMoment> born{};
 
   bool operator==(const Roll&) const = default;
 };
