@@ -11,6 +11,8 @@ SOLITARY_CORES = 4
 FEWEST_TIMED_CORES = 8
 # Timed jobs leave this many of their cores unbooked, for bursts that coincide.
 SPARE_CORES = 2
+# An idle job takes a fifth of a compiler's core, and all timed jobs wait for the builds. So only one runs for so many.
+CORES_FOR_ONE_BESIDE_BUILDS = 8
 
 
 class Schedule:
@@ -48,7 +50,8 @@ class Schedule:
         shared = self.cores[SOLITARY_CORES:] if self.has(Kind.BUILD) or self.has(Kind.SOLITARY) else self.cores
         booked = sum(other.cores for other in self.running[job.kind])
         if job.kind is Kind.UNTIMED:
-            return shared if booked < min(len(shared), self.most_untimed) else []
+            most = len(self.cores) / CORES_FOR_ONE_BESIDE_BUILDS if self.has(Kind.BUILD) else len(shared)
+            return shared if booked < min(most, self.most_untimed) else []
         # A linker fills the disk's queue as well, and a node's syncs would wait behind it.
         if self.has(Kind.BUILD):
             return []

@@ -62,6 +62,10 @@ class ScheduleTest(unittest.TestCase):
         jobs = some(Kind.TIMED, 60, seconds=10) + some(Kind.UNTIMED, 64, seconds=10)
         self.assertEqual(max(play(jobs, 32).values()), 20)
 
+    def test_few_untimed_jobs_run_beside_a_build(self):
+        ends = play(some(Kind.BUILD, 1, seconds=10) + some(Kind.UNTIMED, 32, seconds=20), 32)
+        self.assertEqual(list(ends.values()).count(20), 4)
+
     def test_the_solitary_jobs_give_their_cores_back(self):
         jobs = some(Kind.SOLITARY, 2, seconds=4) + some(Kind.TIMED, 26 + 30, seconds=10)
         self.assertEqual(max(play(jobs, 32).values()), 20)

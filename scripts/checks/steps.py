@@ -11,8 +11,8 @@ from job import Job, Kind
 
 STEPS = ("plain", "clients", "sanitized", "long", "bugs", "upgrade", "simulated", "spec", "lint")
 SANITIZED_STEPS = {"sanitized", "long", "simulated"}
-# Builds share the compilers by this, so that they end together.
-BUILD_WORK = {"sanitized": 50, "plain": 50, "program": 18, "ahead": 12, "released": 18}
+# Builds share the compilers by their CPU minutes, so that they end together.
+BUILD_WORK = {"sanitized": 48, "plain": 52, "program": 23, "ahead": 13, "released": 23}
 # Huge pages for their memory: see journal/build-time.md.
 FASTER_COMPILERS = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 # A test with any other property is left to CTest, which takes longer to start than most tests run.
