@@ -53,3 +53,41 @@ The run had grown to 18.5 to 21 minutes, of which the builds took 4.6 to 6. Thes
 | As it was | 101 and 105 s | 2.0 GB | |
 | Huge pages for `malloc` | 94 s, in one run | 2.0 GB | Kept for the builds of `scripts/test`. One run of clang-tidy gained nothing by it |
 | The same, and no garbage collection below 768 MB | 89 and 86 s | 2.3 GB | Kept for the sanitized build, which ends last |
+
+## clang for the sanitized build
+
+CI had grown to 30 minutes, and about a third of its CPU time went to building and running sanitized code. Clang was dropped above because the tests would not check the users' compiler.
+That holds for the plain build alone, which stays with g++. These are CPU minutes. Those for g++ are from `weights.tsv`, and those for clang from one run on a full machine, so they err high.
+
+| Sanitized | g++ 12 | clang 22 |
+|---|---|---|
+| The build | 76 at 0.9.0, and more since | 54 |
+| The simulator's 235 slowest tests | 71 | 41 |
+| Its six long ones | 37 | 22 |
+| The edge's 21 slowest | 14 | 2 |
+| The log's, the stage's and the tally's 26 slowest | 8.5 | 5.2 |
+
+A trial of two tests had promised more: 2 to 2.6 times for the seeds, where all give 1.7, and 8 times for a `Transit` test, which held.
+
+What the change needed:
+
+- **`-fsanitize=vptr`.** g++ counts it as `undefined`, and clang 22 does not. The same flags would have dropped a check unseen.
+- **No check of frames after their return,** as with g++. With clang's default, 31 seeds had not ended after 130 s.
+- **No pipe.** UBSan tests whether memory can be read by writing it to a pipe, and clang's aborts if `pipe` or `fcntl` fails. That ended every decoder in its sandbox, and a load part without descriptors.
+  The first fix let the sandbox call `fcntl`, which left the second failure. Now the linker replaces that one function by a call of `madvise`. A wrong downcast and a wild vptr are still reported, also with no descriptor left.
+- **Two changes to the code.** One method hid a virtual one. And clang also checks casts from `double`, which found an infinite time in a load run's notices.
+
+No test depended on the order in which arguments are evaluated, and the tests' `--wrap` and `LD_PRELOAD` worked as they were.
+
+## What else could go
+
+| Option | Measured | Outcome |
+|---|---|---|
+| Batches that a base class had split. CMake took `StageTest` in `class A : public StageTest {` for the name defined | Four test programs had 47 batches, and have 15. Each reads the headers again, for about 10 s in each build | Kept |
+| Huge pages for clang-tidy | 2 to 14% on three files, twice each | Kept. The one run above had shown nothing |
+| mimalloc for clang-tidy | Within the noise | Dropped |
+| The libraries' headers precompiled for clang-tidy | 8 to 16% on four files | Dropped: it would hide a missing include. I had guessed half. Parsing is 70% of the lint, but a trace again shows no single cause |
+| mold or lld for the plain build | The largest test program links in 0.4 or 0.7 s, against 3 s | Dropped: a core-minute in all, and users link with the system's linker |
+| Lint in batches | Not tried | It would no longer show that each file compiles alone |
+
+The lint is now the largest step, at about 9 s for each of 795 files.
