@@ -58,7 +58,8 @@ class StandIn::Life {
   }
 
   void join_some() {
-    const size_t more = std::min(all_ / kStepsToJoin + 1, all_ - voters_.size());
+    // The first voter's report goes at once.
+    const size_t more = voters_.empty() ? 1 : std::min(all_ / kStepsToJoin + 1, all_ - voters_.size());
     for (size_t each = 0; each < more; ++each) {
       const roster::Name name = mix64(reporter.life(), voters_.size());
       const roster::Number number = reporter.restate(0, Standing::open);

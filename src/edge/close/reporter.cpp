@@ -16,6 +16,10 @@ constexpr size_t kFewItems = 2 * kSampleNames;
 constexpr Duration kRepeatEvery = 1s;
 // An audience that has doubled is expected to do so again within this time.
 constexpr Duration kRush = 500ms;
+// A crowd whose sample has been halved so often changes all the time, in a rush and at the last ping. Its
+// reports then keep this far apart.
+constexpr uint8_t kLargeCrowd = 4;
+constexpr Duration kLargeCrowdGap = 100ms;
 
 uint8_t halvings_to(size_t most, size_t names) { return std::bit_width(names > 0 ? (names - 1) / most : 0); }
 
@@ -102,6 +106,7 @@ void RosterReporter::note(roster::Spectator::Place place, const roster::Spectato
 void RosterReporter::await(uint64_t number, Saved saved) {
   if (number <= saved_) return saved(true);
   waits_.push_back({number, node_.now() + deadline::kHandBackRelayed, std::move(saved)});
+  if (waits_.size() == 1 && sample_ >= kLargeCrowd) schedule();
 }
 
 void RosterReporter::end_waits(bool voting) {
@@ -172,9 +177,10 @@ void RosterReporter::send() {
 }
 
 void RosterReporter::schedule() {
-  send_.set(saved_ < usual_.last
-                ? sent_at_ + patience_
-                : std::min({due_, sent_at_ + roster::kReportEvery, held_.empty() ? kNever : rush_until_}));
+  if (saved_ < usual_.last) return send_.set(sent_at_ + patience_);
+  const bool paced = sample_ >= kLargeCrowd && (waits_.empty() || node_.now() < rush_until_);
+  const Time due = std::min({due_, sent_at_ + roster::kReportEvery, held_.empty() ? kNever : rush_until_});
+  send_.set(paced ? std::max(due, sent_at_ + kLargeCrowdGap) : due);
 }
 
 }  // namespace duelcast
