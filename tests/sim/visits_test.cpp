@@ -18,6 +18,11 @@ class Visits : public testing::Test {
     cluster.run_for(2s);
     return viewers;
   }
+  void stop_in_good_order(NodeId edge) {
+    cluster.drain(edge);
+    while (!std::ranges::all_of(cluster.sim().node(edge).parts(), &Part::drained)) cluster.run_for(1ms);
+    cluster.crash(edge);
+  }
   BattlePtr final_at(Duration age) {
     contest.run_to(age);
     return *cluster.command(battle, command::Read{});
@@ -56,11 +61,13 @@ TEST_F(Visits, EndAndBeginWithNoGapInThePicture) {
   EXPECT_EQ(cluster.finish().scores.examples(), "");
 }
 
-// Its edge dies as soon as the page may offer a vote.
+// Its edge still gets pictures, but reaches nobody. It dies as soon as the page may offer a vote.
 TEST_F(Visits, OfAViewerThatIsShownAgainAreInTheRosterBeforeItMayVote) {
   SimViewer& viewer = *join(1).front();
   viewer.set_hidden(true);
   cluster.run_for(2s);
+  for (const auto& [id, member] : cluster.sim().fleet().members())
+    cluster.sim().block(node_id("edge0"), id, true);
   viewer.set_hidden(false);
   while (!viewer.client().enrolled()) cluster.run_for(100us);
   viewer.go_offline(true);
@@ -77,23 +84,30 @@ TEST_F(Visits, GoOnByTheirPassesWhenTheirEdgeDies) {
 
 TEST_F(Visits, GoOnWithoutPassesWhenTheirEdgeStopsInGoodOrder) {
   for (SimViewer* viewer : join(kBeyondTheSample)) viewer->line().shows_pass = false;
-  const NodeId edge = node_id("edge0");
-  cluster.drain(edge);
-  while (!std::ranges::all_of(cluster.sim().node(edge).parts(), &Part::drained)) cluster.run_for(1ms);
-  cluster.crash(edge);
+  stop_in_good_order(node_id("edge0"));
   EXPECT_EQ(final_on_time()->voter_count, (VoterCount{kBeyondTheSample, 0, 0}));
+}
+
+TEST_F(Visits, ThatEndWithAVoteAsTheirEdgeStopsAreHeard) {
+  SimViewer& viewer = *join(1).front();
+  viewer.vote(0);
+  viewer.close();
+  cluster.run_for(10ms);
+  stop_in_good_order(node_id("edge0"));
+  EXPECT_EQ(final_on_time()->voter_count, (VoterCount{1, 0, 0}));
 }
 
 // No other edge takes them. Each token has a name of its own, as one with a `jti` does.
 TEST_F(Visits, OfViewersWhoAreBannedAsTheirEdgeDiesHoldNoClose) {
   for (uint64_t number = 1; number <= 5; ++number) {
-    const Grant grant{.battle = battle, .token = number, .person = number};
-    cluster.add_viewer(0, grant).join(battle, {});
+    const Grant grant{.battle = battle, .token = 100 + number, .person = number};
+    SimViewer& viewer = cluster.add_viewer(2, grant);
+    viewer.join(battle, {});
+    cluster.sim().after(2s, [&viewer] { viewer.go_offline(true); });
   }
   cluster.run_for(2s);
-  cluster.pause(node_id("edge0"), true);
+  cluster.crash(node_id("edge2"));
   ASSERT_TRUE(cluster.command(battle, command::Ban{{1, 2, 3, 4, 5}}));
-  cluster.crash(node_id("edge0"));
   EXPECT_EQ(final_on_time()->outcome, Outcome::exact);
 }
 
