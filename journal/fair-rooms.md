@@ -53,6 +53,10 @@ The lanes' room for refusals keeps its own shares, since they are part of the re
 
 Each of these tests failed before the change: `DeadStage.*` for held votes, batches and shed votes, `ADeadStageCell.*` for the rooms of unknown battles, `Forwarding.VotesThatWait*` for relays, and `AFullEdge.GivesAVoterATurn*`.
 
+All batches that had to wait for a battle first shared one way's part, and one that found no room was refused whole. A model-made test on real processes paused two stage cells of three, and sent 330,000 votes a second for 400 of their battles.
+The healthy cell's first gifts were then told to retry 29 times in 39, and its parts of mixed batches 69% of the time. With 10 dead battles neither showed, since their own shares stopped them sooner.
+Now a batch for one shard is charged to that shard's way, and a batch without room still casts the parts that have a route (`TwoDeadStageCells.*`).
+
 An edge may keep 1.36 million shed votes and 128,000 unchecked ones, so that one battle can still have about as many as before. That is about 22 MB more at the worst. A relay holds 2 million votes in all, where it held 1 million for each tally cell.
 A room that is under five eighths full costs a vote nothing but a comparison.
 

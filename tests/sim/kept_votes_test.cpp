@@ -405,5 +405,77 @@ TEST(ADeadStageCell, ShutsOutNoFirstVoteOrGiftOfAnother) {
   EXPECT_EQ((*cluster.command(battle, command::Read{}))->points.at(1).total(), 1);
 }
 
+// A back end floods an edge with batches for hundreds of their battles, none of which the edge knows.
+class TwoDeadStageCells : public testing::Test, private Socket {
+ protected:
+  using Groups = std::vector<protocol::BulkVotes::Group>;
+
+  void SetUp() override {
+    battle = cluster.create();
+    cluster.run_for(Battles::kKeep + 2s);
+    const auto edges = cluster.with_role(Role::edge);
+    edge_ = *std::ranges::find_if(
+        edges, [this](NodeId each) { return cluster.edge(each)->edge.copy_of(battle) == nullptr; });
+    session_ = cluster.edge(edge_)->edge.open_bulk(*this);
+    for (const NodeId member : cluster.with_role(Role::stage))
+      cluster.sim().pause(member, cluster.sim().fleet().find(member)->cell != battle.shard.cell);
+  }
+  protocol::BulkVotes::Group dead(uint64_t number, size_t votes) const {
+    const auto cell = static_cast<CellNumber>(1 + (battle.shard.cell + number % 2) % 3);
+    return {{{battle.shard.epoch, cell, 0}, 1 + number}, std::vector<VoteId>(votes), Hosts(votes)};
+  }
+  protocol::BulkVotes::Group gift(uint64_t id) const { return {battle, {{id, 1}}, {0}, {100}}; }
+  void flood() {
+    for (uint64_t number = 0; number < 800; number += 2) cast({dead(number, 500), dead(number + 1, 500)});
+  }
+  std::vector<Verdict> verdicts_on(Groups groups) {
+    const uint32_t batch = cast(std::move(groups));
+    cluster.await("its answers", [&] { return verdicts_.contains(batch); });
+    return verdicts_[batch];
+  }
+
+  Cluster cluster{[] {
+    Shape shape = kSmallCluster;
+    shape.stage_cells = 3;
+    return shape;
+  }()};
+  BattleId battle;
+
+ private:
+  using Hosts = decltype(protocol::BulkVotes::Group::hosts);
+
+  uint32_t cast(Groups groups) {
+    const auto message = protocol::encode(protocol::BulkVotes{++batches_, std::move(groups)});
+    cluster.sim().after(1us, edge_, [this, message] { session_->on_message(message); });
+    cluster.run_for(2us);
+    return batches_;
+  }
+  // The flood's answers have longer heads.
+  void send(std::string_view frame, const SharedFrame* /*shared*/) override {
+    if (frame.size() > 100 || frame[2] != protocol::BulkAnswers::kType) return;
+    const auto given = wire::decode<protocol::BulkAnswers>(frame.substr(3));
+    for (const VoteAnswer& answer : given.answers) verdicts_[given.batch].push_back(answer.verdict);
+  }
+  size_t unsent() override { return 0; }
+  void close() override {}
+
+  NodeId edge_ = NodeId::none;
+  uint32_t batches_ = 0;
+  std::map<uint32_t, std::vector<Verdict>> verdicts_;
+  std::unique_ptr<Session> session_;
+};
+
+TEST_F(TwoDeadStageCells, ShutOutNoFirstBatchForAnother) {
+  flood();
+  EXPECT_EQ(verdicts_on({gift(1)}), std::vector{Verdict::counted});
+}
+
+TEST_F(TwoDeadStageCells, CostOnlyTheirOwnPartsOfABatch) {
+  ASSERT_EQ(verdicts_on({gift(1)}), std::vector{Verdict::counted});
+  flood();
+  EXPECT_EQ(verdicts_on({dead(0, 1), gift(2), dead(1, 1)}),
+            (std::vector{Verdict::retry, Verdict::counted, Verdict::retry}));
+}
+
 }  // namespace
 }  // namespace duelcast::test

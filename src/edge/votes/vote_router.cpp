@@ -42,11 +42,12 @@ void VoteRouter::cast(const Ballot& ballot, std::span<const Vote> votes, Answere
 void VoteRouter::cast(std::span<const Stretch> stretches, std::span<const Vote> votes, Answered answered,
                       Asker asker) {
   const Used used = used_for(votes.size());
-  // One vote that waits keeps its whole cast in memory. So if a part finds no room, the parts that would
-  // probably wait are refused too.
+  // One vote that waits keeps its whole cast in memory. So if a part finds no room or has no lanes, the
+  // parts that would probably wait are refused too.
   absl::flat_hash_set<uint64_t> crowded;
   for (const auto& [ballot, count] : stretches) {
-    if (count > 0 && !has_room(*ballot, used)) crowded.insert(holder_of(*ballot).way);
+    if (count > 0 && (ballot->first_lanes().empty() || !has_room(*ballot, used)))
+      crowded.insert(holder_of(*ballot).way);
   }
   size_t taken = 0;
   Ticket next = held_.open(stretches, votes, asker, std::move(answered));
@@ -54,7 +55,7 @@ void VoteRouter::cast(std::span<const Stretch> stretches, std::span<const Vote> 
     if (count == 0) continue;
     const bool room = crowded.empty() || (!crowded.contains(holder_of(*ballot).way) && !is_slow(*ballot));
     if (room) taken += count;
-    if (room && !ballot->first_lanes().empty()) {
+    if (room) {
       add(*ballot, votes.subspan(next.place, count), next, votes.size() == 1);
     } else if (asker == Asker::other || !held_.join(next, ballot->poll)) {
       shed(ballot->poll, count, next);

@@ -11,8 +11,12 @@
 namespace duelcast {
 namespace {
 
-// Batches for several battles wait for the slowest, so together they get one way's share.
-constexpr Holder kGatherings{.way = 1};
+// A batch waits for its slowest part, so all batches for several shards together get one way's share.
+Holder batch_holder(std::span<const Voting::Group> groups) {
+  const LogId& shard = groups[0].battle.shard;
+  const auto in_shard = [&shard](const Voting::Group& group) { return group.battle.shard == shard; };
+  return {.way = std::ranges::all_of(groups, in_shard) ? Holder::way_of(shard) : 1};
+}
 
 void answer_all(size_t count, Verdict verdict, const VoteRouter::Answered& answered) {
   answered(std::vector<VoteAnswer>(count, {verdict}));
@@ -177,7 +181,8 @@ bool Voting::is_current(const BattleId& id) {
   return copy != nullptr && copy->phase == Phase::voting;
 }
 
-// If all groups have a route they make one call to the router. Otherwise each goes by itself.
+// If all groups have a route they make one call to the router. Otherwise each goes by itself, or if there is
+// no room to wait for that, those without a route are told to retry.
 void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, VoteRouter::Answered answered) {
   renew_routes();
   // So that no route moves meanwhile.
@@ -185,15 +190,17 @@ void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, Vo
   if (!forget_routes_.pending()) forget_routes_.set_in(Battles::kKeep / 4);
   std::vector<VoteRouter::Stretch> runs;
   runs.reserve(groups.size());
+  const Ballot without_lanes{};
+  bool routed = true;
   size_t place = 0;
   for (const Group& group : groups) {
     const Route* route = route_for(group.battle, votes.subspan(place, group.votes));
-    if (route == nullptr) break;
-    __builtin_prefetch(route->ballot.lanes.data());
-    runs.push_back({&route->ballot, group.votes});
+    const Ballot& ballot = route != nullptr ? route->ballot : without_lanes;
+    routed &= route != nullptr;
+    __builtin_prefetch(ballot.lanes.data());
+    runs.push_back({&ballot, group.votes});
     place += group.votes;
   }
-  const bool routed = runs.size() == groups.size();
   LateGifts late;
   for (const Group& group : groups)
     late.note(group.battle, votes.subspan(late.votes(), group.votes), routed || is_current(group.battle));
@@ -202,13 +209,16 @@ void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, Vo
 
   // Its answers take an eighth of a vote's room each.
   const size_t room = votes.size() / 8;
-  if (!router_.reserve(room, kGatherings)) {
+  const Holder holder = batch_holder(groups);
+  if (!router_.reserve(room, holder)) {
+    router_.cast(runs, votes, std::move(answered));
     for (const Group& group : groups) look_up(group.battle, nullptr);
-    return answer_all(votes.size(), Verdict::retry, answered);
+    return;
   }
   const auto gathering = std::make_shared<Gathering>(
-      votes.size(), [this, room, answered = std::move(answered)](std::span<const VoteAnswer> answers) {
-        router_.release(room, kGatherings);
+      votes.size(),
+      [this, room, holder, answered = std::move(answered)](std::span<const VoteAnswer> answers) {
+        router_.release(room, holder);
         answered(answers);
       });
   place = 0;
