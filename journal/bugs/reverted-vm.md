@@ -58,6 +58,7 @@ Each pulse says for how long its sender's machine has run. If over 1 s is missin
 | Question | Tried or weighed | Chosen |
 |---|---|---|
 | What if the hypervisor moves the clock on? | Counting every stall of the event loop. That failed `VotingClock.ShowsViewersAnOutage*`, in which a leader dies as another member is stopped. Stalls are likeliest just after a death, so that would be a common outage. Excusing stalls beside a member that was dead already did not help there, and left a hole | A thread that only sleeps. A busy loop does not delay it, and the kernel tells it of a stop. Any other lateness is the machine's |
+| How does that thread know of a stop? | By `EINTR` alone. It misses a stop that comes while the thread waits for a core: 4 of 560 in a small model. In a model-made test, members at nice 10 beside 12 busy loops lost their seats in 3 of 102 stops, and two cells with a dead member then waited. Counting its voluntary switches missed none, but by reasoning a guest's page faults after a revert would pass for a stop | SIGCONT is blocked and so stays pending, wherever the stop came. A frozen cgroup sends none, and still rests on `EINTR` |
 | A pulse that was held up looks the same | Dropping such pulses and the entries behind them, which had stalled followers before | They wait in order, until a timely pulse comes or the sender has answered a later one. The round trip is taken off |
 | Need a member that still hears the leader care? | Only checking without a leader. By reasoning, the last entry can be committed and unknown to it | Every member checks. In a healthy cell the price is one entry |
 | May the cell go on beside a long dead member? | Making that member's seat vacant, so that no majority can hide from the observer. It would cost a wait when that member returns just as another fails. Not built | The cell waits |

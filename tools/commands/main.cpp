@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "commands/commands.h"
+#include "runtime/net/machine_clocks.h"
 
 namespace duelcast {
 namespace {
@@ -60,6 +61,7 @@ int run(int argc, char** argv) {
   // Both then come as errors of the write.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+  keep_news_of_stops();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("duelcast"));
   spdlog::cfg::load_env_levels();
 

@@ -14,15 +14,25 @@ constexpr Duration kShortestHalt = 1s;
 std::atomic<Duration> sleeper_woke;
 std::atomic<Duration> halts;
 
-// Linux ends this wait with EINTR once the process has been stopped or frozen, in which time its machine ran.
+sigset_t only_sigcont() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGCONT);
+  return signals;
+}
+
+// The machine runs while its process is stopped or frozen. Linux then ends a nap with EINTR, and a stop that
+// comes between two naps leaves its SIGCONT pending.
 [[noreturn]] void sleep_and_count_halts() {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  sigemptyset(&signals);
+  const sigset_t resumed = only_sigcont();
   for (;;) {
-    const bool stopped = sigtimedwait(&signals, nullptr, &kNap) < 0 && errno == EINTR;
+    const bool woken = sigtimedwait(&resumed, nullptr, &kNap) >= 0 || errno == EINTR;
     const Duration now = read_clock(CLOCK_MONOTONIC_RAW);
+    sigpending(&signals);
+    const bool stopped = woken || sigismember(&signals, SIGCONT) == 1;
     if (const Duration gap = now - sleeper_woke.load(); gap > kShortestHalt && !stopped)
       halts = halts.load() + gap;
     sleeper_woke = now;
@@ -30,6 +40,11 @@ std::atomic<Duration> halts;
 }
 
 }  // namespace
+
+void keep_news_of_stops() {
+  const sigset_t resumed = only_sigcont();
+  pthread_sigmask(SIG_BLOCK, &resumed, nullptr);
+}
 
 Duration machine_halted() {
   [[maybe_unused]] static const bool started = [] {
