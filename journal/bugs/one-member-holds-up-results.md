@@ -15,8 +15,10 @@
 
 - **Cause:** only a shard's leader posted its results.
 - **Fix:** after each failed post, the leader asks the next member of its cell to post, and stays with it until it fails too. Nobody need tell a member's fault from the platform's, and no shard moves. It begins with format 11.
-  `duelcast status` fails once a result has been refused six times, which takes half a minute.
-- **Tests:** `OnePoster.ThatCannotReachThePlatformLeavesItsFinalsToAnother` and `OnePoster.ReportsAFault*`.
+  `duelcast status` says so once a result has been refused six times, which takes half a minute.
+- **Undone:** at first `status` also failed then. In a model-made test the platform answered 400 to one result and took 235 others. The manual's loop after a machine's restart, as in an upgrade or a backup, then never ended, and no command gives up a result.
+  The alert `WebhooksWaiting` covers the case, and `status` still fails once a shard takes no new battles.
+- **Tests:** `OnePoster.ThatCannotReachThePlatformLeavesItsFinalsToAnother` and `OnePoster.WarnsWhile*`.
 
 | Weighed | Why not |
 |---|---|

@@ -139,6 +139,12 @@ class OnePoster : public StageTest {
     }
     return all;
   }
+  double stuck() {
+    double sum = 0;
+    for (const auto& [member, stage] : stages)
+      sum += sim.node(member).metrics().value("stage_webhooks_stuck");
+    return sum;
+  }
   bool is_recent(const Stage& stage) const {
     return std::max(stage.wall_ms(), sim.wall_ms()) - std::min(stage.wall_ms(), sim.wall_ms()) < 5000;
   }
@@ -163,16 +169,19 @@ TEST_F(OnePoster, WhoseClockIsFastDoesSoToo) {
 TEST_F(OnePoster, ThatCannotReachThePlatformLeavesItsFinalsToAnother) {
   expect_the_final_taken([](const Stage& /*stage*/) { return false; });
   EXPECT_EQ(faults(), "");
+  EXPECT_EQ(stuck(), 0);
 }
 
-TEST_F(OnePoster, ReportsAFaultWhileNoMemberGetsItsFinalTaken) {
+TEST_F(OnePoster, WarnsWhileNoMemberGetsItsFinalTaken) {
   platform_is_down = true;
   sim.after(80s, [this] {
-    EXPECT_THAT(faults(), testing::HasSubstr("the webhook keeps failing to take 1 of its results"));
+    EXPECT_EQ(stuck(), 1);
+    EXPECT_EQ(faults(), "") << "an upgrade would wait for the platform";
     platform_is_down = false;
   });
   expect_the_final_taken([](const Stage& /*stage*/) { return true; }, 180s);
   EXPECT_EQ(faults(), "");
+  EXPECT_EQ(stuck(), 0);
 }
 
 TEST_F(Finals, ATallyCellThatLostItsDisksGivesNoNumber) {
