@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "common/battles/unlisted.h"
+#include "common/clocks/fleet_time.h"
 #include "contracts/model/deadlines.h"
 #include "edge/votes/late_gifts.h"
 #include "edge/votes/vote_rules.h"
@@ -349,7 +350,7 @@ void Voting::forget_routes() {
 bool Voting::outlived_its_ids(const Battle& battle) const {
   const uint64_t kept_ms =
       battle.keep_ids_ms != 0 ? battle.keep_ids_ms : node_.settings().keep_vote_ids / 1ms;
-  return battle.outcome != Outcome::pending && node_.world().wall_ms() > battle.closed_ms + kept_ms;
+  return battle.outcome != Outcome::pending && fleet_time(node_).earliest > battle.closed_ms + kept_ms;
 }
 
 bool Voting::is_final_without_tally(const Battle& battle) const {
