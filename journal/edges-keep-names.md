@@ -1,0 +1,85 @@
+# Edges keep names, and the stage keeps bits
+
+## The problem
+
+In 0.10.0 every voter's name passed through its shard's leader at the join, and again at the last ping, as an entry of about 60 bytes. Only a battle with over 65,536 names was sampled.
+
+On 64 machines, a quarter of the peak failed by that. When all battles closed, one stage member used a whole core and sent 600 Mbit/s, while its machine had five cores idle. Cuts stopped, 225 closes were up to 7 s too late, and viewers got 72,000 bridges.
+A late leader made it worse, since every mark then repeated all unsaved entries: it took 137,000 to 1,120,000 entries where 46,000 suffice. A patch against the repeats cured one machine, and did nothing on 64. The work for each voter was the limit.
+
+## The options for the count
+
+| Option | Verdict |
+|---|---|
+| Fewer repeats | Measured above. It is kept as a part: over 128 unsaved items are repeated only once a second, and the reports between have only what is new |
+| Log each visit as 6 opaque bytes, and match movers once, at the close | Not built. It needs no pass and is exact for old clients. But the top battle's log would carry 7 MB in a second, about half of 0.10.0's there, and grow for as long as voters come |
+| A mover keeps its number, and any edge may clear it | It needs no new pass after a move. But it counts too few: a viewer signs out at one edge and in again at the next, and the first edge's late report clears her. That is `KEEPS_ITS_NUMBER` in `spec/roster.pml` |
+| **A number for each run. A pass gives the old one up, and visits tie the rest** | Chosen. The model holds in 4.1 million states, and each of 15 weakened rules fails |
+| Numbers committed ahead of a rush | Not needed. A million joins in a second wait 0.16 s at most |
+| A stamp of the log in each pass, and enrolling everybody again after a restore | Dropped. A report names the last one that was answered, and a pass names a number. If the log lacks either, the counts are null. A restore that no living edge and no pass reveals stays unseen, as before |
+
+The report and the entry stayed the types of format 10, with further fields. So an edge has one path for both formats, the wait exists once, and its stories kept their meaning. Only the count's first step differs by format.
+
+## The options for the wait's sample
+
+| Option | Verdict |
+|---|---|
+| 0.10.0's one sample for the battle, with a limit of a few hundred | Reasoned. With 240 edges, a lost edge has one name in it. And it never grows again, so ten who stay after a crowd has gone have none |
+| Each edge samples its own plain stayers, and lists everybody else. Groups are compared within the sample that all edges share | Built first. About 40 names are too few to tell a majority: 200 cut-off voters beside 180 others were not awaited |
+| **The same lists, with a weight for each name** | Chosen. The missing are all listed, so they count exactly. The bits say how many stayers an edge has, so only those who have left are an estimate |
+
+These are `CrowdedCloses`: groups of up to 240, with movers and voters on HTTP, and outages that end 3 to 55 s after zero. *All names* is the same program in format 10.
+
+| Votes lost, and `forced` closes | All names | Shared sample | All names | Weights |
+|---|---|---|---|---|
+| Battles played | 259 | 259 | 300 | 300 |
+| An outage, and an edge dies | 371, 12 | 763, 10 | 428, 13 | 428, 13 |
+| An outage, and the leader dies | 145, 2 | 85, 1 | 266, 3 | 266, 3 |
+| An outage alone | 1,697, 25 | 1,762, 24 | 2,153, 29 | 2,153, 29 |
+
+The 3,600 small `RandomCloses` lose 3,656 votes, against 0.10.0's 3,664. On 1,020 fresh seeds with outages of 3 to 55 s they lose 1,062, against 1,057 in format 10. The five are one battle, in which five were cut off beside five others.
+No run stated too few unheard voters. Of the 600 calm battles 21 are `forced` if phones vanish without a word, as before, and none if they hide their pages first.
+
+## What it gains
+
+`bench/run roster`, with a stage cell of five on four cores of a busy machine. A voter joins, closes and joins the next battle. The two programs alternated, three times each, and the figures are the busiest member's.
+
+| Voters and edges | Figure | 0.10.0 | Now |
+|---|---|---|---|
+| 55,200 on 12 | Bytes a voter | 698, 701, 698 | 19, 18, 19 |
+| | CPU ns a voter | 6,900, 7,700, 6,400 | 470, 1,070, 800, which is near the noise |
+| 1,104,000 on 240 | Bytes a voter | 127, 132, 134 | 19, 19, 18 |
+| | CPU ns a voter | 860, 970, 830 | 240, 260, 290 |
+| | Cores in the busiest second | 0.27, 0.33, 0.33 | 0.11, 0.12, 0.11 |
+| | A join's longest wait, s | 0.45, 0.64, 0.48 | 0.13, 0.16, 0.16 |
+| | Missed cuts | 0, 2, 0 | 0, 0, 0 |
+| 1,000 on 4, once | Bytes a voter | 887 | 564 |
+
+The aim was a tenth. At 55,200 voters the bytes are a 37th, and the CPU a 7th to a 15th. At a million it is missed, since 0.10.0 sampled there too. In a small battle, an edge's 64 names and its reports' fixed parts are most of the cost.
+
+Each step by itself, at 1,104,000 voters, in one or two runs:
+
+| Step | Bytes | CPU ns |
+|---|---|---|
+| Numbers, and a sample for each edge | 45 | 520 |
+| Names are held back while the sample shrinks, each life indexes its own, and the wait looks once a call | 29 | 250 to 310 |
+| A large crowd's reports keep 100 ms apart. The benchmark's first report also went from 46 names to one, as an edge's does | 19 | 240 to 290 |
+
+With 20 battles and 20,000 viewers closing at once on a stage that is 14 times slower, 0.10.0 closed 12 s late and broke `gapless` 20,000 times. Now the close is 0.10 s late, and the run passes. Each was played once.
+
+What is left, in order: the sampled entries, whose absent times could take a byte in place of four. Then the last ping's entries, which the bits already imply. Then its words of bits, which are sparse in each report.
+
+## One rule for the wait
+
+A simpler wait awaits any four who fell silent within 3 s for 120 s times their share of the audience. In a study of 0.10.0 it lost 953 of the 3,664 votes, but made nine stories late. The hope was that hidden pages, which now say Leave, would end that.
+
+They do for pages: no calm battle of 600 was late under either rule, also when a tenth of the Leaves were left out. But 11 stories were still late, of which three have crowds that the trial did not weigh. In the others no Leave can come: the voters use HLS,
+lose their signal, or leave with their edge. Every client of 0.10.0 is such a voter too. Those closes have no spell, so today's rule stays.
+
+## What went wrong on the way
+
+- Dropping the names that an edge's sample had lost scanned all edges' entries, and took half of the leader's time in a rush.
+- The sample first counted names that are listed anyway. A crowd of sockets that only vote was then estimated, though the log had them all.
+- With a sample, nearly every mover looks like a stranger, so strangers were no longer matched. Twelve movers with renewed tokens then forced a close beside 200 stayers. They are now matched by their visits, which is exact.
+- A mover without a pass whose old socket lingers is listed only once that edge misses it. If it moves after zero, it can be counted twice.
+- The witnesses of a close were the battle's five named edges for as long as one had ever served it, so stopping those five forced the close. Others may now vouch once nobody whom the five served at the end is missing. One such voter still forces it.
