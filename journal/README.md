@@ -35,6 +35,8 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Chunks in the log, or beside it](chunk-replication.md)
 - [A battle is led from its home](chunks-at-home.md)
 - [The hosts' way in](ingest.md)
+- [Which of a host's devices is live](which-device-is-live.md)
+- [SRT in a sandbox](srt-sandbox.md)
 - [Live sources](live-sources.md)
 - [One rule for a live sender's timing](playout.md)
 
@@ -60,6 +62,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [A hot battle spills](spill.md)
 - [Votes wait at their edge](vote-window.md)
 - [Slow votes on a full link](slow-votes.md)
+- [One rule for sharing a node's rooms](fair-rooms.md)
 - [What a vote costs](cheaper-votes.md)
 - [What names a vote](vote-names.md)
 - [Limits on a token's and a battle's votes](vote-limits.md)
@@ -74,6 +77,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [The close hears the voters](hearing-the-voters.md)
 - [A roster makes the close's answer true](roster.md)
 - [Visits tie a voter's runs together](visits.md)
+- [A visit's table, passes and hidden pages](visits-at-the-edge.md)
 - [Why a final is late after a lost edge](late-finals.md)
 - [The close fixes the winners](winners.md)
 
@@ -95,6 +99,8 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [The log on a full or slow link](log-flow.md)
 - [The log decides which results are dropped](result-retention.md)
 - [Upgrading a running fleet](upgrades.md)
+- [Deleting the code for old programs](old-programs.md)
+- [One part says what time it is](fleet-time.md)
 
 ## Placement
 
@@ -128,6 +134,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Many machines](many-machines.md)
 - [Fleet runs](fleet-runs.md)
 - [The whole peak, through faults](whole-peak.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Testing
 
@@ -138,6 +145,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - The closing checks of [0.9.0](closing-check.md) and [0.10.0](closing-check-0.10.0.md)
 - [The load generator](load-generator.md)
 - [The rig is neither the fault nor the excuse](load-rig.md)
+- [Each machine judges its own battles](verdict.md)
 - [Playing regions on one machine](region-rig.md)
 - [Where the documents contradicted each other](contradictions.md)
 - [Build and lint time](build-time.md)

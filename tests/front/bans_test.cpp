@@ -6,7 +6,6 @@
 #include "contracts/protocol/messages.h"
 #include "front/door.h"
 #include "support/fleet_draft.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -244,7 +243,7 @@ TEST_F(BansInAnUpgrade, ADrainingCellCreatesANextThatWasNamedBefore) {
   const std::string named = mint();
   create_at(mint(), named);
   drain_stage();
-  EXPECT_KNOWN_BUG(EXPECT_NO_THROW(create_at(named)), "draining");
+  EXPECT_NO_THROW(create_at(named));
 }
 
 TEST_F(Bans, BadOnesAreRefusedByNameAndChangeNothing) {
