@@ -25,6 +25,7 @@ class Job:
     cores: float = 1
     folder: str = "."
     environment: dict[str, str] = field(default_factory=dict)
+    # An untimed job's waits for a core do not count.
     limit_s: float = 1200
     # Gives the jobs that can run once this one has ended.
     then: Callable[[], Iterable["Job"]] = tuple

@@ -37,7 +37,8 @@ class Process:
     def look(self):
         """Call it once a second."""
         self.usage.look()
-        if time.monotonic() - self.started > self.job.limit_s:
+        held_up = self.usage.longest_wait if self.job.kind is Kind.UNTIMED else 0
+        if time.monotonic() - self.started - held_up > self.job.limit_s:
             self.kill(f"it took over {self.job.limit_s:.0f} s")
 
     def kill(self, reason: str):

@@ -57,6 +57,11 @@ class Usage:
         self.cpu_seconds = max(self.cpu_seconds, cpu_seconds_by_kernel)
         self.peak_cores = max(self.peak_cores, self.cpu_seconds / seconds)
 
+    @property
+    def longest_wait(self) -> float:
+        """Of any one thread, in all."""
+        return max(self._waited.values(), default=0)
+
     def describe(self) -> str:
         return (
             f"Its threads ran for {self.cpu_seconds:.1f} s and waited {sum(self._waited.values()):.1f} s for a core, "
