@@ -172,4 +172,8 @@ Format finalize_fleet(const FleetFile& file, Duration limit) {
   return before.newest_format();
 }
 
+void finalize_own_fleet(const FleetFile& file, Duration limit) {
+  raise_format(file, UpgradeView(file, ask_statuses(file)).newest_format(), limit);
+}
+
 }  // namespace duelcast

@@ -28,6 +28,9 @@ std::map<CellNumber, Epoch> found_cells(
 // Gives the fleet the newest format of its nodes' programs, and returns that once every member that answers
 // has it on its disk. Throws, with nothing changed, unless all nodes run and have that format.
 Format finalize_fleet(const FleetFile& file, Duration limit);
+// The same for a fleet whose nodes the caller has just started from this file and one program, of any
+// release.
+void finalize_own_fleet(const FleetFile& file, Duration limit);
 
 // It differs in each run of a node. Empty for one that gave no answer.
 std::string challenge_in(const boost::json::value& report);

@@ -69,7 +69,7 @@ LocalCluster::LocalCluster(const Options& options)
     found_cells(file_, cells, kFoundingLimit, [this] { throw_if_one_died(*children_); });
     wait_until_ready();
     // A new fleet has no release to go back to.
-    finalize_fleet(file_, kFoundingLimit);
+    finalize_own_fleet(file_, kFoundingLimit);
     remove(folder_ / kUnfounded);
   }
   wait_until_ready();
