@@ -126,7 +126,7 @@ Screening Studio::screen(const Cut& first, const std::vector<Feed>& feeds, const
 }
 
 double Studio::psnr_of(const Cut& cut, const std::vector<Feed>& feeds, Layout layout) const {
-  std::vector<h264::PlacedTile> tiles = h264::place_tiles(layout.plain(), cut.header);
+  std::vector<h264::PlacedTile> tiles = h264::drawn_tiles(cut, layout.plain());
   const Rect covered = tiles.back().inset ? tiles.back().picture : Rect{0, INT_MAX};
   if (tiles.back().inset) tiles.pop_back();
   Distortion distortion;

@@ -65,7 +65,7 @@ double run_pipeline(const Cut& cut, Layout layout, size_t frames, const std::str
   std::string filters;
   std::string labels;
   std::vector<std::string> corners;
-  const auto tiles = h264::place_tiles(layout, cut.header);
+  const auto tiles = h264::drawn_tiles(cut, layout);
   for (size_t i = 0; i < tiles.size(); ++i) {
     const h264::Rect rect = tiles[i].picture;
     inputs += fmt::format("-threads 1 -probesize 32 -r {} -i host{}.h264 ", cut.media.fps, tiles[i].seat);
@@ -88,7 +88,7 @@ double run_pipeline(const Cut& cut, Layout layout, size_t frames, const std::str
 
 double worst_psnr(const Cut& cut, Layout layout, size_t frames, const std::string& one,
                   const std::string& other) {
-  const h264::Rect rect = h264::place_tiles(layout, cut.header)[0].picture;
+  const h264::Rect rect = h264::drawn_tiles(cut, layout)[0].picture;
   ffmpeg(fmt::format(
       "-i {0} -i {1} -filter_complex \"[0]crop={2}[a];[1]crop={2}[b];[a][b]psnr=psnr.txt:shortest=1\" "
       "-f null -",
