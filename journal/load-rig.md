@@ -70,6 +70,69 @@ A model read the judge against the measures, and found these. Each is gone.
 - Gifts take the IDs of free votes, to check that both count. At first a vote that had been held offered its ID twice, so two gifts shared one, and the run blamed the system.
 - 16,000 viewers with TLS on 8 namespaces and 4 cores never got seated. The cores were full, links fell silent, and the handshakes kept them so.
 
+## Who gets the cores
+
+A quarter of the peak ran with the edges at a lower priority than the parts. That raised an edge's busy share by about 0.1, and it refused joins. A rehearsal hid this: where the kernel shares cores among sessions, niceness does nothing,
+each node has a session, and all parts together got one node's share.
+
+| Option | |
+|---|---|
+| Two of a machine's eight cores for its parts | They need 1.0 when calm and up to 1.8, so a core would mostly idle. Not built |
+| **A session for each part, and one priority for all** | The same on both kinds of kernel |
+| That, with a scheduler's slice of 0.3 ms for parts | Their waits for a core fell from 11.3–12.1 s to 4.0–5.3 s, in four runs each. Left out: lateness is 0.01 s without it, and those waits may only move to the edges |
+
+The old and the new took turns on eight namespaces and four shared cores, with `peak-machines.toml` at 0.0015. All four runs passed, and the generator was 14 and 16 ms late, against 12 and 12.
+At 0.0025 the cores were full. The old way then starved the parts, which were 0.19 s late while the nodes kept every limit. With the new one the nodes collapsed too, as a machine's would. That is one run each.
+
+Edge-triggered reading made the parts 4 to 14% cheaper in three pairs of runs, but the edges' CPU moved with them. Over that, the ratio went from 0.54, 0.55 and 0.50 to 0.52, 0.52 and 0.51: about 3%.
+The prototype would have missed a connection's end that comes with its last bytes.
+
+## Why the generator was late
+
+Two runs on 64 machines had 73 and 78 ms at p99, against a limit of 50. The first had equal priorities, so priority was not the cause. The second's machines, each by its own p99:
+
+| Machines | How many | Median | Over 50 ms |
+|---|---|---|---|
+| Lost 0.3 cores or more on average | 17 | 122 ms | 16 |
+| Lost 0.1 to 0.3 | 8 | 53 ms | 5 |
+| Lost less, with under 1.75 cores idle in the finale | 14 | 48 ms | 6 |
+| Lost less, with more idle | 21 | 21 ms | 1 |
+
+So parts mostly waited for cores that were stolen or full. One machine has 1.6% of all actions, so a few bad ones decide the p99. The report now counts late actions by second, and those that met stolen cores.
+
+That count also showed a cause of the rig's own. At the end, a part closed all its viewers' sockets in one turn, while its hosts still had chunks to send. With 26,000 viewers in four parts and a run of 12 s, the p99 was
+0.24 to 0.36 s in four runs, and no action was late until the last close. Closing 100 at a time gives 0.008 to 0.011 s in three. By our reckoning it made only about 0.2% of a fleet run's actions late.
+
+## A plan that fits
+
+With four edges, a machine of eight cores began to refuse viewers when they used 2.5 cores. Six carried more, so a machine gets three for every four cores.
+A machine was full at 6.7 busy cores of 8, and its link took one for about 100 Mbit/s each way. The fullest edge had 1.25 times the mean.
+
+| `peak-machines.toml` on 64 machines | The estimate, cores in the finale | Seen |
+|---|---|---|
+| 0.24 at 500 ms | 4.7 | 5.7, and all viewers were carried |
+| 0.24 at 250 ms | 7.2: refused | It collapsed twice |
+| 0.2 and 0.15 at 250 ms | 6.1 and 4.6 | Not run |
+
+The estimate is 18% low, so a load that it lets through can still be too much. It is meant to refuse only what cannot fit, and to be fitted again with the next runs.
+
+## Why machines had 15,000 to 50,000 viewers
+
+The high end is the placement's. Seating the scenario's viewers on their battles' edges, with nothing running, gives 23,000 to 41,000 on 64 machines, and up to 46,000 on 256. The mean is 31,000.
+A battle takes 1/64 of `edge_viewers` on each of its edges, which is 1,700 viewers of a machine with six, and a machine has a random number of such battles.
+
+| That share, for 256 machines | Fewest and most viewers | By the model: nodes' cores, and Mbit/s sent |
+|---|---|---|
+| 1/64 | 22,600 and 46,200 | 2.5 and 95 |
+| 1/128 | 24,600 and 40,300 | 2.6 and 112 |
+| 1/256 | 26,100 and 39,000 | 2.7 and 134 |
+| 1/1024 | 28,900 and 35,100 | 2.9 and 201 |
+
+Evenness costs bytes, so nothing was changed. The generator makes it worse, as its viewers begin on their machine whatever the directions say.
+The low end is handing on: the machines with 6,000 to 16,000 had lost 1.4 to 3.1 cores.
+
+The bridges of the setup were not reproduced. They came at the end of the timed battles' seating and in the seconds after it. That seating takes as much of the edges as the finale, 2.2 cores a machine, and up to 370 viewers a second were handed on from each.
+
 ## Runs
 
 Each is one run on 4 cores of a busy host, which stole 0.2 to 1.2 of them. Media is thin, and mixing costs 0.2 ms.

@@ -1,0 +1,55 @@
+# Where the time goes
+
+**This first table is of a small run, and not of the peak.** It is `peak-machines.toml` at 0.0015: 12,000 viewers, 68 battles and 500 ms segments, with thin media, mixing at 0.2 ms and no TLS.
+Seven machines and a player were network namespaces on the same four cores, and nine in ten segments stayed on loopback. Compilers ran on those cores too, and took about 0.35 of one. The run passed.
+It is the largest that did: 0.002 collapsed in the finale with the cores full, and 0.0025 did too. The build was shortly after 8b7b53d6.
+
+```sh
+bench/run machines --machines 7 --players 1 --edges 2 scenarios/peak-machines.toml --scale 0.0015 --segment-ms 500
+```
+
+Every run's summary now has [this table](../tools/load/README.md#where-the-time-goes). With eight machines, the 90% mark is the last one, so there is no tail to see. The shares are the kernel's count for the four cores.
+
+| Phase | Half | 90% and last | The limit | Computing | Sending | On disk | Waiting | Stolen | The last machine |
+|---|---|---|---|---|---|---|---|---|---|
+| Meet, and start the nodes | 1.2 s | 1.2 s | Not counted | 67% | 32% | 0 | 1% | 0 | All at once |
+| Seat the viewers of called battles | 2.0 s | 2.2 s | 1 s | 55% | 36% | 1% | 9% | 1% | One with parts. Two had none |
+| Seat those of timed battles | 2.1 s | 2.4 s | 1 s | 51% | 40% | 1% | 7% | 1% | The same |
+| Wait for time 0 | 4.0 s | 4.0 s | 0 | 40% | 34% | 1% | 21% | 4% | All at once |
+| Play | 60.0 s | 60.0 s | 60 s | 39% | 36% | 2% | 22% | 1% | All at once |
+| Get the finals | 1.0 s | 1.3 s | 0.8 s | 45% | 42% | 1% | 12% | 0 | The player, whose viewers cross the network |
+| Dismiss the viewers, and save the records | 0.8 s | 0.8 s | Not counted | 43% | 49% | 0 | 8% | 0 | All at once, by the first machine's look every 0.25 s |
+| Merge, trade and judge | 0.09 s | 0.13 s | Not counted | 63% | 37% | 0 | 0 | 0 | None stood out |
+| All | | 72 s | 63 s | | | | | | |
+
+A seating needs one segment's time for the hosts' first chunks and one for the viewers' first picture. A final needs up to a segment and the player's 0.3 s. The wait for time 0 is the rig's margin for a slow seating.
+
+## The limit is in cores
+
+A live run lasts as long as its battles, so what the hardware bounds is the cores for those 60 s.
+
+| | Measured | The floor | |
+|---|---|---|---|
+| Edges | 0.91 | 0.34 | 24,000 bare sends a second, at 14 µs |
+| All nodes | 2.13 | 0.58 | Those sends, the configured mixing and the votes: 20,600 viewers a core |
+| The generator | 0.42 | 0.15 | Bare readers |
+
+The floors are from an earlier profile of 32,000 viewers on one machine, scaled by the viewers. There the nodes used 1.8 times their floor. Here it is 3.7 times, since 36 nodes serve so few:
+the two cells alone take 0.69 cores, where a machine of a large fleet gives them about 0.3 for 30,000 viewers.
+
+## Single requests
+
+| | Typical | Slowest 1% | The least that can be |
+|---|---|---|---|
+| Tap to display | 0.57 s | 0.80 s | 0.55 and 0.8 s: the wait for the next segment, and the player's 0.3 s |
+| The same, if a fault hit it | 0.56 s | 1.06 s | |
+| Join | 0.51 s | 0.55 s | |
+| A vote's answer | 0.06 s | 0.59 s | A sync on three disks |
+| Close to final | 0.87 s | 1.99 s | |
+
+The slow votes are those of the two seconds in which the faults came, at 32 and 39 s: up to 0.94 s, probably while a lane found its new leader.
+
+## What it says
+
+The machines were busy, and did not wait for each other or for disks. Half of the busy time is the kernel's, which is nearly all sockets. So the way on is fewer and cheaper sends for each viewer.
+Only a run on many machines can show a tail.
