@@ -55,12 +55,16 @@ load::FleetUsage Play::usage_between(Duration from, Duration to) const {
   return meter.usage();
 }
 
-void Play::finish() {
+void Play::finish_whatever_broke() {
   while (process_->running()) std::this_thread::sleep_for(kLookEvery);
   const std::string text = read_whole_file(folder_ / "report.json");
   if (text.empty()) throw std::runtime_error("the run wrote no report");
   report_ = parse_json(text);
   remove_all(folder_);
+}
+
+void Play::finish() {
+  finish_whatever_broke();
   for (const auto& [promise, score] : report_.at("promises").as_object()) {
     if (score.at("violations") != 0)
       throw std::runtime_error("the run broke the promise " + std::string(promise));

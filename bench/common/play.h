@@ -28,6 +28,8 @@ class Play {
 
   // Waits for the end. Throws if the run has broken a promise or has written no report.
   void finish();
+  // Throws only for want of a report.
+  void finish_whatever_broke();
   // A number of the report by its JSON pointer, with 1 for true, and infinity for null.
   double operator[](std::string_view pointer) const;
 

@@ -82,6 +82,8 @@ TEST(Scenario, ABadFileIsRefusedWithItsLineAndKey) {
        "event.battles is not a key of \"blackout\""},
       {"[[event]]\nkind = 'blackout'\nat_s = 1\ndelay_ms = 9", "event.delay_ms is not a key of \"blackout\""},
       {"[[event]]\nkind = 'lag'\nat_s = 61", "the fault could not be carried out"},
+      {"[[event]]\nkind = 'slow'\nat_s = 1\nratio = 1\ncores = 1", "event.cores takes the place of ratio"},
+      {"[live]\nuntil_s = 61", "live.until_s must lie between from_s and duration_s"},
       {"[viewers]\nbucket_kb = 16", "viewers.bucket_kb needs a link_ratio"},
       {"[viewers]\nloss_share = 5", "viewers.loss_share must be a number from 0 to 1"},
       {"[[event]]\nkind = 'end'\nat_s = 1\nbattles = [3, 2]", "the lower one first"},

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "load/bulk_voter.h"
+#include "load/liveness.h"
 #include "load/part_record.h"
 #include "load/phone_network.h"
 #include "load/tastes.h"
@@ -33,6 +34,10 @@ struct Context {
 
   // 0 until time 0.
   Duration elapsed(Time now) const { return now > zero ? now - zero : Duration::zero(); }
+  Liveness::Span live_span() const {
+    return zero == kNever ? Liveness::Span()
+                          : Liveness::Span{zero + scenario.live_from, zero + scenario.live_until};
+  }
   // An action has been performed so long after its time.
   void performed(Duration late) {
     record.notes.lateness.add(late);

@@ -135,7 +135,7 @@ Reading late_actions(const std::vector<MachineUsage>& machines) {
 json::value rounded(double value) {
   if (!std::isfinite(value)) return nullptr;
   const double steps = value < 1 ? 1000 : value < 100 ? 100 : 1;
-  return std::round(value * steps) / steps;
+  return std::round(value * steps) / steps + 0.0;  // That turns -0 into 0.
 }
 
 bool MachineUsage::was_stolen_from(int64_t second) const {

@@ -332,7 +332,7 @@ class Part {
       const bool others_may_come = !options_.roads.empty() && !board_.dismissed && now < calm + kLastWatch;
       return now >= calm + kLastAnswers || (rests && !others_may_come);
     });
-    pool_.dismiss_all(steady_now());
+    run_until(kTick, [&](Time now) { return pool_.dismiss_some(now); });
     battles_.read_finals_again();
     const Time deadline = steady_now() + kLastWatch;
     run_until(kReviewEvery, [&](Time now) { return now >= deadline || battles_.reading() == 0; });

@@ -15,6 +15,7 @@ void PartNotes::merge(const PartNotes& other) {
   lateness.merge(other.lateness);
   for (const auto& [incident, count] : other.incidents) incidents[incident] += count;
   cpu_s += other.cpu_s;
+  live_s += other.live_s;
   starved_s += other.starved_s;
   segments_across += other.segments_across;
   for (const auto& [entry, straight] : other.watched_abroad) watched_abroad[entry] += straight;

@@ -45,6 +45,8 @@ struct PartNotes {
   uint64_t segments_across = 0;
   // What its viewers abroad received, and how often that came straight from another region's edge.
   std::map<Entry, uint64_t> watched_abroad{};
+  // See Liveness.
+  double live_s = 0;
 
   void merge(const PartNotes& other);
 };

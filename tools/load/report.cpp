@@ -190,6 +190,8 @@ class Reporter {
     add_excess("back_to_live_excess_s", findings_.way_back);
     add_excess("close_delay_excess_s", findings_.close_delay);
     report_["bridged_share"] = share(findings_.bridges_received, findings_.segments_received);
+    if (const Duration span = scenario_.live_until - scenario_.live_from; span > 0s)
+      report_["live_viewers"] = notes_.live_s / to_seconds(span);
     report_["close_delay_s"] = timings.close_delay.maximum();
     if (scenario_.has_regions()) add_regions(at_home, limits);
   }

@@ -197,6 +197,10 @@ Event read_event(TomlReader& table, const Scenario& scenario) {
   if (takes("for_s", {drop_viewers, dip, hold, drop_hosts, restart, pause, slow, cut, apart, blackout, lag}))
     read_time(table, "for_s", event.outage, event.is_hiccup() ? kShortestS : 0);
   if (takes("ratio", {dip, slow})) event.ratio = table.number("ratio", 0.001, 1e6, event.ratio);
+  if (takes("cores", {slow}) && table.has("cores")) {
+    if (table.has("ratio")) table.refuse("cores", "takes the place of ratio");
+    event.cores = table.number("cores", 0.01, 1e6);
+  }
   if (takes("delay_ms", {lag})) read_time(table, "delay_ms", event.delay);
   if (takes("role", {kill, restart, pause, slow, cut, apart}))
     event.role = choice<Event::Role>(table, "role", kEventRoles);
@@ -273,6 +277,12 @@ Scenario read_scenario(const std::filesystem::path& file, double scale) {
     root.table("viewers", [&](TomlReader& table) { read_viewers(table, scenario.viewers); });
     root.table("votes", [&](TomlReader& table) { read_votes(table, scenario.votes); });
     root.table("regions", [&](TomlReader& table) { read_regions(table, scenario.regions); });
+    root.table("live", [&](TomlReader& table) {
+      read_time(table, "from_s", scenario.live_from);
+      read_time(table, "until_s", scenario.live_until);
+      if (scenario.live_until < scenario.live_from || scenario.live_until > scenario.duration)
+        table.refuse("until_s", "must lie between from_s and duration_s");
+    });
     root.tables("event", [&](TomlReader& table) { scenario.events.push_back(read_event(table, scenario)); });
   });
   std::ranges::stable_sort(scenario.events, {}, &Event::at);

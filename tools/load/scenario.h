@@ -60,6 +60,8 @@ struct Event {
   // A link's speed in a dip, as a multiple of the bitrate that its viewer asked for. In a slow, the CPU that
   // is left, as a multiple of what the victims used.
   double ratio = 0.7;
+  // If it is not 0, a slow leaves so many cores instead.
+  double cores = 0;
   // What a lag adds each way.
   Duration delay = 150ms;
   Role role = Role::edge;
@@ -157,6 +159,9 @@ struct Scenario {
   uint64_t seed = 1;
   double scale = 1;
   Duration duration = 60s;
+  // The span in which the report counts the live viewers. It is empty by default.
+  Duration live_from{};
+  Duration live_until{};
   std::string profile = "thin";
   Media media;
   Battles battles;

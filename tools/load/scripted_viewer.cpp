@@ -79,7 +79,7 @@ std::optional<client::EdgeNumber> ScriptedViewer::set_out() {
 void ScriptedViewer::carry(client::Luggage& luggage) {
   bool has_link = link_ != nullptr;
   luggage(random_, wish_, move_on_at_, widen_at_, battle_, layout_, state_, served_, index_, had_picture_,
-          held_, tapped_, lost_, has_link, witness_);
+          liveness_, held_, tapped_, lost_, has_link, witness_);
   if (has_link) luggage(link());
   unpacking_ = luggage.unpacks();
   luggage(viewer_);
@@ -124,6 +124,7 @@ void ScriptedViewer::arrive(Time scheduled, client::EdgeNumber edge) {
 void ScriptedViewer::join() {
   const Time now = client::steady_now();
   if (link_) link_->forget_steps();
+  liveness_.end_run(now, context_.live_span());
   viewer_.join(now, context_.platform.id(battle_), ask_for(layout_), *wish_);
   state_ = State::voting;
   if (!viewer_.connected()) alarm_.set_by(widen_at_ = now + kWidenAfter);
@@ -136,6 +137,8 @@ void ScriptedViewer::join() {
 
 void ScriptedViewer::leave(Time now) {
   viewer_.close(now);
+  liveness_.end_run(now, context_.live_span());
+  context_.record.notes.live_s += to_seconds(std::exchange(liveness_, {}).live());
   for (const client::Cast& cast : viewer_.take_votes()) pool_.bulk_.send(parcel_of(cast));
   if (detour_) {
     for (const client::Cast& cast : detour_->take_votes()) pool_.bulk_.send(parcel_of(cast));
@@ -266,6 +269,9 @@ void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
   if (witness_.sides().abroad()) note_watched_abroad(segment);
   if (state_ == State::moving) return;
   wish_.reset();
+  segment.layout.is_bridge()
+      ? liveness_.take_bridge()
+      : liveness_.take_picture(now, context_.scenario.media.segment(), context_.live_span());
   index_ = segment.index;
   receive_from(now, Outlet{static_cast<uint16_t>(viewer_.edge()), battle_, segment.layout}, segment.chained);
   if (link_) link_->on_segment(now, segment.layout.is_bridge());
@@ -321,6 +327,7 @@ void ScriptedViewer::move_on(Time now, uint8_t marks) {
 
 void ScriptedViewer::on_run_ended(Time now, Code code, std::optional<BattleId> /*next*/) {
   receive_from(now, {});
+  liveness_.end_run(now, context_.live_span());
   if (code == Code::ok || state_ == State::moving) return;
   context_.note(
       fmt::format("{} {}ended as {}", wish_ ? "joins" : "runs", link_ ? "on bad links " : "", name_of(code)));

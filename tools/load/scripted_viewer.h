@@ -109,6 +109,7 @@ class ScriptedViewer final : public client::ViewerListener,
   // The same, while its segments are not chained.
   std::optional<Outlet> plain_outlet_;
   bool had_picture_ = false;
+  Liveness liveness_;
   std::vector<Action> held_;
   // The edge in use at each recent tap, by the tap's scheduled time.
   std::vector<std::pair<Time, Outlet>> tapped_;

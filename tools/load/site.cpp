@@ -212,6 +212,8 @@ void Site::take(const order::Look& /*order*/, Answer& answer) {
   if (all.progress >= Progress::prepared) timeline_.finish(RunPhase::seat);
   if (docket_.run.start_ms == 0) return;
   if (all.progress >= Progress::seated) timeline_.finish(RunPhase::seat_timed);
+  // A machine without parts has always finished.
+  if (!timeline_.ends.contains(RunPhase::play)) return;
   if (all.progress >= Progress::resting) timeline_.finish(RunPhase::settle);
   if (all.progress >= Progress::finished) timeline_.finish(RunPhase::pack);
 }
@@ -277,7 +279,8 @@ void Site::take(const order::Slow& order, Answer& /*answer*/) {
     }
     if (processes.empty()) continue;
     const double used = used_s / to_seconds(client::steady_now() - before.at);
-    const double cores = std::max(kFewestCores, scenario_.events.at(order.event).ratio * used);
+    const Event& event = scenario_.events.at(order.event);
+    const double cores = event.cores > 0 ? event.cores : std::max(kFewestCores, event.ratio * used);
     spdlog::info("{} used {:.2f} cores, and now get {:.2f}", fmt::join(own(group), ", "), used, cores);
     throttles_[order.event].emplace_back(processes, cores);
   }

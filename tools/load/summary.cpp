@@ -138,7 +138,7 @@ std::string summarize(const json::object& report) {
     fmt::format_to(out, "{:<32}{:>10}{:>10}\n", std::string(key), show(report.at(key)), show(limit));
   }
   for (const std::string_view key :
-       {"auto_bitrate_share", "bridged_share", "close_delay_s", "recovery_packet_ratio"}) {
+       {"auto_bitrate_share", "bridged_share", "live_viewers", "close_delay_s", "recovery_packet_ratio"}) {
     if (report.contains(key)) fmt::format_to(out, "{:<32}{:>10}\n", key, show(report.at(key)));
   }
   fmt::format_to(out, "From the close as it came to the final: p99 {} s, at most {} s.\n",

@@ -6,6 +6,8 @@ namespace duelcast::load {
 namespace {
 
 constexpr Duration kLongestJourney = 1s;
+// Closing so many sockets takes about 4 ms, in which the hosts' chunks wait.
+constexpr size_t kDismissedAtOnce = 100;
 
 }  // namespace
 
@@ -154,9 +156,13 @@ void ViewerPool::wind_down(Time now, bool overdue) {
   });
 }
 
-void ViewerPool::dismiss_all(Time now) {
-  for (const auto& [slot, viewer] : viewers_) viewer->leave(now);
-  viewers_.clear();
+bool ViewerPool::dismiss_some(Time now) {
+  size_t left = kDismissedAtOnce;
+  for (auto place = viewers_.begin(); place != viewers_.end() && left > 0; --left) {
+    place->second->leave(now);
+    viewers_.erase(place++);
+  }
+  return viewers_.empty();
 }
 
 bool ViewerPool::idle() const {

@@ -27,7 +27,8 @@ class ViewerPool {
   void perform(Time now, const Action& action);
   // Starts to load the viewers of these actions, all side by side.
   void expect(std::span<const Action> actions) const;
-  void dismiss_all(Time now);
+  // Says whether none is left.
+  bool dismiss_some(Time now);
   // After the last close. Viewers on bad links leave at once, and with `overdue` so do the others.
   void wind_down(Time now, bool overdue);
 
