@@ -90,4 +90,4 @@ No test depended on the order in which arguments are evaluated, and the tests' `
 | mold or lld for the plain build | The largest test program links in 0.4 or 0.7 s, against 3 s | Dropped: a core-minute in all, and users link with the system's linker |
 | Lint in batches | Not tried | It would no longer show that each file compiles alone |
 
-The lint is now the largest step, at about 9 s for each of 795 files.
+In a full run the lint then took 80 CPU minutes for 830 files, and the sanitized build 47.

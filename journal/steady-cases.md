@@ -69,3 +69,21 @@ These were tried and dropped:
   In the first's failure, links fell silent 8 s before zero, and the close did not wait for the twelve. That is untraced. A pause of all nodes or of the crowd's edge at that time did not repeat it, nor did resets in the crowd.
 
 `record/two-edges-movers-force-close.mjs` failed 1 of 10, with only 191 of its 600 viewers served, when the cores had about three times CI's bookings. It is unchanged. Like `rolling-restarts-force-close.mjs`, it plays them all in one thread, which needs nearly half a core.
+
+## Cores of their own
+
+Five cases now take turns on four cores that no other job may use: the three in which one thread plays a crowd, and the two that had been made less strict.
+
+| Case | Tried | Outcome |
+|---|---|---|
+| `pages/old-chunk-stops-host.mjs` | 30 frames a second, on four cores of which a real-time thread took 37%, as if they were 60% slower | 4 of 4 held, so it films 30 again. At a half it had failed, and that was not repeated |
+| `api/proxy-restart-under-a-crowd.mjs` | Without the gauge of its cores | 6 of 6 held, in 5.7 to 6.8 s of 12. But the gauge stays: own cores are no faster, and it had failed 2 of 4 on cores as slow as CI's. Without other cases beside it the gauge reads 1 to 1.13, where it read 1.27 to 1.5 |
+
+Each job's log now ends with its threads' waits for a core. In a full run on an overloaded machine, the worst thread of a case or a test in JavaScript lost 180 ms of its worst second in the median, 525 ms in one of ten, and 890 ms at most.
+None of those 293 jobs failed by it. Two failed with 170 ms, which pointed at the product, and both then failed in every repeat. So no further driver was found that needs mending, but one run says little.
+
+## One rig
+
+Four rigs in JavaScript each had their own namespaces, node processes, fleet files, admin calls and firewall. Those are now in `tests/bugs/lab` once, and the checker's fleet and the record's share one plan.
+What stays apart is on purpose: the auditor plans with `duelcast fleet`, the pages' tests run `duelcast up`, and the record's cases keep the nginx settings that they were written for.
+The move broke three files of the pages' tests for half an hour, as they imported from the auditor, and the lint does not resolve imports in plain JavaScript.
