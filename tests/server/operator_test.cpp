@@ -179,9 +179,6 @@ TEST_F(Operator, AnEditTurnsOnTheGuardAgainstRevertedMachines) {
 }
 
 TEST_F(Operator, AnEditThatFindsNoFreeDescriptorIsTakenUpLater) {
-#ifdef __SANITIZE_ADDRESS__
-  GTEST_SKIP() << "UBSan needs a pipe to check an exception's type, and aborts a process that can open none";
-#endif
   start();
   const pid_t edge = cluster->pid("edge0");
   rlimit usual{};
