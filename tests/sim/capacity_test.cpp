@@ -319,11 +319,13 @@ TEST_F(EdgesBusyWithVotes, PoolThemForADeadEdgesViewers) {
 
 TEST_F(EdgesBusyWithVotes, PoolNothingForAFewWhoResume) {
   make_busy(cluster->with_role(Role::edge), 0.85);
+  const Node& edge = cluster->sim().node(node_id("edge0"));
+  const Duration busy_before = edge.busy();
   for (const bool offline : {true, false}) {
     for (SimViewer* viewer : std::span(people).first(9)) viewer->go_offline(offline);
     cluster->run_for(2s);
   }
-  EXPECT_GT(cluster->sim().node(node_id("edge0")).cpu().share(), 0.8);
+  EXPECT_GT(edge.busy() - busy_before, 0.8 * 4s);
   EXPECT_GT(writes_each_per_s(), lone_writes);
 }
 

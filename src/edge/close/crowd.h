@@ -59,6 +59,11 @@ class Crowd {
   bool drained() const;
   void set_deaf(bool deaf);
   bool closing() const { return called_ != kLongAgo; }
+  // The last probe has gone out, and the close is about to follow. A voter who moves now is not heard in
+  // time.
+  bool hears_last_words() const {
+    return node_.now() >= hear_from_ && node_.now() < hear_from_ + 2 * deadline::kLastTap;
+  }
   // Their next votes would come here.
   bool has_voters() const;
   // It has nothing left to tell.

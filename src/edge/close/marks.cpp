@@ -20,7 +20,7 @@ calls::Mark Marks::mark_for(const calls::Call& call) {
   const bool well = !votes.stalled && !uses_.draining() && now > shut_ + deadline::kCallEvery;
   // A full network may hold up too few voters for the close to miss them. One that was long over when the
   // battle came here has held up none.
-  const Time jam = uses_.jams.links_jammed_at();
+  const Time jam = uses_.overload.jams().links_jammed_at();
   const bool met_jam = watched && uses_.battles.watched_since(call.battle) < jam + deadline::kQuietAfterLoss;
   const Time jammed = met_jam ? jam : kLongAgo;
   calls::Mark mark{
@@ -35,7 +35,8 @@ calls::Mark Marks::mark_for(const calls::Call& call) {
       .door = node_.id(),
       .stake = votes.oldest != kNever || (has_voters && !call.overdue),
       .well = well,
-      .well_for_ms = static_cast<uint32_t>(extend_streak(call.battle, well) / 1ms)};
+      .well_for_ms = static_cast<uint32_t>(extend_streak(call.battle, well) / 1ms),
+      .overloaded = call.stamp_of(uses_.overload.unseated_at(), now)};
   if (crowd != nullptr) crowd->answer(call, mark);
   return mark;
 }

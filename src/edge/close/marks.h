@@ -2,7 +2,7 @@
 
 #include "common/votes/call_post.h"
 #include "edge/close/voters.h"
-#include "edge/load/jams.h"
+#include "edge/load/overload.h"
 #include "edge/votes/voting.h"
 
 namespace duelcast {
@@ -14,7 +14,7 @@ class Marks {
     const Battles& battles;
     Voting& voting;
     Voters& voters;
-    const Jams& jams;
+    const Overload& overload;
     std::function<bool()> draining;
   };
 

@@ -162,16 +162,17 @@ std::vector<std::string> Directions::away_from_here(const BattleId& battle, View
 }
 
 // A battle that fits on one edge gets the same draw each time, and so stays together.
-std::vector<std::string> Directions::with_room(const BattleId& battle, Viewers viewers) const {
+std::vector<std::string> Directions::by_room(std::span<const std::pair<NodeId, double>> edges,
+                                             const BattleId& battle, Viewers viewers) const {
   const uint64_t key = width_for(viewers) > 1 ? node_.world().random() : battle.nonce;
   std::vector<std::pair<double, NodeId>> drawn;
-  for (const auto& [edge, room] : loads_.with_room()) {
+  for (const auto& [edge, room] : edges) {
     const double chance = std::ldexp(static_cast<double>(mix64(key, static_cast<uint64_t>(edge)) | 1U), -64);
     drawn.emplace_back(-std::log(chance) / room, edge);
   }
   std::ranges::sort(drawn);
-  const auto edges = std::views::values(drawn);
-  return urls_of(std::vector(edges.begin(), edges.end()));
+  const auto ordered = std::views::values(drawn);
+  return urls_of(std::vector(ordered.begin(), ordered.end()));
 }
 
 MachineNumber Directions::home_after(uint64_t nonce, RegionNumber region) const {

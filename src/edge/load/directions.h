@@ -38,8 +38,9 @@ class Directions {
                                   std::vector<std::string>* abroad = nullptr) const;
   // Where a viewer can go on without this edge.
   std::vector<std::string> away_from_here(const BattleId& battle, Viewers viewers) const;
-  // The edges nearby that have room for this one's viewers, in an order that is drawn by their room.
-  std::vector<std::string> with_room(const BattleId& battle, Viewers viewers) const;
+  // These edges, in an order that is drawn by their room. See EdgeLoads::with_room.
+  std::vector<std::string> by_room(std::span<const std::pair<NodeId, double>> edges, const BattleId& battle,
+                                   Viewers viewers) const;
   std::vector<std::string> abroad(const BattleId& battle, Viewers viewers) const {
     return urls_of(edges_abroad(battle, viewers));
   }

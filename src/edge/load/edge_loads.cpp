@@ -22,6 +22,7 @@ constexpr double kLighterBy = 0.2;
 // A rise by so much is posted early, once it may leave the edge with no room.
 constexpr double kRise = 0.15;
 constexpr Duration kLeastPostGap = 100ms;
+constexpr Duration kAnnounceEvery = 250ms;
 // After a lag that all have shared, every edge has timed its ways anew by then.
 constexpr Duration kLagKept = 3 * kPostEvery;
 // In a lag that makes ways no slower than this, the blamer may have seen all its others as prompt.
@@ -42,6 +43,12 @@ struct PostLoad {
 
 struct Knock {
   static constexpr uint16_t kType = 501;
+};
+
+// The sender is handing viewers on, and has named the receiver to them.
+struct AnnounceMovers {
+  static constexpr uint16_t kType = 520 | kNotice;
+  static constexpr Format kSince = 11;
 };
 
 struct TimeWay {
@@ -85,6 +92,8 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
   node.on<TimeWay>([this](NodeId from, TimeWay way) { node_.send(from, WayTimed{way.sent_us}); });
   node.on<WayTimed>([this](NodeId, WayTimed way) { blame(node_.now() - Time(Duration(way.sent_us))); });
   node.on<Blame>([this](NodeId from, Blame) { judge_link(from, /*blamed=*/true); });
+  node.on<AnnounceMovers>(
+      [this](NodeId, AnnounceMovers) { movers_until_ = node_.now() + deadline::kQuietAfterLoss; });
   node.on<Knock>([](NodeId, Knock) {});
   EdgeLoads::on_fleet_change();
   post_.set_in(Duration(node.world().random() % kPostEvery.count()));
@@ -97,6 +106,7 @@ void EdgeLoads::on_fleet_change() {
   neighbours_ = machines.size();
   machines.push_back(own);
   peers_.clear();
+  takers_.clear();
   for (const MachineNumber machine : machines)
     std::ranges::remove_copy(homes.machines()[machine].with_role(Role::edge), std::back_inserter(peers_),
                              node_.id());
@@ -134,6 +144,19 @@ double EdgeLoads::room() const {
   double sum = 0;
   for (const auto& [edge, share] : with_room()) sum += share;
   return sum;
+}
+
+// If the room has gone since the viewers were chosen, it was promised all the same.
+void EdgeLoads::announce_movers() {
+  announced_movers_at_ = node_.now();
+  if (auto edges = with_room(); !edges.empty()) takers_ = std::move(edges);
+  if (node_.format() < AnnounceMovers::kSince) return;
+  for (const NodeId edge : std::views::keys(takers_)) {
+    Time& announced = announced_at_.try_emplace(edge, kLongAgo).first->second;
+    if (node_.now() < announced + kAnnounceEvery) continue;
+    announced = node_.now();
+    node_.send(edge, AnnounceMovers{});
+  }
 }
 
 void EdgeLoads::post_if_changed() {

@@ -26,6 +26,14 @@ class EdgeLoads : public Part {
   std::vector<std::pair<NodeId, double>> with_room() const;
   // The sum of those shares.
   double room() const;
+  // Tells the edges with room that viewers are on their way, so that they let them in whatever befalls them.
+  void announce_movers();
+  Time announced_movers_at() const { return announced_movers_at_; }
+  // Those that were told last, as `with_room` had them.
+  const std::vector<std::pair<NodeId, double>>& takers() const { return takers_; }
+  // A neighbour has announced viewers. A dead edge's would come with them and be too many, but the close
+  // waits for doors after a loss.
+  bool expects_movers() const { return node_.now() < movers_until_ && !just_lost_a_neighbour(); }
   // Call it every few tens of milliseconds while the edge has many viewers.
   void post_if_changed();
   // Another edge is heard, and takes clients.
@@ -72,6 +80,10 @@ class EdgeLoads : public Part {
   // The same, whether or not it stalled.
   absl::btree_map<NodeId, Time> sound_;
   LinkLosses losses_{node_};
+  std::vector<std::pair<NodeId, double>> takers_;
+  absl::btree_map<NodeId, Time> announced_at_;
+  Time announced_movers_at_ = kLongAgo;
+  Time movers_until_ = kLongAgo;
   bool worse_off_ = false;
   // When more than one of its ways was last slow.
   Time lagged_at_ = kLongAgo;

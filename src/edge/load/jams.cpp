@@ -74,16 +74,17 @@ void Jams::decide_doubt(Time now) {
   doubt_.reset();
 }
 
-void Jams::note_loss(Time now, double share) {
+bool Jams::note_loss(Time now, double share) {
   loss_share_ += (share - loss_share_) / kSegmentsRemembered;
   hit_share_ += ((share > kFullLossShare ? 1 : 0) - hit_share_) / kSegmentsRemembered;
-  if (hit_share_ > kJamShare) {
-    hit_share_ = 0;
-    jammed_at_ = now;
+  if (loss_share_ > kFullLossShare) {
+    loss_share_ = 0;
+    full_at_ = now;
   }
-  if (loss_share_ <= kFullLossShare) return;
-  loss_share_ = 0;
-  full_at_ = now;
+  if (hit_share_ <= kJamShare) return false;
+  hit_share_ = 0;
+  jammed_at_ = now;
+  return true;
 }
 
 }  // namespace duelcast

@@ -28,11 +28,11 @@ class Jams {
   // Call it after a break in those looks.
   void skip_links() { node_.world().take_lossy_peers(); }
   // Takes the share of a clean connection's packets that were lost, with each segment. Viewers may have a
-  // network of their own.
-  void note_loss(Time now, double share);
+  // network of their own. True if this has shown a jam.
+  bool note_loss(Time now, double share);
 
-  // When it last needed fewer packets from a viewer whose own last loss was then.
-  Time short_of_packets_at(Time lost_at) const { return std::max(jammed_at_, std::min(full_at_, lost_at)); }
+  // When the viewers' connections together last lost more than phones do. That concerns only those that lose.
+  Time viewers_jammed_at() const { return full_at_; }
   // When its links to other nodes last showed a jam that was no mere lag. That is known a second later.
   Time links_jammed_at() const { return links_jammed_at_; }
   // Further connections would only add to it.

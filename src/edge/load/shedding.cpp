@@ -33,7 +33,7 @@ size_t Shedding::due(Time now, const Signs& signs) {
   sent_ = std::max(sent_ - room * step_s / to_seconds(kRoomFilledIn), 0.0);
   if (signs.busy_share <= CpuLoad::kRelieved) {
     began_with_ = 0;
-  } else if ((signs.late || signs.busy_share > CpuLoad::kShort) &&
+  } else if (signs.wanted && (signs.late || signs.busy_share > CpuLoad::kShort) &&
              now >= shed_at_ + (signs.late ? kLateGap : kCalmGap)) {
     began_with_ = signs.staying;
     busiest_ = 0;
@@ -41,7 +41,7 @@ size_t Shedding::due(Time now, const Signs& signs) {
   if (began_with_ == 0) return 0;
 
   busiest_ = std::max(busiest_, signs.late ? 1 : signs.busy_share);
-  const double excess = signs.staying - began_with_ * CpuLoad::kRelieved / busiest_;
+  const double excess = signs.staying - std::max(began_with_ * CpuLoad::kRelieved / busiest_, signs.fitting);
   const double pace = signs.late ? excess : std::ceil(began_with_ * kCalmPerS * step_s);
   const double count = std::floor(std::min({excess, pace, room / 2 - sent_}));
   if (excess < 1 || room == 0) began_with_ = 0;

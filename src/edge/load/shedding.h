@@ -12,12 +12,16 @@ namespace duelcast {
 class Shedding {
  public:
   struct Signs {
+    // Its level gives up viewers for whom a neighbour has room.
+    bool wanted = false;
     // Of the last second or so, without handshakes.
     double busy_share = 0;
     // Its timers are late, so it needs more time than that share shows.
     bool late = false;
     // The runs that have not been sent away.
     double staying = 0;
+    // So many would fit by the cost of a write. A loop stays late for a while after it has shed enough.
+    double fitting = 0;
     // See EdgeLoads::room.
     double room = 0;
   };

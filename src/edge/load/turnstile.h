@@ -24,7 +24,7 @@ class Turnstile {
   void adjust(Time now, bool loop_is_full, double least_per_s) {
     surplus_ *= kFall;
     if (loop_is_full && now < refused_at_ + kRefusing) {
-      per_s_ = std::max(least_per_s, std::min(per_s_, kFirstPerS) * kFall);
+      per_s_ = std::max(least_per_s, std::min({per_s_, kFirstPerS, kSurplusesPerS * surplus_}) * kFall);
     } else {
       per_s_ = std::min(per_s_ * kRise, kFreePerS);
     }
@@ -42,6 +42,8 @@ class Turnstile {
   // More than a core can take.
   static constexpr double kFreePerS = 8000;
   static constexpr double kConnectionsPerTurn = 2;
+  // The surplus holds about the last quarter of a second. A ration above what comes would do nothing.
+  static constexpr double kSurplusesPerS = 4;
   static constexpr double kFall = 0.9;
   static constexpr double kRise = 1.02;
 

@@ -21,8 +21,16 @@ constexpr size_t kAnswersFrameBytes = 4;
 constexpr size_t kAnswerBytes = 4;
 // Keeps the frame's header at two bytes.
 constexpr size_t kAnswersInFrame = 30;
+// With two edges named.
+constexpr size_t kGoodbyeBytes = 128;
 // A ping carries its time in these units, modulo 65536.
 constexpr Duration kPingUnit = 10ms;
+
+// Of the one outlet that is gathering. A buffer for each would cost an allocation for every write.
+std::string& gathered() {
+  thread_local std::string bytes;
+  return bytes;
+}
 
 int64_t ping_units(Time time) { return (time - kLongAgo) / kPingUnit; }
 
@@ -72,6 +80,10 @@ Time Outlet::take_pong(Time now, uint16_t payload) {
 
 bool Outlet::backed_up() const { return answers_.size() >= kMergeFrom; }
 
+size_t Outlet::queued_bytes() const {
+  return messages_.size() + (answers_.empty() ? 0 : kAnswersFrameBytes + answers_.size() * kAnswerBytes);
+}
+
 bool Outlet::flooded() const { return messages_.size() > kMaxMessageBytes || answers_.size() > kMaxAnswers; }
 
 std::string Outlet::restate(const protocol::Terms& terms) const {
@@ -86,6 +98,7 @@ Time Outlet::take(Time now, std::string& out) {
     out.append(messages_, 0, size);
     messages_.erase(0, size);
   }
+  pressing_ = false;
   // Answers wait until all of them may go, so a viewer that is short of bytes gets them merged.
   while (!answers_.empty()) {
     const size_t fitting = std::clamp<size_t>(pacer_.message_burst() / 2 / kAnswerBytes, 1, kAnswersInFrame);
@@ -119,8 +132,10 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
                                 picture ? pacer_.plain_bytes() : size};
   const bool rich = shape.rich();
   const Duration paced = picture ? steering_.prepare(socket_, shape) : 0us;
-  const Duration unfinished = picture && terms_.report_every <= 1 ? transit_.least_way(size) : 0us;
-  const std::string trailer = rich && steering_.has_lost() ? protocol::framed(terms_) : "";
+  const Duration unfinished =
+      picture && terms_.report_every <= 1 && !gathering() ? transit_.least_way(size) : 0us;
+  const bool gathers = gathering() || (pacer_.deep() && !rich && unfinished == 0us);
+  const std::string trailer = rich && !gathers && steering_.has_lost() ? protocol::framed(terms_) : "";
   const std::string ping = picture && terms_.vote_gap_ms == 0 && transit_.wants_ping(now) ? ping_at(now) : "";
   if (!ping.empty()) transit_.pinged(now);
   const size_t bytes = ping.size() + prefix.size() + size + (1 + kTrailers) * trailer.size();
@@ -133,18 +148,32 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
   frames += prefix;
   // Leading bytes keep the socket from sending a file, which would share its last packet with the trailers.
   frames.insert(0, trailer);
-  unfinished > 0us ? socket_.send_unfinished(frames, segment) : socket_.send(frames, &segment);
-  ++segments_;
+  if (gathers) {
+    gathered().append(frames).append(segment.bytes.view());
+    gathering_ = true;
+  } else {
+    unfinished > 0us ? socket_.send_unfinished(frames, segment) : socket_.send(frames, &segment);
+  }
   trailed_ = !trailer.empty();
   if (unfinished == 0us) send_trailers();
   last_beat_ = now;
-  const Time written = clock();
+  const Time written = gathers ? now : clock();
   pacer_.postpone(written - now);
   steering_.sent_segment(written);
   transit_.sent_segment(written, bytes, picture, std::max(paced, unfinished), terms_.report_every, shape);
   if (unfinished > 0us) finish_at_ = written + unfinished;
   chasers_ = rich ? 0 : kChasers;
 }
+
+bool Outlet::write_gathered(Time now, absl::FunctionRef<Time()> clock) {
+  if (!std::exchange(gathering_, false)) return false;
+  socket_.send(gathered());
+  gathered().clear();
+  pacer_.postpone(clock() - now);
+  return true;
+}
+
+bool Outlet::can_gather() const { return !Steering::Picture{pacer_.plain_bytes(), pacer_.period()}.rich(); }
 
 void Outlet::finish_segment() {
   if (std::exchange(finish_at_, {}) == Time()) return;
@@ -157,6 +186,8 @@ void Outlet::send_trailers() {
 }
 
 void Outlet::look(Time now) {
+  // The socket has yet to get what Transit has counted.
+  if (gathering()) return;
   const Flight flight = socket_.flight();
   steering_.look(now, flight);
   transit_.look(now, flight, steering_, pacer_);
@@ -202,6 +233,7 @@ void Outlet::hold(Time now) {
 }
 
 Time Outlet::flush(Time now) {
+  if (gathering()) return now;
   if (now < finish_at_) return finish_at_;
   finish_segment();
   // What has been held up must be charged before more is let go.
@@ -215,12 +247,20 @@ Time Outlet::flush(Time now) {
   return more;
 }
 
-Time Outlet::flush(Time now, absl::FunctionRef<Time()> /*clock*/) { return flush(now); }
+// A deep pacer has no room left for such a stop.
+Time Outlet::flush(Time now, absl::FunctionRef<Time()> clock) {
+  const Time more = flush(now);
+  if (pacer_.deep()) pacer_.charge_time(clock() - now);
+  return more;
+}
 
 void Outlet::say_ready(Time now) {
   ready_at_ = now;
+  said_ready_ = true;
   socket_.send(protocol::framed(protocol::Ready{}));
 }
+
+bool Outlet::has_room_to_part(Time now) const { return pacer_.unpaced_time(kGoodbyeBytes) <= now; }
 
 void Outlet::say_goodbye(const protocol::Goodbye& goodbye) {
   socket_.send(protocol::framed(goodbye));

@@ -32,6 +32,7 @@ class Outlet {
   template <class Message>
   void queue(const Message& message) {
     messages_ += protocol::framed(message);
+    pressing_ = true;
   }
   void queue_answer(uint16_t tag, VoteAnswer answer);
   // Leaves room for another edge's answers to so many votes.
@@ -49,6 +50,10 @@ class Outlet {
     return has_messages() || backed_up() ? Beat::kMoment : std::max(Beat::kMoment, vote_gap);
   }
   bool has_messages() const { return !messages_.empty(); }
+  // More is queued than pings and answers to votes.
+  bool pressing() const { return pressing_; }
+  // Roughly.
+  size_t queued_bytes() const;
   bool idle() const { return messages_.empty() && answers_.empty(); }
   // Answers are waiting for room under the bitrate cap.
   bool backed_up() const;
@@ -56,10 +61,9 @@ class Outlet {
   bool flooded() const;
   // Of the last segment or Hold.
   Time last_beat() const { return last_beat_; }
-  // As a Report counts them.
-  uint8_t segments() const { return segments_; }
   // When the silence that the client was asked to bear runs out.
-  Time doubted_at() const { return last_beat_ + terms_.silence_ms * 1ms; }
+  Time doubted_at() const { return last_beat_ + silence(); }
+  Duration silence() const { return terms_.silence_ms * 1ms; }
 
   // Asks the socket how the segments in flight have fared.
   void look(Time now);
@@ -71,6 +75,11 @@ class Outlet {
   // write, as the process may have been stopped since `now`.
   void send_segment(Time now, std::string_view prefix, const SharedFrame& segment, bool picture,
                     absl::FunctionRef<Time()> clock);
+  // While the pacer is deep, small segments are gathered until this writes them together. False if none were.
+  bool write_gathered(Time now, absl::FunctionRef<Time()> clock);
+  bool gathering() const { return gathering_; }
+  // Whether its segments are small enough to share a write. A large one costs by its bytes.
+  bool can_gather() const;
   // Sends the last byte of a picture, and small packets until its report has come. Returns when to go on.
   Time follow_up(Time now);
   // Sends the small messages that may go. Returns when more may, or kNever if none are left.
@@ -80,10 +89,18 @@ class Outlet {
   void say_ready(Time now);
   // When Ready was said, or else when the connection opened.
   Time ready_at() const { return ready_at_; }
+  // The client may have left another edge on the strength of a Ready.
+  bool invited(Time now) const { return said_ready_ && now < ready_at_ + deadline::kQuietAfterLoss; }
+  // Its last run here was ended for lack of room, so it has no place to keep.
+  bool turned_out() const { return turned_out_; }
+  void set_turned_out(bool turned_out) { turned_out_ = turned_out; }
   // While a Goodbye is expected, writes leave room for it.
   void expect_goodbye(bool expected) { parting_ = expected; }
+  bool parting() const { return parting_; }
   // A segment or a Hold has just gone, so the viewer has the most time to resume elsewhere.
-  bool may_part(Time now) const { return last_beat_ == now; }
+  bool may_part(Time now) const { return last_beat_ == now && has_room_to_part(now); }
+  // A deep pacer's last write may have used up the cap.
+  bool has_room_to_part(Time now) const;
   // Not paced, as it is the last.
   void say_goodbye(const protocol::Goodbye& goodbye);
 
@@ -110,7 +127,10 @@ class Outlet {
   bool parting_ = false;
   uint8_t chasers_ = 0;
   bool trailed_ = false;
-  uint8_t segments_ = 0;
+  bool said_ready_ = false;
+  bool turned_out_ = false;
+  bool pressing_ = false;
+  bool gathering_ = false;
 };
 
 }  // namespace duelcast

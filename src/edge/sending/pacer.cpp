@@ -1,6 +1,7 @@
 #include "edge/sending/pacer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "contracts/model/deadlines.h"
 
@@ -68,7 +69,7 @@ void Pacer::arrived_late(Time as_if_sent, size_t packets, size_t messages) {
     return as_if_sent + cost(newest, rate() * sent_bits_per_s_[0]) +
            cost(bytes - newest, rate() * std::ranges::max(sent_bits_per_s_));
   };
-  paid_until_ = std::max(paid_until_, paid_at(packets) - deadline::kJitter * 9 / 10);
+  paid_until_ = std::max(paid_until_, paid_at(packets) - (deep_ ? 0us : deadline::kJitter * 9 / 10));
   const Duration deep = depth();
   Duration room = deadline::kJitter;
   for (uint8_t gear = 1; gear <= kLowGears && paid_at(messages) - room > paid_until_; ++gear) {
@@ -93,7 +94,16 @@ Duration Pacer::at_the_cap(size_t bytes, size_t plain_bytes, Duration period) {
                       static_cast<double>(plain_bytes));
 }
 
-double Pacer::burst_s() const { return segment_share() * segment_ms_ / 1000 + kMessageBurstS; }
+// A long window may begin with the deep bucket's last burst.
+void Pacer::set_deep(Time now, bool deep) {
+  if (std::exchange(deep_, deep) && !deep) slow_down(now, 1);
+}
+
+bool Pacer::fits_a_pair() const { return plain_bytes() < bytes_in(kDeepBurst); }
+
+double Pacer::burst_s() const {
+  return segment_share() * segment_ms_ / 1000 + (deep_ ? to_seconds(kDeepBurst) : kMessageBurstS);
+}
 
 // A window holds the bucket's depth, which is a segment and a burst, and what it drains meanwhile.
 double Pacer::full_rate() const {
@@ -124,20 +134,29 @@ Time Pacer::owed_until() const {
 }
 
 Time Pacer::picture_time(size_t bytes, Time needed, Duration longer_way) const {
-  return std::max(owed_until() + cost(bytes, rate() * bits_per_s_) - depth() - longer_way,
-                  std::min(last_picture_ + period(), needed) - (period() - spacing()));
+  const Time paid = owed_until() + cost(bytes, rate() * bits_per_s_) - depth();
+  if (deep_) return std::max(paid, last_picture_);
+  return std::max(paid - longer_way, std::min(last_picture_ + period(), needed) - (period() - spacing()));
+}
+
+Time Pacer::bucket_time(size_t bytes) const {
+  return paid_until_ + cost(bytes, rate() * least_bits_per_s_) - depth();
+}
+
+Time Pacer::unpaced_time(size_t bytes) const {
+  return std::min(bucket_time(bytes), sent_deep_at_ + deadline::kJitter);
 }
 
 Time Pacer::message_time(size_t bytes) const {
-  return std::max(paid_until_ + cost(bytes, rate() * least_bits_per_s_) - depth(),
+  return std::max(bucket_time(bytes),
                   messages_paid_until_ + cost(bytes, message_rate() * least_bits_per_s_) - message_depth());
 }
 
 // Only late bytes can overfill the first bucket. These few then trickle on, or the viewer would leave.
 Time Pacer::urgent_time(size_t bytes) const {
   if (!started_) return message_time(bytes);
-  return std::min(paid_until_ + cost(bytes, rate() * least_bits_per_s_) - depth(),
-                  messages_paid_until_ + cost(bytes, message_rate() * least_bits_per_s_));
+  const Time trickle = messages_paid_until_ + cost(bytes, message_rate() * least_bits_per_s_);
+  return std::max(std::min(bucket_time(bytes), trickle), unpaced_time(bytes));
 }
 
 size_t Pacer::message_burst() const { return static_cast<size_t>(kMessageBurstS * least_bits_per_s_ / 8); }
@@ -146,6 +165,7 @@ void Pacer::sent_segment(Time now, size_t bytes, bool picture, Duration longer_w
   paid_until_ = std::max(owed_until(), now + longer_way) + cost(bytes, rate() * bits_per_s_);
   sent_bits_per_s_ = {bits_per_s_, sent_bits_per_s_[0]};
   last_bytes_ = bytes;
+  if (deep_) sent_deep_at_ = now;
   if (picture) last_picture_ = now;
   least_bits_per_s_ = bits_per_s_;
   started_ = true;

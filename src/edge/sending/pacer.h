@@ -33,6 +33,14 @@ class Pacer {
   // The next picture goes no sooner.
   void wait_until(Time time) { space_from(time - spacing(), 0); }
 
+  // A deep bucket holds all that the cap lets arrive at once, which is two segments of 250 ms, and pictures
+  // need not be apart. That leaves no room for jitter, so it is for a path that has lost no packet.
+  void set_deep(Time now, bool deep);
+  bool deep() const { return deep_; }
+  bool has_drained(Time now) const { return paid_until_ <= now; }
+  // Whether two plain segments fit a deep bucket.
+  bool fits_a_pair() const;
+
   Duration period() const { return segment_ms_ * 1ms; }
   bool started() const { return started_; }
   // Whether the next segment's bitrate is above the last one's.
@@ -42,7 +50,7 @@ class Pacer {
   // Of a plain segment that fills its budget.
   size_t plain_bytes() const { return bytes_in(period()) * 95 / 100; }
   // So many may arrive at the same moment, with a few small messages.
-  size_t most_at_once() const { return plain_bytes() + bytes_in(265ms); }
+  size_t most_at_once() const { return plain_bytes() + bytes_in(deep_ ? kDeepBurst : 265ms); }
   // How long so many bytes take at 110% of a rung with such plain segments.
   static Duration at_the_cap(size_t bytes, size_t plain_bytes, Duration period);
 
@@ -53,6 +61,8 @@ class Pacer {
   // The room for one whole segment is kept for the picture that follows.
   Time bridge_time() const { return owed_until(); }
   Time message_time(size_t bytes) const;
+  // For bytes that no bucket holds back. They use the room for jitter, which a deep burst has just taken.
+  Time unpaced_time(size_t bytes) const;
   // For the few messages that have a deadline, and so may delay a segment or a vote's answer.
   Time urgent_time(size_t bytes) const;
   // The most bytes of small messages that may ever go at once.
@@ -65,9 +75,14 @@ class Pacer {
   void sent_beside(Time now, size_t bytes);
   // What was sent last went this much later than was said.
   void postpone(Duration late);
+  // The edge serves each viewer about so late. Pictures that kept their distance on top of that would fall
+  // ever further behind.
+  void allow_for(Duration lateness) { last_picture_ -= lateness; }
 
  private:
   static constexpr uint8_t kLowGears = 2;
+  // Of the bitrate. A short window is allowed 275 ms beside a segment.
+  static constexpr Duration kDeepBurst = 270ms;
 
   double segment_share() const { return segment_percent_ / 100.0; }
   // As multiples of the bitrate: the first bucket's rate, what segments leave of it, and the second's rate.
@@ -78,6 +93,7 @@ class Pacer {
   double message_rate() const;
   // In seconds of the bitrate.
   double burst_s() const;
+  Time bucket_time(size_t bytes) const;
   Duration spacing() const;
   Duration depth() const;
   Duration message_depth() const;
@@ -96,6 +112,7 @@ class Pacer {
   uint16_t segment_ms_ = 1000;
   uint8_t segment_percent_ = 95;
   bool started_ = false;
+  bool deep_ = false;
   // Above 0 while a long window may begin with late bytes. The later they were, the more slowly the first
   // bucket then drains, to pay for them.
   uint8_t gear_ = 0;
@@ -106,6 +123,7 @@ class Pacer {
   Time messages_paid_until_;
   Time beside_paid_until_;
   Time last_picture_;
+  Time sent_deep_at_ = kLongAgo;
   Time opened_;
 };
 

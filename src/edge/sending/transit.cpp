@@ -370,8 +370,10 @@ bool Transit::proxied() const { return reporting_ && round_trip_ > hop_round_tri
 
 bool Transit::hidden() const { return proxied() || looked_ < unseen_at_ + 2 * kTroubleRemembered; }
 
+// The segments of one write are acknowledged together.
 bool Transit::overlapping() const {
-  return sent_.size() > open_ + 1U && !sent_.back().acknowledged && !sent_[open_].asked;
+  return sent_.size() > open_ + 1U && sent_[open_].at != sent_.back().at && !sent_.back().acknowledged &&
+         !sent_[open_].asked;
 }
 
 Time Transit::overdue_at(const Sent& sent) const {

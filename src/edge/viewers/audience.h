@@ -4,12 +4,12 @@
 
 #include "common/delivery/subscriber.h"
 #include "edge/close/voters.h"
+#include "edge/load/admission.h"
 #include "edge/load/allowance.h"
 #include "edge/load/directions.h"
-#include "edge/load/pressure.h"
-#include "edge/load/shedding.h"
-#include "edge/load/turnstile.h"
 #include "edge/viewers/place.h"
+#include "edge/viewers/relief.h"
+#include "edge/viewers/turns.h"
 #include "edge/votes/vote_allowance.h"
 #include "edge/votes/voting.h"
 
@@ -18,10 +18,7 @@ namespace duelcast {
 class Run;
 class Viewer;
 
-// Who asks for a run: a new viewer, one from another edge, or one whose connection has had a run here.
-enum class Newcomer : uint8_t { fresh, resuming, staying };
-
-// What the viewers of one edge share, and the edge's limits on them.
+// The viewers of one edge, and what they share.
 class Audience : public Part {
  public:
   struct Counters {
@@ -37,29 +34,35 @@ class Audience : public Part {
     uint64_t& broken_runs;
     uint64_t& limited;
     uint64_t& shed;
+    uint64_t& turned_out;
   };
 
   Audience(Node& node, Battles& battles, Voting& voting, delivery::Subscriber& subscriber,
            Directions& directions);
 
   Node& node() const { return node_; }
+  EdgeLoads& loads() const { return directions_.loads(); }
   Battles& battles;
   Voting& voting;
   delivery::Streams& streams;
   Counters counters;
   VoteAllowance allowance{node_};
   Voters voters{node_, battles};
-  Places places{std::bind_front(&Audience::carry, this),
-                [this](uint32_t bits_per_s) { return has_room(1, bits_per_s, Newcomer::staying); }};
+  Overload overload;
+  Admission admission;
+  Places places{std::bind_front(&Admission::carry, &admission),
+                [this](uint32_t bits_per_s) { return admission.has_room(1, bits_per_s, Newcomer::staying); }};
 
-  Pressure& pressure() { return pressure_; }
-  void count_vote() { pressure_.jams().count_vote(); }
+  void count_vote() { overload.note_vote(); }
   // Whether an answer to a vote should wait a moment for others, which saves a write.
-  bool bunches_answers() const { return voting.in_rush() && pressure_.busy_share() > 1.0 / 3; }
+  bool bunches_answers() const { return voting.in_rush() && overload.gives_up(Comfort::lone_answers); }
   // A viewer's timer has fired. False if its step has to wait, and is called when its turn comes.
-  bool has_turn(uint32_t /*number*/) { return true; }
+  bool has_turn(uint32_t number);
+  // See Relief.
+  bool hands_on(Time now, const Run& run) { return relief_.hands_on(now, run); }
+  bool hands_on_with_tap(Time now, const Run& run) { return relief_.hands_on_with_tap(now, run); }
   // Where a viewer of this battle can go on, without this edge.
-  std::vector<std::string> other_edges(const BattleId& battle) const;
+  std::vector<std::string> other_edges(const BattleId& battle);
   // For a Join's refusal. If none nearby has any, it is empty, `or_abroad` one of another region.
   std::string edge_with_room(const BattleId& battle, bool or_abroad = false) const;
 
@@ -67,35 +70,19 @@ class Audience : public Part {
   uint32_t add(Viewer& viewer);
   void remove(uint32_t number);
   Viewer* find(uint32_t number) const;
-
-  // Whether the edge can carry this many more runs and bits a second. Viewers who were watching already may
-  // go a little over the limits, which is the slack for taking over from a dead edge. An edge under pressure
-  // takes no more viewers, whatever the limits say, but keeps those who move on to their next battle.
-  bool has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const;
-  // The same for one Join. A refusal tells the door that a crowd may be outside.
-  bool admit(uint32_t bits_per_s, Newcomer who);
-  // Whether the run is to go on at another edge, because this one's stalls have put it too far behind.
-  bool hands_on(Time now, const Run& run);
-  // The same for one that is to go at once, and take its open tap along.
-  bool hands_on_with_tap(Time now, const Run& run);
-  // The share in use of the nearest limit: viewers, bitrate, connections or CPU.
-  double load() const;
-  int64_t runs() const { return runs_; }
+  // In no order.
+  const absl::flat_hash_map<uint32_t, Viewer*>& viewers() const { return viewers_; }
+  int64_t runs() const { return admission.runs(); }
   // Whether one more late viewer may be asked for a report of each segment.
   bool may_probe();
-  // See Edge::count_connections.
-  void count_connections(size_t in_use, size_t most, double handshake_share);
 
   // An edge that gets no segments goes quiet and welcomes nobody. Its viewers then move if another edge is
   // better off, and nobody moves if none is.
   bool supplied() const { return !node_.hearing().deaf() && !upstreams_.dry() && !worse_off(); }
   // Whether its runs are enough to make it late.
-  bool crowded() const;
+  bool crowded() const { return runs() >= Overload::kFewRuns; }
   bool worse_off() const { return directions_.loads().worse_off(); }
   bool starved_like_the_others() const { return !supplied() && directions_.loads().others_closed(); }
-  // See Edge::connections_per_s.
-  std::optional<size_t> connections_per_s() const;
-  Duration door_rest() const { return turnstile_.rest(); }
   // Says Ready to the viewer, as soon as this edge would take it.
   void welcome(uint32_t number);
 
@@ -109,38 +96,19 @@ class Audience : public Part {
   std::string waiting_for() const override { return draining_ ? "it is draining" : ""; }
 
  private:
-  void carry(int runs, int64_t bits_per_s);
   bool is_worth_moving_to() const;
   void welcome_waiting();
   void send_away();
-  double sending_load() const;
-  bool has_time_for(size_t runs) const;
-  bool needs_relief() const;
-  void on_probe();
-  void order_for_shedding();
-  void shed();
-  std::vector<std::pair<uint32_t, Viewer*>> in_order() const;
 
   absl::flat_hash_map<uint32_t, Viewer*> viewers_;
   Allowance probes_;
   uint32_t next_number_ = 0;
-  int64_t runs_ = 0;
-  int64_t bits_per_s_ = 0;
-  int64_t connections_ = 0;
-  double connection_share_ = 0;
-  double handshake_share_ = 0;
   const delivery::Upstreams& upstreams_;
   absl::btree_set<uint32_t> unwelcomed_;
   Timer welcome_{node_, [this] { welcome_waiting(); }};
-  Turnstile turnstile_;
-  Shedding shedding_;
-  // The next one last.
-  std::vector<uint32_t> next_to_shed_;
-  Time ordered_at_ = kLongAgo;
-  // Those that were shed, and go after their next segment.
-  std::vector<uint32_t> leaving_;
   Directions& directions_;
-  Pressure pressure_{node_, [this] { on_probe(); }};
+  Turns turns_{*this};
+  Relief relief_{*this};
   bool stopping_ = false;
   bool draining_ = false;
 };

@@ -7,6 +7,8 @@
 //
 // A join, a switch and the way back from a bridge all land on plain segments. A viewer that can play chains
 // moves to its layout's chain at the start of the next group.
+//
+// run.cpp has its life from the Join to the end, and each of the other run_*.cpp one of its jobs.
 #pragma once
 
 #include "edge/sending/outlet.h"
@@ -32,8 +34,6 @@ class Run {
   void offer_to(const Grant& grant);
   // While that holds, no first segment is sent.
   void withhold(bool withheld);
-  // While that holds, its viewer reports each segment.
-  void ask_for_reports(bool asked) { asks_for_reports_ = asked; }
   void tap(const protocol::Switch& request);
   // The battle is now known well enough to judge that tap's layout, unless the stage has failed with this
   // code.
@@ -47,6 +47,8 @@ class Run {
   void prefetch_parts(Prefetching::Reach reach) const;
   // Answers whatever is open. A run that has begun says RunEnded, unless the viewer itself has left it.
   void end(Code code, bool by_viewer = false);
+  // Ends it as `overloaded`, so that others stay live. Its connection stays open for its votes.
+  void turn_out();
 
   const BattleId& battle_id() const { return join_.battle; }
   uint64_t token() const { return token_; }
@@ -54,6 +56,8 @@ class Run {
   bool bans(const Grant& grant) const {
     return battle_ && (grant.banned_in(battle()) || (!host_ && battle().bans(person_)));
   }
+  bool of_host() const { return host_ != nullptr; }
+  bool of_spectator() const { return of_spectator_; }
   bool has_tap() const { return tap_.has_value(); }
   // It has an open tap that another edge could still serve.
   bool tap_fits_a_move(Time now) const;
@@ -70,13 +74,23 @@ class Run {
   // Whether what is queued can wait for the next segment.
   bool sends_soon(Time now) const;
   // Whether it does so however long that takes, so that an answer needs no wake-up.
-  bool carries_messages() const { return false; }
+  bool carries_messages() const {
+    return started_ && !over_ && audience_.overload.gives_up(Comfort::single_writes);
+  }
+  // How long the first segment of a write waits for the second.
+  Duration pair_wait() const { return paired_ ? media().segment() : 0us; }
   // The longest silence that the viewer expects.
   Duration hold_after() const;
   // Whether this edge has no way to the run's pictures or to the news of its end, which another may have.
   bool stranded(Time now) const;
 
  private:
+  using Need = delivery::Need;
+  using Occasion = SizeChoice::Occasion;
+
+  // Segments in flight are looked at this often in a period, when the next one depends on them.
+  static constexpr int kLooksInPeriod = 8;
+
   class Feed : public delivery::Reader {
    public:
     explicit Feed(Run& run) : run_(run) {}
@@ -103,19 +117,20 @@ class Run {
   uint32_t bits_per_s(Layout layout) const { return media().rung_bits_per_s[layout.rung()]; }
   Code admit(Layout layout) const;
   void end_in(Layout layout, Code code);
-  void follow(Layout layout, delivery::Need need);
-  delivery::Need need_to_go_on() const { return next_ ? delivery::Need::running : delivery::Need::joining; }
+  void follow(Layout layout, Need need);
+  Need need_to_go_on() const { return next_ ? Need::running : Need::joining; }
   bool can_shrink(Layout layout, bool automatic) const;
   bool waits_out_trouble() const { return next_ || in_outage_; }
   Time rests_until() const;
+  static bool holds_chained(const delivery::Stored& segment);
   bool chain_is_due() const;
   void enter_chain();
   void mind_chain();
   void await_region(Time now);
   void fetch_bridges(Time now, Duration span);
   void open_bridges(Time now, Index from);
-  Layout choose(SizeChoice::Occasion occasion, Layout asked) const;
-  bool aim_at(Layout layout, delivery::Need need);
+  Layout choose(Occasion occasion, Layout asked) const;
+  bool aim_at(Layout layout, Need need);
   void leave_time_to_refuse(Duration unread);
   Time refuse_at() const;
   void settle_target(Time now);
@@ -128,6 +143,10 @@ class Run {
   Duration oldest_on_long_path() const;
   Time cut_at(Index index) const;
   Time too_old_at(Index index) const;
+  bool suits_pairs() const;
+  void mind_load(Time now);
+  Time send_due(Time now);
+  size_t bytes_behind(Index index, const Feed& from, size_t bytes) const;
   Time advance(Time now);
   void renew_slot(Time now, Index index);
   Time wait_for_target(Index index, const delivery::Stored& old) const;
@@ -184,14 +203,18 @@ class Run {
   // When a player with the usual buffer runs out, if the next segment has not come.
   Time needed_at_;
   Time held_up_since_ = kNever;
+  // Of the last segment or Hold that Overload knows of.
+  Time counted_beat_;
   SizeChoice size_;
   Place place_{audience_.places};
-  // Its place among those who stop pooling their votes.
+  // Its place among those who stop pooling their votes, or get pairs.
   uint8_t turn_;
   Newcomer newcomer_;
   bool started_ = false;
   bool withheld_ = false;
-  bool asks_for_reports_ = false;
+  bool of_spectator_ = false;
+  // It gets two segments in each write.
+  bool paired_ = false;
   bool over_ = false;
   bool turned_away_ = false;
   bool displaced_ = false;

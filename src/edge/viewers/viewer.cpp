@@ -207,6 +207,10 @@ void Viewer::step() {
   enrol_if_idle(now);
   // A run's first segment would wait for it, so it goes with the second.
   if (!pass_.empty() && (!run_ || run_->started())) outlet_.queue(protocol::Pass{std::exchange(pass_, {})});
+  // The neighbours may have turned slow at the same moment, and said so only since it was chosen.
+  if (leaving() && run_ && leave_for_ == Code::overloaded && !audience_.draining() &&
+      audience_.loads().room() == 0)
+    plan_stay();
   outlet_.expect_goodbye(leaving());
   if (run_ && audience_.hands_on_with_tap(now, *run_))
     return close(Code::overloaded, "go on at another edge");

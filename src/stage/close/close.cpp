@@ -295,7 +295,18 @@ void Close::hear_voters(Time due) {
                                         .last_fed = age_at(last_fed_),
                                         .cell = staged_.battle.id.shard.cell,
                                         .banned = &banned_names()});
-  attended_ = heard ? std::min(attended_, roll_.called()) : kNever;
+  attended_ = heard && !awaits_doors(due) ? std::min(attended_, roll_.called()) : kNever;
+}
+
+// A voter whom a loaded edge has sent on may be at a door that ignores it, with its vote.
+bool Close::awaits_doors(Time due) const {
+  const Time now = term_.node.now();
+  const calls::Mark sum = roll_.sum();
+  if (now > time_of(sum.overloaded) + deadline::kLossRemembered ||
+      now > time_of(sum.full) + deadline::kQuietAfterLoss)
+    return false;
+  const std::optional<VoterCount> count = staged_.roster.count(age_at(due - deadline::kGrace));
+  return !count || count->unheard > 0;
 }
 
 // Voters who are about to be cleared would otherwise be counted as unheard.

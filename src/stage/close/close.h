@@ -76,6 +76,7 @@ class Close {
   bool extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, const calls::Mark& sum) const;
   void note_wait(const Schedule& schedule, bool signed_off, bool settled);
   void hear_voters(Time due);
+  bool awaits_doors(Time due) const;
   bool awaits_clearings();
   const absl::flat_hash_set<roster::Name>& banned_names();
   bool awaits_lanes() const;

@@ -1,0 +1,107 @@
+#include "edge/viewers/relief.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "edge/viewers/viewer.h"
+
+namespace duelcast {
+namespace {
+
+// The order in which viewers are handed on is worked out again after this long.
+constexpr Duration kOrderKept = 2s;
+// A viewer who is chosen goes after its next segment, or once its tap is answered.
+constexpr Duration kGoneWithin = deadline::kLongestSegment + deadline::kTapAtEdge;
+// A run that is served in time has had a picture whose cut is younger, even just before a pair.
+constexpr Duration kTrailing = 1100ms;
+
+}  // namespace
+
+void Relief::relieve() {
+  hand_on();
+  if (const size_t count = audience_.overload.endings_due(); count > 0) end_runs(count);
+}
+
+void Relief::note_mover() {
+  ++audience_.counters.shed;
+  chose_at_ = audience_.node().now();
+  audience_.loads().announce_movers();
+}
+
+bool Relief::handing_on(Time now) const { return now < chose_at_ + kGoneWithin; }
+
+// The bitrate cap lets a viewer catch up only slowly, so stalls add up. It must leave while a move still
+// fits.
+bool Relief::hands_on(Time now, const Run& run) {
+  if (!audience_.overload.signs().stalls || run.behind(now) < deadline::kLatePicture + run.pair_wait() ||
+      audience_.loads().room() == 0)
+    return false;
+  note_mover();
+  return true;
+}
+
+// This edge must shed viewers anyway, and might get to the tap only in time to refuse it.
+bool Relief::hands_on_with_tap(Time now, const Run& run) {
+  if (!run.tap_fits_a_move(now) || !audience_.overload.sheds_at_once() || audience_.loads().room() == 0)
+    return false;
+  note_mover();
+  return true;
+}
+
+// The viewers of the largest battles go first, since other edges have their renditions anyway. Among those
+// the earliest go first, as a newcomer may be behind already from its last move.
+void Relief::order_movers() {
+  std::vector<std::pair<int64_t, uint32_t>> order;
+  for (const auto& [number, viewer] : audience_.viewers()) {
+    if (const Run* run = viewer->run(); run != nullptr && run->started() && !viewer->leaving())
+      order.emplace_back(-int64_t{audience_.battles.viewers(run->battle_id())}, number);
+  }
+  std::ranges::sort(order, std::greater());
+  const auto numbers = std::views::values(order);
+  next_movers_.assign(numbers.begin(), numbers.end());
+  ordered_at_ = audience_.node().now();
+}
+
+void Relief::hand_on() {
+  const auto watches = [this](uint32_t number) {
+    const Viewer* viewer = audience_.find(number);
+    return viewer != nullptr && viewer->run() != nullptr;
+  };
+  std::erase_if(leaving_,
+                [&](uint32_t number) { return !watches(number) || !audience_.find(number)->leaving(); });
+  const Time now = audience_.node().now();
+  size_t due = audience_.overload.movers_due(audience_.runs() - std::ssize(leaving_));
+  if (due > 0 && now >= ordered_at_ + (next_movers_.empty() ? kOrderKept / 8 : kOrderKept)) order_movers();
+  for (; due > 0 && !next_movers_.empty(); next_movers_.pop_back()) {
+    const uint32_t number = next_movers_.back();
+    if (!watches(number) || audience_.find(number)->leaving()) continue;
+    const Crowd* crowd = audience_.voters.find(audience_.find(number)->run()->battle_id());
+    if (crowd != nullptr && crowd->hears_last_words()) continue;
+    audience_.find(number)->send_away(now, Code::overloaded);
+    leaving_.push_back(number);
+    note_mover();
+    --due;
+  }
+}
+
+bool Relief::trailing() const {
+  const Time now = audience_.node().now();
+  const auto trails = [now](const Viewer* viewer) {
+    return viewer->run() != nullptr && viewer->run()->behind(now) > kTrailing;
+  };
+  return 2 * std::ranges::count_if(std::views::values(audience_.viewers()), trails) > audience_.runs();
+}
+
+// Spectators go first, and then the newest. A host keeps the picture of her own battle.
+void Relief::end_runs(size_t count) {
+  std::vector<std::tuple<bool, Time, uint32_t>> order;
+  for (const auto& [number, viewer] : audience_.viewers()) {
+    if (const Run* run = viewer->run(); run != nullptr && !run->over() && !run->of_host())
+      order.emplace_back(run->of_spectator(), run->joined_at(), number);
+  }
+  std::ranges::sort(order, std::greater());
+  for (const auto& [spectator, joined_at, number] : std::span(order).first(std::min(count, order.size())))
+    audience_.find(number)->run()->turn_out();
+}
+
+}  // namespace duelcast

@@ -1,0 +1,177 @@
+// Fleets in which every edge is short of CPU.
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "sim/delivery.h"
+#include "support/known_bug.h"
+
+namespace duelcast::test {
+namespace {
+
+class ShortEdges : public Delivery {
+ protected:
+  static constexpr size_t kEach = 600;
+
+  // Every fourth pair of viewers are spectators.
+  void seat(uint16_t segment_ms, Duration voting = 300s) {
+    spdlog::set_level(spdlog::level::critical);
+    BattleSpec spec = thin_battle(2, voting);
+    spec.media.segment_ms = segment_ms;
+    start({.edges = 2, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, spec);
+    zero = cluster->now() - 1s + voting;
+    edges = cluster->with_role(Role::edge);
+    for (size_t i = 0; i < edges.size() * kEach; ++i, cluster->run_for(3ms)) {
+      const Grant grant{.room = "host0", .only_watches = is_spectator(i)};
+      people.emplace_back(&cluster->add_viewer(i % edges.size(), grant))->join(battle, {});
+    }
+    cluster->run_for(3s);
+    const double before = cluster->sim().hardware(edges.front()).work_s;
+    cluster->run_for(3s);
+    calm_work_ = (cluster->sim().hardware(edges.front()).work_s - before) / 3;
+    give_all(3);
+    cluster->run_for(1s);
+  }
+  static bool is_spectator(size_t place) { return place / 2 % 4 == 0; }
+
+  // So many times the CPU that it needed for its first viewers.
+  void give(NodeId edge, double ratio) { cluster->sim().hardware(edge).slowness = 1 / ratio / calm_work_; }
+  void give_all(double ratio) {
+    for (const NodeId edge : edges) give(edge, ratio);
+  }
+
+  // Those who get a picture for nearly every period of that span.
+  size_t live_for(Duration span, Duration period) {
+    const auto pictures = [](const SimViewer* viewer) {
+      return std::ranges::count_if(viewer->segments,
+                                   [](const Segment& each) { return !each.layout.is_bridge(); });
+    };
+    std::vector<int64_t> before(people.size());
+    std::ranges::transform(people, before.begin(), pictures);
+    cluster->run_for(span);
+    size_t live = 0;
+    for (size_t i = 0; i < people.size(); ++i)
+      live += pictures(people[i]) - before[i] >= span / period - 2 ? 1 : 0;
+    return live;
+  }
+  double total(const std::string& metric) { return cluster->total(Role::edge, metric); }
+
+  // The checks are told, as in a load run, where that explains bridges and nothing else.
+  void tell_of_a_fault() {
+    check::Recorder& recorder = cluster->recorder();
+    recorder.record().faults.push_back(
+        {.kind = check::Fault::Kind::slow, .from = recorder.wall(cluster->now()), .edges = {0, 1}});
+  }
+
+  void TearDown() override {
+    give_all(100);
+    Delivery::TearDown();
+  }
+
+  Time zero;
+  std::vector<NodeId> edges;
+  std::vector<SimViewer*> people;
+
+ private:
+  double calm_work_ = 0;
+};
+
+// The second edge turns late just after the first has chosen viewers for it.
+TEST_F(ShortEdges, TakeTheViewersForWhomTheyHaveOfferedRoom) {
+  seat(500);
+  tell_of_a_fault();
+  give(edges[0], 0.8);
+  cluster->await("a hand-over", [&] { return total("viewers_shed_total") > 0; });
+  for (int stop = 0; stop < 15; ++stop) {
+    for (const bool stopped : {true, false}) {
+      cluster->sim().pause(edges[1], stopped);
+      cluster->run_for(stopped ? 140ms : 5ms);
+    }
+  }
+  EXPECT_EQ(cluster->sim().node(edges[1]).metrics().value(R"(joins_total{outcome="refused"})"), 0);
+}
+
+// A viewer who was handed on meets only shut doors until long after the close was due.
+TEST_F(ShortEdges, LoseNoVoteOfAViewerWhomTheyHaveHandedOn) {
+  seat(500, 16s);
+  tell_of_a_fault();
+  give(edges[0], 0.9);
+  const auto is_moving = [&](size_t place) {
+    return !is_spectator(place) && !people[place]->client().connected();
+  };
+  const auto places = std::views::iota(size_t{0}, people.size());
+  cluster->await("a hand-over", [&] { return std::ranges::any_of(places, is_moving); });
+  SimViewer& mover = *people[*std::ranges::find_if(places, is_moving)];
+  mover.line().offline = true;
+  give_all(3);
+  cluster->run_for(zero - 1s - cluster->now());
+  const VoteId vote = mover.vote(0);
+  for (; cluster->now() < zero + 9s; cluster->run_for(100ms)) {
+    for (const NodeId edge : edges) cluster->edge(edge)->edge.turned_away();
+  }
+  mover.line().offline = false;
+  cluster->await("its answer", [&] { return mover.answers.contains(vote); });
+  EXPECT_TRUE(mover.answers.at(vote).saved());
+}
+
+TEST_F(ShortEdges, KeepEveryPictureByTwoSegmentsInAWrite) {
+  seat(250);
+  give_all(0.7);
+  EXPECT_EQ(live_for(15s, 250ms), people.size());
+  EXPECT_EQ(total("bridges_sent_total"), 0);
+  EXPECT_EQ(total("runs_broken_total"), 0);
+  give_all(3);
+  cluster->run_for(4s);
+  cluster->join(battle);
+}
+
+TEST_F(ShortEdges, EndNoRunInAShortageOfUnderThreeSeconds) {
+  seat(250);
+  tell_of_a_fault();
+  give_all(0.25);
+  cluster->run_for(2900ms);
+  give_all(3);
+  cluster->run_for(3s);
+  EXPECT_EQ(live_for(5s, 250ms), people.size());
+  EXPECT_EQ(total("runs_broken_total"), 0);
+}
+
+// The length of a segment, and the percentage of their CPU that the edges keep.
+class FarTooShortEdges : public ShortEdges, public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(FarTooShortEdges, KeepAsManyLiveAsTheyCanCarry) {
+  const auto [segment_ms, percent] = GetParam();
+  seat(segment_ms);
+  tell_of_a_fault();
+  give_all(percent / 100.0);
+  cluster->run_for(5s);
+  const auto live = static_cast<double>(live_for(10s, segment_ms * 1ms));
+  // An edge admits no more than take 80% of its loop.
+  const double capacity = 0.8 * percent / 100 * static_cast<double>(people.size());
+  if (segment_ms == 500 && percent == 50) {
+    EXPECT_KNOWN_BUG(EXPECT_GT(live, 0.85 * capacity), "capacity");
+    return;
+  }
+  EXPECT_GT(live, 0.85 * capacity);
+
+  // Spectators have gone first, and then the newest. Those who have gone can still vote.
+  std::optional<size_t> first_voter_out;
+  for (size_t i = 0; i < people.size(); i += 2) {
+    if (people[i]->lost_connections > 0) continue;
+    const bool out = !people[i]->run_ends.empty();
+    EXPECT_THAT(people[i]->run_ends, testing::Each(Code::overloaded));
+    if (out && !is_spectator(i) && !first_voter_out) first_voter_out = i;
+    ASSERT_TRUE(out || !first_voter_out) << i;
+  }
+  if (!first_voter_out) return;
+  EXPECT_FALSE(people.front()->run_ends.empty());
+  SimViewer& voter = *people[*first_voter_out];
+  EXPECT_TRUE(cluster->vote(voter, 0).saved());
+  EXPECT_EQ(voter.lost_connections, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FarTooShortEdges,
+                         testing::Values(std::tuple(250, 50), std::tuple(500, 80), std::tuple(500, 50)));
+
+}  // namespace
+}  // namespace duelcast::test
