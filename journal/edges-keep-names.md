@@ -67,6 +67,9 @@ Each step by itself, at 1,104,000 voters, in one or two runs:
 
 With 20 battles and 20,000 viewers closing at once on a stage that is 14 times slower, 0.10.0 closed 12 s late and broke `gapless` 20,000 times. Now the close is 0.10 s late, and the run passes. Each was played once.
 
+At twice that size and 7 times slower, four cores are too few for the edges. In three runs the closes were 0.26, 1.15 and 0.18 s late, joins took 2.7 to 12 s, and two had bridges. The one run whose metrics were read missed no cut.
+A move of 30,000 viewers to the next battle, with the stage 20 times slower, had joins of 0.77 s and passed. While other work filled the machine it had 2.4 and 2.6 s, against 1.7 s for 0.10.0 and 1.5 s with the stage at full speed. The edges then waited for two to three cores.
+
 What is left, in order: the sampled entries, whose absent times could take a byte in place of four. Then the last ping's entries, which the bits already imply. Then its words of bits, which are sparse in each report.
 
 ## One rule for the wait
