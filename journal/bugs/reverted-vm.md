@@ -65,5 +65,8 @@ Each pulse says for how long its sender's machine has run. If over 1 s is missin
 
 `RevertedUnseen.*` play both kinds of clock. `ItLosesNothing` is the former known bug with 1.2 s of forgotten time in place of 40 ms.
 
+It was also played once in QEMU 7.2 without KVM, with one member of three in the VM and no generation ID. `stop` and `cont`, a frozen QEMU process and `loadvm` each cost it its seat.
+Before the last, it had confirmed a gift with the leader while the third was stopped. The leader was killed, the cell waited for it, and the final had the gift.
+
 **What remains.** The proof still holds where no clock shows the gap: the VM is back within 1 s and a round trip of its snapshot, or the observer's own clock has stood still too, or it has never heard that process.
 `Reverted.ItLosesNothingThoughItIsOverWithinASecond` is expected to fail.

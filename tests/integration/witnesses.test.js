@@ -5,6 +5,7 @@ import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { stringify } from "smol-toml";
 import { binary, Cluster, until } from "../support/cluster.js";
 
@@ -48,13 +49,15 @@ async function loneMachine(t, { aheadMs = 0, receiverBehindMs = 0 }) {
 
 test("neither a webhook's slow clock nor a call that was held up revives a token", async (t) => {
   const { cluster, battle, statuses, state } = await loneMachine(t, { receiverBehindMs: 2 * HOUR_MS });
+  // The edges ask each other every 5 s.
   const assertExpired = async (story) => {
+    await sleep(5500);
     assert.deepEqual(new Set(await statuses(-10)), new Set([401]), story);
   };
   await cluster.call("POST", `battles/${battle}/close`);
   await until("the webhook", () => cluster.webhookPosts("delivered"));
   await assertExpired("the webhook");
-  for (const edge of [0, -1]) await state(edge, Date.now());
+  await state(0, Date.now());
   await assertExpired("a timely call");
   for (const edge of [0, -1]) await state(edge, Date.now() - HOUR_MS);
   await assertExpired("a late call");

@@ -242,6 +242,24 @@ TEST_F(BridgeRenditions, AHeadFromBeforeAnUnconfirmedPauseIsNotCurrent) {
   cluster->await("a young head", [&] { return taker.stream()->current(); });
 }
 
+// Under QEMU and KVM a pause stops the wall clock too.
+TEST_F(BridgeRenditions, APictureFromBeforeAPauseOfBothClocksIsDatedAnewByTheNextHead) {
+  start();
+  Taker& taker = open(0, {});
+  cluster->run_for(2s);
+  const Index newest = taker.stream()->head()->newest;
+  const NodeId edge = node_id("edge1");
+  cluster->sim().isolate(edge, true);
+  cluster->sim().pause_vm(edge, true);
+  cluster->run_for(4s);
+  cluster->sim().step_wall_clock(edge, -4s);
+  cluster->sim().pause_vm(edge, false);
+  cluster->sim().isolate(edge, false);
+  ASSERT_TRUE(cluster->sim().run_until([&] { return taker.stream()->head()->newest > newest + 4; }));
+  ASSERT_NE(taker.stream()->find(newest), nullptr);
+  EXPECT_GT(cluster->sim().node(edge).now() - taker.stream()->cut_at(newest), 3s);
+}
+
 // The mixer's sessions outlast its pause, and no new cut tells it of that.
 TEST_F(BridgeRenditions, NoPictureFromBeforeAMixersUnconfirmedPausePassesAsYoung) {
   start(thin_battle(), 1);
