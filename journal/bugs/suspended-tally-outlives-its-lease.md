@@ -14,5 +14,7 @@
   Acknowledged votes that a restored stage has forgotten still count (`Restored.ATakeDownKeepsTheAcknowledgedVotes*`).
 - **Rejected, by reasoning:** reporting the unanswered points with the counts. A follower may be heard first, and the confirmation of the other battles would have acknowledged the gift.
 - **Test:** `ALateGift.DoesNotCountThoughTheTallysClocksHaveStoodStill`, which was a known bug.
+- **Cost:** a battle that a restored stage takes down before it hears a restarted tally is `forced` if the lanes have more, though those points are right. 0.10.0 said `exact`, and could not know. `tests/bugs/storage/restore-without-tally.py` now expects that.
+  Not tried: the lane's last vote may be older than the take-down by its machine's boot clock, which would give `exact` back.
 - **What remains:** if the woken leader also restarts or loses the lead before it is heard, the next one cannot tell the gift from an acknowledged vote that a restored stage has forgotten. Only a further commit before each answer would put that into the log.
   The gift then counts, and the outcome is `forced`. `ALateGift.MakesTheResultForcedIfTheWokenTallyRestartsToo` is expected to fail.

@@ -195,8 +195,9 @@ std::string FleetTime::warning() const {
                      seconds_between(bounds_.latest, own_when_judged_.ms));
 }
 
+// A stage judges no tokens, so its doubt harms nobody.
 std::string FleetTime::fault() const {
-  if (bounds_.sure()) return {};
+  if (bounds_.sure() || node_.self().role == Role::stage) return {};
   const WallMs own = own_when_judged_.ms;
   std::string others;
   const auto add = [&](std::string_view name, const Reading& reading) {

@@ -58,9 +58,12 @@ export class Upgrade {
       this.#codecVersion = (await session.demand("GET", `battles/${session.battles[0]}`)).media.codec_version;
       await this.#tryCanary(this.#machines[0]);
       await this.#upgradeAll();
+      // `finalize` may raise the version of its fleet file, but other machines keep their copies.
+      const earlierFile = `${this.fleet.path}.earlier`;
+      await cp(this.fleet.path, earlierFile);
       await this.#finalize();
       const before = session.battles.length;
-      await this.#tryOldProgram(this.#machines[0]);
+      await this.#tryOldProgram(this.#machines[0], earlierFile);
       await until(() => session.battles.length > before);
     } finally {
       this.busy = false;
@@ -134,11 +137,13 @@ export class Upgrade {
   }
 
   /** On the machine's own folders, and on empty ones. */
-  async #tryOldProgram(machine: Machine) {
+  async #tryOldProgram(machine: Machine, file: string) {
     await machine.stop();
     for (const data of [machine.home, join(this.fleet.folder, "empty")]) {
-      for (const { name } of machine.nodes)
-        this.#expect(`the old ${name} in ${data}`, await this.#command(binary, "node", name, "--data", data), REFUSAL);
+      for (const { name } of machine.nodes) {
+        const said = await this.#commandOn(file, binary, "node", name, "--data", data);
+        this.#expect(`the old ${name} in ${data}`, said, REFUSAL);
+      }
     }
     machine.start();
     await Promise.all(machine.nodes.map((node) => node.awaitReady()));
@@ -220,7 +225,11 @@ export class Upgrade {
 
   /** Its exit status, and all that it printed. */
   #command(program: string, ...options: string[]) {
-    return run(program, [...options, "--fleet", this.fleet.path], { timeout: 10_000 }).then(
+    return this.#commandOn(this.fleet.path, program, ...options);
+  }
+
+  #commandOn(file: string, program: string, ...options: string[]) {
+    return run(program, [...options, "--fleet", file], { timeout: 10_000 }).then(
       ({ stdout }) => `0 ${stdout}`,
       ({ code, stdout, stderr }) => `${code} ${stdout}${stderr}`,
     );
