@@ -75,6 +75,11 @@ class Node:
             sh("cc", "-shared", "-fPIC", "-O1", "-o", library, f"{os.path.dirname(__file__)}/wrong_clock.c")
         self.env = {"LD_PRELOAD": library, "CLOCK_OFF": str(seconds)} if seconds else {}
 
+    def skip_time(self, seconds):
+        """From its next start, that much time seems to have passed, also by its machine's boot clock."""
+        self.wrong_clock(seconds)
+        self.env["BOOT_CLOCK_OFF"] = str(seconds)
+
     def said(self):
         return open(self.log, errors="replace").read()
 

@@ -21,7 +21,7 @@ def case(fleet):
     if not CONTROL:
         shutil.rmtree(stage.folder)
         sh("cp", "-a", f"{stage.data}.backup", stage.folder)
-    stage.wrong_clock(600)
+    stage.skip_time(600)
     stage.start()
     need(lambda: fleet.insist("GET", f"battles/{battle}")["phase"] != "voting", "the battle closes by itself")
     tally.start()
