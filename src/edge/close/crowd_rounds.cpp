@@ -1,4 +1,5 @@
 // The pings of a Crowd, and what it tells a close of them.
+#include "common/clocks/fleet_time.h"
 #include "contracts/model/deadlines.h"
 #include "edge/close/crowd.h"
 
@@ -27,7 +28,7 @@ void Crowd::note_version(const Battle& battle) {
   const WallMs zero =
       std::max(battle.created_ms, battle.started_ms) + battle.spec.voting_ms + battle.added_ms();
   if (battle.started())
-    finale_ = node_.now() + 1ms * static_cast<int64_t>(zero - node_.world().wall_ms()) - roster::kRecent;
+    finale_ = node_.now() + 1ms * static_cast<int64_t>(zero - fleet_time(node_).latest) - roster::kRecent;
   for (const auto& [name, person] : people_) {
     for (const Probing& socket : person.sockets) socket.attendee->line->wake_if_banned(battle);
   }

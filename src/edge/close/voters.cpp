@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "common/clocks/fleet_time.h"
 #include "contracts/model/deadlines.h"
 #include "edge/close/passes.h"
 
@@ -53,7 +54,7 @@ std::optional<roster::Name> Voters::admit(const BattleId& id, const Grant& grant
 void Voters::describe_token(Attendee& attendee, const Grant& grant) const {
   const uint64_t key = battles_.find(attendee.battle)->ballot.key;
   attendee.person = grant.person != grant.subject ? mix64(grant.person, key) : 0;
-  const WallMs left_ms = grant.expires - std::min(grant.expires, node_.world().wall_ms());
+  const WallMs left_ms = grant.expires - std::min(grant.expires, fleet_time(node_).latest);
   const bool keeps_name = grant.subject != 0 || left_ms > WallMs{48h / 1ms};
   attendee.renews_from = keeps_name ? kNever : node_.now() + 1ms * static_cast<int64_t>(left_ms) - kMove;
 }
