@@ -39,6 +39,8 @@ The product has no switches, so its parts were not measured apart again. These a
 | Early floors, four runs | 0.4 | 5 to 7 in three | 11 to 14 in three | About 10 | | 3, 10, 0 and 1 | 7,600 to 10,800 in three |
 | The floor, and the close [waits for doors](bugs/shed-voters-miss-the-close.md) | 0.4 | 3.3 | 8.5 | 8.7 | 20 | 0 | 6,559 |
 
+Without the shortage, one run each before and after gave 0.549 s from tap to display, 0.19 to 0.20 s for a vote and 33.7 s of the edges' CPU. `phones.toml` passes.
+
 ## The floor
 
 The first form kept 92% of the runs that the edge was seen to carry. But a late edge's clients race and report, which took half of its loop, so it ended far too many. The simulator has 1,200 viewers at 500 ms, on edges with 0.8 of their CPU:
@@ -62,5 +64,6 @@ With the mean cost of the whole shortage, the survivors served first and 3 s bet
 ## What is left
 
 - In the simulator, edges that lose half their CPU at 500 ms still lose nearly everybody. Racing viewers fill the loop there, since its handshakes do not wait for spare time as the server's do. `FarTooShortEdges` marks that case.
+- With other seeds, `FarTooShortEdges` at 250 ms failed 3 of 8 plays, and the test of pairs 1 of 8. Neither was traced.
 - Admission still counts waits for a core as busy time, and a client whose dials are ignored still dials every 2 s.
 - Nothing here ran on many machines, with TLS or at full bitrates.
