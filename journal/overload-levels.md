@@ -34,8 +34,8 @@ The product has no switches, so its parts were not measured apart again. These a
 | Build | Share of the calm CPU | Bridges, % | Stalls, % | Vote | Close late | Votes lost | Runs ended |
 |---|---|---|---|---|---|---|---|
 | Before | 0.8 | 40 | 50 | 2.6 | 2.5 | 1 | 0 |
-| With pairs | 0.8 | 0 and 0.001 | 0.7 and 0.6 | 1.0 | 0.2 | 0 | 0 |
-| With pairs | 0.7 | 0.02 and 0 | 2.5 and 2.0 | 1.2 and 1.1 | 0.3 | 0 | 0 |
+| With pairs | 0.8 | 0, 0.001 and 0 | 0.7, 0.6 and 0.9 | 1.0 | 0.2 | 0 | 0 |
+| With pairs | 0.7 | 0.02, 0 and 0 | 2.5, 2.0 and 1.5 | 1.1 to 1.2 | 0.3 | 0 | 0 |
 | Early floors, four runs | 0.4 | 5 to 7 in three | 11 to 14 in three | About 10 | | 3, 10, 0 and 1 | 7,600 to 10,800 in three |
 | The floor, and the close [waits for doors](bugs/shed-voters-miss-the-close.md) | 0.4 | 3.3 | 8.5 | 8.7 | 20 | 0 | 6,559 |
 
