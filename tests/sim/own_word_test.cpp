@@ -307,6 +307,25 @@ TEST_F(OwnWord, CannotBeMissingFromOneWhomASilentEdgeCouldNotEnrol) {
   EXPECT_EQ(enrolled, false);
 }
 
+// The edges restart too, so none can tell the stage that its log has gone back.
+TEST_F(OwnWord, IsMissingFromOneWhoJoinedAfterTheBackupThatIsRestored) {
+  join(3);
+  const std::vector<NodeId> stage = cluster.in_region(0, Role::stage);
+  for (const NodeId id : stage) cluster.back_up(id);
+  const std::vector<SimViewer*> later = join(1);
+  later.front()->go_offline(true);
+  for (const NodeId id : stage) cluster.crash(id);
+  for (const NodeId id : cluster.in_region(0, Role::edge)) {
+    cluster.crash(id);
+    cluster.restart(id);
+  }
+  for (const NodeId id : stage) cluster.restart(id, DiskState::old);
+  later.front()->vote(0);
+  const BattlePtr result = final();
+  ASSERT_EQ(result->points.at(0).total(), 0);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(!result->voter_count || result->voter_count->unheard > 0), "unheard");
+}
+
 TEST_F(OwnWord, OnASocketAlsoEndsAFetchWithItsToken) {
   const Grant voter{.battle = battle, .token = 1};
   cluster.add_viewer(0, voter).join(battle, {});
