@@ -194,6 +194,31 @@ TEST_F(AVisit, CountsAgainIfItSignsOutAndIn) {
   EXPECT_EQ(unheard(), 1);
 }
 
+// Their edge lists only a sample of them. Each token is a name of its own, and the close comes before they
+// answer another probe.
+TEST_F(OpenSockets, VotersWhoRenewTheirTokensAfterTheLastProbeStayHeard) {
+  const std::string brief =
+      create(R"("voting_s": 3, "result_s": 60, "media": {"fps": 2, "rungs_kbit": [20, 30, 40, 50]})");
+  const Time close = sim.now() + 8s;
+  auto expires_s = static_cast<int64_t>(sim.wall_ms() / 1000 + 100);
+  const auto fresh = [&] {
+    return sign_token(kTokenKey, {.grant = {id_of(brief)}, .expires_s = ++expires_s});
+  };
+  std::vector<Peer> viewers;
+  protocol::Join join{1, id_of(brief)};
+  for (join.visit = 1; join.visit <= 80; ++join.visit)
+    send(viewers.emplace_back(open_socket("/v1/watch", fresh())), join);
+  while (sim.now() < close - deadline::kLastTap - 100ms) {
+    for (Peer& viewer : viewers)
+      send(viewer, protocol::Echo{next<protocol::Probe>(viewer).stamp, false, true});
+  }
+  for (Peer& viewer : std::span(viewers).first(20)) send(viewer, protocol::NewToken{fresh()});
+  ASSERT_EQ(ok("GET", brief).at("phase"), "voting");
+  sim.run_for(close + 2s - sim.now());
+  EXPECT_EQ(ok("GET", brief).at("voters"), 80);
+  EXPECT_EQ(ok("GET", brief).at("unheard_voters"), 0);
+}
+
 TEST_F(OpenSockets, AVoterWhoRenewsItsTokenInTheGraceIsHeard) {
   const std::string brief = create(R"("voting_s": 3, "result_s": 60)");
   const auto expires_s = static_cast<int64_t>(sim.wall_ms() / 1000 + 3);

@@ -48,7 +48,9 @@ void Visit::withdraw() {
   run_.counted = false;
 }
 
+// A new name changes nothing that a new token under the same name would not, so one who was heard stays so.
 void Visit::hand_over(Visit& next) {
+  next.run_.state = next_state(run_.state, Event::came);
   next.count(std::exchange(count_, Count::knows));
   next.run_.number = std::exchange(run_.number, 0);
   run_.counted = false;
