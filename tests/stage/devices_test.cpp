@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "stage/studio.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -285,6 +286,68 @@ TEST_F(HerDevicesInAnUpgrade, AnEncoderThatWentOnAirBeforeFinalizeIsLeftLikeAnyO
   obs.dial();
   sim.run_for(10s);
   EXPECT_EQ(shown_since(battle), "obs phone");
+}
+
+TEST_F(HerDevicesInAnUpgrade, TheRedialOfAnEncoderThatAnOldNodeHasDisconnectedStaysOffUntilSheStartsItAnew) {
+  turn_to_phone();
+  obs.switch_off();
+  announce_as_left(token);
+  sim.run_for(900ms);
+  obs.dial();
+  sim.run_for(10s);
+  phone->stop();
+  sim.run_for(10s);
+  EXPECT_EQ(shown_since(battle), "obs phone");
+  obs.switch_off();
+  obs.dial();
+  EXPECT_TRUE(comes_on(battle, "obs"));
+}
+
+TEST_F(HerDevicesInAnUpgrade, AnEncoderThatSheHasLeftStaysOffWhenItsNodeRestarts) {
+  turn_to_phone();
+  restart_ingests();
+  sim.run_for(10s);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(shown_since(battle), "obs phone"), "obs phone obs");
+}
+
+TEST_F(HerDevicesInAnUpgrade, TheLaterOfTwoWithOneTokenKeepsTheSeatAtFinalize) {
+  ASSERT_TRUE(comes_on(battle, "obs"));
+  encoder("twin", token);
+  ASSERT_TRUE(comes_on(battle, "twin"));
+  sim.run_for(5s);
+  finalize();
+  sim.run_for(10s);
+  end_battle(battle);
+  const BattleId later = open_battle();
+  sim.run_for(5s);
+  EXPECT_NE(showing(later), "obs");
+  EXPECT_KNOWN_BUG(EXPECT_EQ(showing(later), "twin"), "twin");
+}
+
+TEST_F(HerDevices, AnEncoderThatIsPickedRightAfterARedialKeepsTheSeatThroughTheNext) {
+  turn_to_phone();
+  sim.run_for(5s);
+  obs.break_connection();
+  obs.dial();
+  sim.run_for(1500ms);
+  ASSERT_EQ(pick(battle, &obs), Code::ok);
+  ASSERT_TRUE(comes_on(battle, "obs"));
+  obs.break_connection();
+  sim.run_for(10s);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(showing(battle), "obs"), "obs");
+}
+
+TEST_F(HerDevices, ASpareTakesOverInAStallAndTheFirstBecomesItsSpare) {
+  ASSERT_TRUE(comes_on(battle, "obs"));
+  SimEncoder& spare = encoder("spare", token);
+  sim.run_for(5s);
+  obs.stalled = true;
+  EXPECT_TRUE(comes_on(battle, "spare", 5s));
+  obs.stalled = false;
+  sim.run_for(10s);
+  spare.stalled = true;
+  EXPECT_TRUE(comes_on(battle, "obs", 5s));
+  EXPECT_EQ(shown_since(battle), "obs spare obs");
 }
 
 TEST(MergedDevices, AreTheSameInAnyOrderAndAfterAnyRepeat) {

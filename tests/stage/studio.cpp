@@ -6,6 +6,7 @@ namespace duelcast::test {
 namespace {
 
 constexpr Duration kSegment = 250ms;
+constexpr const char* kCaller = "rtmp 192.0.2.1";
 
 Bytes chunk_of(const std::string& device, Time now) {
   return Bytes(wire::encode(Frame{device, static_cast<uint64_t>(now.time_since_epoch().count())}));
@@ -28,6 +29,7 @@ class SimEncoder::Source final : public ingest::ChunkSource {
   void advise(uint64_t /*output*/, const Advice& /*advice*/) override {}
   void stop(uint64_t output) override { outputs_.erase(output); }
   void ask_to_move() override {}
+  std::string caller() const override { return kCaller; }
   void close(const Error& /*why*/) override {
     beat_.cancel();
     hang_up();
@@ -168,6 +170,13 @@ void Studio::end_battle(const BattleId& id) {
 std::string Studio::new_token(std::optional<BattleId> battle) {
   const auto expires_s = static_cast<int64_t>(sim.wall_ms() / 1000) + 86'400 + ++tokens_;
   return sign_token(keys_.tokens[0], {TokenRole::host, {battle, battle ? "" : "room0", "host0"}, expires_s});
+}
+
+void Studio::announce_as_left(const std::string& token) {
+  const seats::Key key = hash64(kCaller, check_token(keys_, token, 0).grant.token);
+  Node& node = mixers[1]->node;
+  for (const NodeId desk : seats::all_desks_of(node, key))
+    node.send(desk, seats::Notices{{seats::Seated{key, {}}}});
 }
 
 SimEncoder& Studio::encoder(const std::string& name, std::string token, SenderProtocol protocol,

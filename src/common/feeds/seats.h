@@ -24,7 +24,7 @@ struct Seated {
 // From a sender's node to the desks.
 struct Await {
   Key key = 0;
-  // Since the sender connected. Only desks of 0.10.0 read it.
+  // Since the sender connected. It is only for Rival.
   uint64_t age_ms = 0;
 };
 // From a desk to those who await the key.
@@ -33,7 +33,7 @@ struct Found {
   BattleId battle;
 };
 
-// Only desks of 0.10.0 send it.
+// Before format 11, from a desk to all others who await the key. Only nodes of 0.10.0 heed it.
 struct Rival {
   Key key = 0;
   uint64_t age_ms = 0;

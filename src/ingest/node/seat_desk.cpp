@@ -21,8 +21,10 @@ void SeatDesk::await(seats::Key key, Time connected, const Devices& devices) {
   }
 }
 
-void SeatDesk::take(NodeId /*from*/, const seats::Seated& seated) {
+void SeatDesk::take(NodeId from, const seats::Seated& seated) {
   Entry& entry = entries_[seated.key];
+  // A node of 0.10.0 so names an encoder that she has left, until it hears of that one's next dial.
+  if (seated.battle == BattleId{}) entry.waiting[from] = node_.now();
   if (!entry.battles.insert_or_assign(seated.battle, node_.now()).second) return;
   for (const auto& [node, asked] : entry.waiting) tell(node, seated.key, entry);
 }
@@ -31,6 +33,10 @@ void SeatDesk::take(NodeId from, const seats::Await& await) {
   Entry& entry = entries_[await.key];
   entry.waiting[from] = node_.now();
   tell(from, await.key, entry);
+  if (node_.format() >= seats::Known::kSince) return;
+  for (const auto& [node, asked] : entry.waiting) {
+    if (node != from) outbox_.send(node, seats::Rival{await.key, await.age_ms});
+  }
 }
 
 void SeatDesk::take(NodeId /*from*/, const seats::Remember& remember) {

@@ -189,6 +189,15 @@ void Sender::learn(const Devices& known) {
   give_way();
 }
 
+// Once it has a picture, it may itself be the device that has displaced the other.
+void Sender::note_redial() {
+  if (has_picture_) return;
+  learn({.encoders = {{.id = dial_.encoder,
+                       .protocol = protocol_,
+                       .for_one_battle = grant_.battle.has_value(),
+                       .left = true}}});
+}
+
 bool Sender::take_verdict(const SeatDevices& seat, const Battle& battle) {
   learn(grant_.battle ? seat.known : devices::for_other_battles(seat.known));
   const bool is_spare = devices::standing(seat, dial_, battle) == devices::Standing::spare;

@@ -32,14 +32,19 @@ class Sender final : ChunkSource::Listener {
   void look_after();
   // Reads her battles again, but for those. Says whether the last readings found none of them voting.
   bool check_no_voting_but_in(const std::vector<BattleId>& excepted);
+  // A node of 0.10.0 has lately disconnected an encoder with its `redial_key`, as she had left it.
+  void note_redial();
   void ask_to_move();
   void end(const Error& why);
 
   const Grant& grant() const { return grant_; }
   Time connected() const { return connected_; }
+  // How 0.10.0 names an encoder.
+  uint64_t redial_key() const { return hash64(source_->caller(), grant_.token); }
   // With its own encoder among them, once it has a picture.
   const Devices& known() const { return known_; }
   bool has_picture() const { return has_picture_; }
+  bool is_left() const;
   // Another device of hers has the seat, or has had it since this one.
   bool stands_by() const { return is_spare_ || is_left(); }
   // Why it has ended, once it has.
@@ -59,7 +64,6 @@ class Sender final : ChunkSource::Listener {
   void on_chunk(uint64_t output, const ChunkSource::Chunk& chunk) override;
   void on_ended(const Error& why) override { end(why); }
 
-  bool is_left() const;
   bool is_time_to_offer(const BattleId& battle);
   // Says whether it has the seat.
   bool take_verdict(const SeatDevices& seat, const Battle& battle);

@@ -33,6 +33,10 @@ Senders::Senders(Node& node, Keys keys)
           node,
           [this](seats::Key host, const BattleId& battle) {
             for (Sender* sender : senders_of(host)) offer(*sender, battle);
+            if (battle != BattleId{}) return;
+            for (const auto& sender : senders_) {
+              if (sender->redial_key() == host) sender->note_redial();
+            }
           },
           [this](seats::Key host, const Devices& known) {
             for (Sender* sender : senders_of(host)) sender->learn(known);
@@ -159,6 +163,11 @@ void Senders::on_change(Sender& sender) {
 
 void Senders::look_for_battles(Sender& sender) {
   const Grant& grant = sender.grant();
+  if (node_.format() < seats::Remember::kSince) {
+    desk_.await(sender.redial_key(), sender.connected(), {});
+    // A node of 0.10.0 takes any later sender that awaits her battles for her choice.
+    if (!grant.battle && (!sender.has_picture() || sender.is_left())) return;
+  }
   grant.battle ? offer(sender, *grant.battle)
                : desk_.await(host_key(grant), sender.connected(), sender.known());
 }

@@ -76,6 +76,8 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
   void on_publish(std::string_view key) override {
     const auto pipe =
         std::make_shared<QueuedPipe>(posted(&Connection::refuse), posted(&Connection::ask_to_move));
+    ErrorCode gone;
+    pipe->caller = (tls_ ? "rtmps " : "rtmp ") + socket_.remote_endpoint(gone).address().to_string();
     take_(key, pipe);
     pipe_ = pipe;
     expire_in(kPingAfter);

@@ -167,7 +167,9 @@ void SrtPort::report_unproven() {
 
 void SrtPort::accept() {
   while (srt_getsockstate(socket_) == SRTS_LISTENING) {
-    const SRTSOCKET caller = srt_accept(socket_, nullptr, nullptr);
+    boost::asio::ip::udp::endpoint from;
+    auto from_size = static_cast<int>(from.capacity());
+    const SRTSOCKET caller = srt_accept(socket_, from.data(), &from_size);
     if (caller == SRT_INVALID_SOCK) continue;
     {
       const std::scoped_lock lock(mutex_);
@@ -176,7 +178,9 @@ void SrtPort::accept() {
     std::string id(kLongestStreamId + 1, 0);
     auto size = static_cast<int>(id.size());
     id.resize(srt_getsockflag(caller, SRTO_STREAMID, id.data(), &size) == 0 ? size : 0);
-    take_(std::move(id), std::make_shared<SrtPipe>(caller));
+    const auto pipe = std::make_shared<SrtPipe>(caller);
+    pipe->caller = "srt " + from.address().to_string();
+    take_(std::move(id), pipe);
   }
 }
 

@@ -50,7 +50,7 @@ class Forwarder {
     const uint64_t caller = ++last_caller_;
     callers_[caller] = {pipe};
     lock.unlock();
-    report(Connected{caller, std::move(stream_id), static_cast<uint32_t>(pipe->delay() / 1ms)});
+    report(Connected{caller, std::move(stream_id), static_cast<uint32_t>(pipe->delay() / 1ms), pipe->caller});
     try {
       std::thread([=, this] { forward(caller, *pipe); }).detach();
     } catch (const std::system_error&) {
