@@ -1,0 +1,35 @@
+# Measuring a shortage
+
+## The problem
+
+No figure said how many viewers stay live when a cluster is offered more than it carries. The report's stall share is a mean, so it cannot tell a few frozen viewers from many who stutter.
+
+## The choices
+
+| Question | Chosen | In place of |
+|---|---|---|
+| Who is live | Each viewer's own stalls over the whole span, with the limit of 1.5% | A count in each second. That calls a viewer who stalls for 3 s of 20 mostly live |
+| How CPU is made short | Two edges held to 0.2 cores each, so one capacity serves a crowd and a loss, and four cores play it all | Whole cores, where four times the capacity needs a large machine. Or a `slow`'s ratio, which goes by the calm load and not by the capacity |
+
+## The first runs
+
+`bench/run shortage thin`, once for each build, on four cores beside other work. The generator was at most 9 ms late. The first build is from just before 183e24eb, which gave overload one owner, and the second from just after.
+The first passed with 4,147 viewers and failed with 4,976. The second was given that capacity. Its own was not searched for and may be higher, which would lower its shares.
+
+| Offered | `live_share`, before and after | `recovery_s` | `dials_per_waiting_viewer_s` |
+|---|---|---|---|
+| 1.25 times, by a crowd | 0.09, 1.05 | | 0.93, and nobody waited |
+| 1.5 | 0, 0.84 | | 0.55, 1.85 |
+| 2 | 0.04, 0.93 | | 1.97, 2.12 |
+| 4 | 0.03, 0.87 | | 0.52, 0.70 |
+| 1.25 times, by lost cores | 0.61, 1.18 | 0, 0 | |
+| 1.5 | 0, 0.87 | 11, 0 | 0.01, and nobody waited |
+| 2 | 0, **0.01** | 6, 0 | 0.28, and nobody waited |
+| 4 | 0, **0** | Over 20 in both | 0.51, 1.88 |
+
+The first build had 4 violations of `votes` or unanswered votes, with a crowd of twice the capacity. The second had none.
+
+A crowd no longer takes the seated viewers' pictures. But edges that lose their cores at twice the capacity keep nearly all their viewers, and nearly all of those stall too much. At four times they are not back within 20 s.
+The dials are far over the aim of 0.3. They count all of TCP's resends too, so they are an upper bound. None of the three was traced.
+
+The `tls` profile has not been run. Shortages of packets and of bytes are not built.
