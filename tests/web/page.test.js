@@ -10,7 +10,7 @@ import { newPage, openPhone, suspend } from "./browser.js";
 const LIGHT = { media: { codec: "h264", fps: 4 }, sizes: ["portrait0", "landscape0"], result_s: 0.5 };
 const [JOIN, VOTE, VOTE_ANSWERS, RUN_ENDED, VOTES, TOKEN_ANSWER] = [16, 18, 23, 24, 25, 31];
 const [LEAVE, JOIN_REFUSED] = [19, 21];
-const [OUT_OF_WINDOW, ENDED] = [14, 15];
+const [OVERLOADED, OUT_OF_WINDOW, ENDED] = [10, 14, 15];
 const SIX = ["Alexandra", "Alexander", "Alexandria Wolfeschlegelstein-Hausen the Third", "Alexa", "Alexei", "Alexis"];
 
 const cluster = new Cluster();
@@ -318,6 +318,33 @@ test("a viewer who has been away for longer than the cuts are kept is not told t
   passOnJoin();
   await sees(/\d:\d\d left/);
   await cluster.call("POST", `battles/${id}/take-down`);
+});
+
+test("a viewer who is turned out is told why, and joins again once her votes are answered", async () => {
+  let viewerSide;
+  let [joins, slow] = [0, false];
+  await page.routeWebSocket(/watch/, (socket) => {
+    const server = socket.connectToServer();
+    viewerSide ??= socket;
+    socket.onMessage((message) => {
+      if (message[0] === JOIN) joins++;
+      if (!slow || ![JOIN, VOTE, VOTES].includes(message[0])) server.send(message);
+    });
+  });
+  const id = await cluster.create(["Ana", "Bo"], LIGHT);
+  await open(id);
+  slow = true;
+  await vote(0);
+  joins = 0;
+  viewerSide.send(Buffer.from([RUN_ENDED, OVERLOADED, 0]));
+  await sees("Too many are watching");
+  await sees("1 vote is waiting");
+  // A full edge would refuse a Join, and the viewer would then leave the socket that carries her vote.
+  assert.equal(joins, 0);
+  slow = false;
+  await sees("Counted for Ana");
+  await sees(/\d:\d\d left/);
+  await takeDown(id);
 });
 
 test("a viewer who has been away for long goes on at live, and misses no index", async () => {
