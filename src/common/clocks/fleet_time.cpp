@@ -20,6 +20,9 @@ constexpr size_t kMostOthers = 4;
 // A smaller change of this machine's clock waits for the next verdict.
 constexpr WallMs kStepMs = 100;
 
+// A stage needs only the boot clocks, so its doubt about the date harms nobody.
+bool judges_tokens(const Node& node) { return node.self().role != Role::stage; }
+
 double seconds_between(WallMs from, WallMs to) {
   return (static_cast<double>(to) - static_cast<double>(from)) / 1000;
 }
@@ -54,7 +57,8 @@ bool FleetTime::awaits_others() const {
 
 // Nodes that have started together do not go on asking together.
 Duration FleetTime::next_pause() const {
-  if (!bounds_.sure() || record_ == ClockRecord::astray || awaits_others()) return kAskInDoubtEvery;
+  const bool in_doubt = !bounds_.sure() || record_ == ClockRecord::astray;
+  if ((in_doubt && judges_tokens(node_)) || awaits_others()) return kAskInDoubtEvery;
   const Duration pause = hears_too_few() ? std::min(ask_every_, kAskForMoreEvery) : ask_every_;
   return pause - pause * (static_cast<uint32_t>(node_.id()) % 200) / 1000;
 }
@@ -195,9 +199,8 @@ std::string FleetTime::warning() const {
                      seconds_between(bounds_.latest, own_when_judged_.ms));
 }
 
-// A stage judges no tokens, so its doubt harms nobody.
 std::string FleetTime::fault() const {
-  if (bounds_.sure() || node_.self().role == Role::stage) return {};
+  if (bounds_.sure() || !judges_tokens(node_)) return {};
   const WallMs own = own_when_judged_.ms;
   std::string others;
   const auto add = [&](std::string_view name, const Reading& reading) {
