@@ -71,6 +71,11 @@ void Cutter::on_change(const Staged& staged) {
   if (staged.battle.phase == Phase::ended) return void(clocks_.erase(staged.serial()));
   Clock& clock = clocks_.try_emplace(staged.serial(), *this, staged).first->second;
   if (staged.battle.phase != Phase::voting) clock.voting.reset();
+  // A start between a slot and its tick begins the countdown with that cut. The close goes by the slots, and
+  // would come early.
+  const Battle& battle = staged.battle;
+  if (clock.voting && !battle.in_lobby() && !battle.overtime && *battle.newest + 1 == staged.clock_start.cut)
+    clock.slot = std::clamp(term_.node.now(), clock.slot, Term::tick_from(clock.slot));
 }
 
 void Cutter::on_cut(const Staged& staged) {
