@@ -78,6 +78,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [A roster makes the close's answer true](roster.md)
 - [Visits tie a voter's runs together](visits.md)
 - [A visit's table, passes and hidden pages](visits-at-the-edge.md)
+- [Edges keep names, and the stage keeps bits](edges-keep-names.md)
 - [Why a final is late after a lost edge](late-finals.md)
 - [The close fixes the winners](winners.md)
 
@@ -119,6 +120,8 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Suspicion starts a race](doubt.md)
 - [Work waits where it is](flows.md)
 - [A full edge](overload.md)
+- [Overload has one owner, and a floor](overload-levels.md)
+- [How a shortage is measured](shortage-bench.md)
 - [When a finale jams an edge](jams.md)
 - [Load follows capacity](load-follows-capacity.md)
 - [A machine whose cores are stolen](stolen-cores.md)

@@ -72,6 +72,15 @@ TEST_F(OwnWord, IsNotAGatewaysPong) {
   EXPECT_EQ(final()->points.at(0).total(), 6);
 }
 
+TEST_F(OwnWord, OfAClientWithoutAVisitIsNotAGatewaysPong) {
+  vote_in_an_outage(join(6, [](Line& line) {
+    line.gateway = line.proxied = true;
+    line.shows_visit = false;
+  }));
+  EXPECT_GE(final()->points.at(0).total() + final()->voter_count.value().unheard, 6);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(final()->points.at(0).total(), 6), "points");
+}
+
 // Each edge has room for one viewer, and has it. A further one gets in only for its vote.
 class TurnedAway : public OwnWord {
  protected:

@@ -1,6 +1,7 @@
 // Taps and joins of viewers who have to move between edges.
 #include "contracts/model/deadlines.h"
 #include "sim/delivery.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -61,6 +62,7 @@ TEST_F(Taps, AreAnsweredBeforeTheirViewerIsHandedOn) {
     cluster->run_for(3s);
   }
   EXPECT_THAT(answers, testing::Contains(Code::ok));
+  EXPECT_KNOWN_BUG(EXPECT_THAT(answers, testing::Each(Code::ok)), "answers");
 }
 
 TEST_F(Taps, ThatAreOpenWhenTheirEdgeDiesShowInTheFirstSegmentAtTheNext) {

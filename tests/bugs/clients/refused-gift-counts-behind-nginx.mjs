@@ -18,7 +18,7 @@ main(async () => {
   const sendEach = (battle, refusal, credential, vote) =>
     Promise.all(
       Array.from({ length: EACH }, async (_, number) => {
-        const answer = await fetch(`${PROXY}/v1/battles/${battle}/votes`, {
+        const answer = await fetch(`${PROXY}/v1/battles/${battle}/votes?visit=${hex()}`, {
           method: "POST",
           headers: { Authorization: `Bearer ${credential()}` },
           body: JSON.stringify({ id: hex(), ...vote(number) }),
