@@ -70,7 +70,8 @@ Untimed jobs now have both: the session's priority shares the core, and `SCHED_I
 The first two rows come from another replay than the rest. These take the builds to need 135 core-minutes, of which 60 are measured and the plain and released builds' are estimates.
 Most of the 48 took under 20 s and half a core, and had been planned with 60 s on two or four.
 
-One full run has been made, on a machine that was also full of other builds and tests. Its builds queued behind those and partly came from a cache, so their 13.5 minutes mean nothing.
+The first full run was made on a machine that was also full of other builds and tests. Its builds queued behind those and partly came from a cache, so their 13.5 minutes mean nothing.
+A later run of 029d9e4b, in a fresh clone on an idle machine, passed in 15:15: the builds ended after 4:34, and all jobs took 430 CPU minutes.
 All that followed took 11:38, where the replay had 11:42. Eight of 8,606 jobs failed, none by chance: the two in real time failed in every repeat on four other cores, and the rest need no clock.
 
 That run showed two mistakes:

@@ -1,5 +1,31 @@
 # The releases' figures
 
+## On the way to 0.11.0
+
+4d4f7921 (0.10.0) and 029d9e4b each played `duelcast load scenarios/peak.toml --local --scale 0.01` with its own generator, in turn and three times each, on two 32-core EPYC VMs with no other work. Waits are p99, in seconds.
+
+| Figure | 0.10.0 | 029d9e4b | 0.10.0, second VM | 029d9e4b, second VM |
+|---|---|---|---|---|
+| Passed | 3 of 3 | 3 of 3 | 3 of 3 | **1 of 3** |
+| CPU seconds that the host kept from the VM | Not read | Not read | 95, 23, 9 | 162, 69, 3 |
+| Tap to display | 0.553 in all | 0.553 in all | 0.553 in all | 1.688, 0.553, 0.553 |
+| Join | 0.281, 0.281, 0.283 | 0.283, 0.281, 0.287 | 0.285, 0.283, 0.283 | 16.6, 2.67, 0.283 |
+| Close to final | 0.81, 0.97, 0.97 | 1.03, 0.94, 0.97 | 0.89, 0.93, 0.93 | 4.01, 0.95, 1.02 |
+| Viewers a core | 8,605, 8,168, 8,397 | 7,961, 8,896, 7,898 | 7,543, 8,034, 7,880 | 7,410, 7,441, 7,995 |
+
+Viewers a core are within each other's range. The two failed runs broke `switch` 16 and 3 times, each while cores were stolen. But 0.10.0 passed with more stolen time than one of them, so we suspected the edges' new levels.
+
+To compare equal stalls, both played half that load side by side, on 16 cores each, while each edge was stopped at random. Each cell is one run, and none passed.
+
+| Edges stopped for about | Build | Join | Close to final | Bridges | Broken |
+|---|---|---|---|---|---|
+| 12% of the time, 20 ms on average | 0.10.0 | 0.35 | 0.88 | 0.08% | `gapless` once |
+| | 029d9e4b | 0.48 | 0.84 | 0.07% | Nothing |
+| 25%, 30 ms | 0.10.0 | 17.3 | 2.13 | 7.9% | `gapless` 171,867 times, `switch` 102 |
+| | 029d9e4b | 12.1 | 3.46 | 0.06% | `switch` 4 times |
+
+So the new edges keep their pictures far better, and both builds refuse joins when they stall. This did not reproduce a loss of the size seen on the second VM, and does not rule one out.
+
 ## Release 0.10.0
 
 608fd728 (0.9.0) and a0145b33 each played `duelcast load scenarios/peak.toml --local --scale 0.01` with its own generator. They ran in turn on a 32-core EPYC VM with no other work, three times each, and every run passed. Waits are p99, in seconds.
