@@ -66,6 +66,11 @@ VotingClock::VotingClock(Term& term, const Uses& uses, const Staged& staged, con
   step_.set_soon();
 }
 
+bool VotingClock::holds_cut() {
+  date();
+  return checks_gap_;
+}
+
 Step VotingClock::stamped(step::MakeCut cut) {
   date();
   // The next cut is on time again, so a countdown that began with a late one would run short.
@@ -98,6 +103,7 @@ Step VotingClock::stamped(step::MakeCut cut) {
 // Clocks that disagree are not believed beyond an interruption, so they cannot close a battle early. One
 // alone is not believed at all, since it could use up the time for waiting.
 void VotingClock::date() {
+  checks_gap_ = false;
   if (!undated_) return;
   const Archive& archive = uses_.archive;
   const Time now = term_.node.now();
@@ -106,6 +112,7 @@ void VotingClock::date() {
     const std::optional<Duration> gap = archive.time().since(cut_ms);
     if (gap) {
       const std::optional<Duration> believed = checked(*gap, age);
+      checks_gap_ = !believed;
       if (!believed) return;
       created_ = std::min(created_, now - *believed - age);
     }
@@ -128,7 +135,8 @@ std::optional<Duration> VotingClock::checked(Duration gap, Duration age) {
     return gap;
   const Time now = term_.node.now();
   const std::optional<Time> led = uses_.lanes.last_led(term_.shard);
-  if (led && *led != kLongAgo) return std::min(gap, now - *led);
+  // A leader since this member's restart that has made no cut has not ended the gap.
+  if (led && *led != kLongAgo && *led < staged_.cut_at) return std::min(gap, now - *led);
   const std::vector<BootMoment>& born = staged_.roll->born;
   asked_ = std::min(asked_, now);
   const bool awaits_machines = now < asked_ + kOthersAnswer && uses_.time.ask(born);

@@ -25,6 +25,9 @@ class VotingClock {
 
   // The next cut, with what it says of the clock.
   Step stamped(step::MakeCut cut);
+  // For the moment in which a long gap is being checked. A cut without the gap would hide it from the next
+  // leader.
+  bool holds_cut();
   void on_cut(Time next_slot);
   void take(const CallPost::Address& from, const calls::Mark& mark);
   void take(const roster::Report& report) { close_->take(report); }
@@ -63,6 +66,7 @@ class VotingClock {
   std::optional<Undated> undated_;
   // When the machines of Roll::born were first asked for their clocks.
   Time asked_ = kNever;
+  bool checks_gap_ = false;
   // So many machines were heard when Roll::born was last noted.
   size_t born_on_ = 0;
   // When its age was 0, by the newest cut whose age was known.

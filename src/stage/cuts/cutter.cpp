@@ -111,7 +111,8 @@ void Cutter::on_chunk(const Staged& staged, Seat seat) {
 }
 
 void Cutter::propose_cut(const Staged& staged, Clock& clock) {
-  if (!secure_chunks(staged)) return clock.cut.set_in(Term::kTick);
+  if (!secure_chunks(staged) || (clock.voting && clock.voting->holds_cut()))
+    return clock.cut.set_in(Term::kTick);
   if (follows_audience(staged.battle.spec.media)) {
     if (Efforts efforts = server_.efforts_for(staged); efforts != staged.timeline.efforts)
       term_.propose(step::SetEfforts{staged.serial(), std::move(efforts)});
