@@ -46,10 +46,15 @@ std::vector<std::string> NodeEntry::sender_urls(bool tls) const {
   return urls;
 }
 
+const std::string& NodeEntry::call_address() const {
+  return public_address.empty() ? address_for_clients(*this) : public_address;
+}
+
 bool NodeEntry::same_process(const NodeEntry& other) const {
   const auto fixed = [](const NodeEntry& node) {
     return std::tie(node.member.role, node.member.cell, node.address, node.link_port, node.admin_port,
-                    node.client_port, node.client_address, node.rtmp_port, node.rtmps_port, node.srt_port);
+                    node.client_port, node.client_address, node.rtmp_port, node.rtmps_port, node.srt_port,
+                    node.call_port);
   };
   return fixed(*this) == fixed(other);
 }

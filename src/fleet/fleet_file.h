@@ -32,6 +32,10 @@ struct NodeEntry {
   uint16_t rtmp_port = 0;
   uint16_t rtmps_port = 0;
   uint16_t srt_port = 0;
+  // For WebRTC, over both UDP and TCP.
+  uint16_t call_port = 0;
+  // The IP address at which hosts reach `call_port`, if that is not the one on which it listens.
+  std::string public_address;
   // The random name of the carry that has moved it to this machine and address with most of its cell, if any.
   std::string carry;
 
@@ -47,6 +51,8 @@ struct NodeEntry {
   std::string default_client_url(bool tls) const;
   // Where an ingest node takes senders, such as "rtmp://127.0.0.1:1935/live".
   std::vector<std::string> sender_urls(bool tls) const;
+  // The IP address to which WebRTC's callers are sent.
+  const std::string& call_address() const;
   // Whether a running node can go on under the other entry.
   bool same_process(const NodeEntry& other) const;
 };

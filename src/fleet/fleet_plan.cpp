@@ -176,6 +176,7 @@ void give_ports(FleetFile& file, NodeEntry& node, const std::function<bool(uint1
   };
   if (node.member.role == Role::ingest) {
     for (uint16_t* port : {&node.rtmp_port, &node.rtmps_port, &node.srt_port}) *port = take();
+    if (file.version >= 2) node.call_port = take();
     // Plain RTMP would show hosts' tokens to a network that the fleet does not trust.
     if (file.client_tls && !is_loopback(node.address)) node.rtmp_port = 0;
   }
@@ -302,8 +303,8 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
     ++use.nodes;
     if (!node.member.draining) ++use.serving[node.member.role];
     if (node.member.cell != 0) use.cells.insert(node.member.cell);
-    use.ports.insert(
-        {node.link_port, node.admin_port, node.client_port, node.rtmp_port, node.rtmps_port, node.srt_port});
+    use.ports.insert({node.link_port, node.admin_port, node.client_port, node.rtmp_port, node.rtmps_port,
+                      node.srt_port, node.call_port});
   };
   for (const NodeEntry& node : file.nodes) {
     if (placed(node) && !machines.empty() && node.member.region == machines.front().region) note(node);
