@@ -1,6 +1,8 @@
-// When a link's small messages share packets.
+// When a link's small messages share packets, and how they are counted.
 #include <gtest/gtest.h>
 
+#include "contracts/messages/delivery.h"
+#include "support/machines.h"
 #include "support/sim.h"
 
 namespace duelcast::test {
@@ -9,6 +11,15 @@ namespace {
 struct Numbered {
   static constexpr uint16_t kType = 1;
   uint64_t number = 0;
+};
+
+struct Picture {
+  static constexpr uint16_t kType = delivery::Deliver::kType;
+  std::array<uint8_t, 100> bytes{};
+};
+
+struct Silent {
+  explicit Silent(Node& /*node*/) {}
 };
 
 // Sends 100 messages a second, and expects its peer's in order.
@@ -55,6 +66,24 @@ TEST_F(LinkWrites, SharePacketsBehindAQueueAndLoseNothing) {
 }
 
 TEST_F(LinkWrites, DoNotWaitInASteadyLag) { EXPECT_GE(packets_per_s(0ms), 190U); }
+
+TEST(RemoteTraffic, CountsByKindWhatLeavesTheMachine) {
+  Sim sim(fleet_of(machines_like(2, {.edges = 2})));
+  const auto machines = sim.fleet().homes().machines();
+  const auto here = machines[0].with_role(Role::edge);
+  for (const NodeId id : sim.fleet().with_role(Role::edge)) sim.start<Silent>(id);
+  Node& node = sim.node(here[0]);
+  for (int turn = 0; turn < 3; ++turn, sim.run_for(50ms)) {
+    for (const NodeId peer : {here[1], machines[1].with_role(Role::edge)[0]}) {
+      node.send(peer, Picture{});
+      node.send(peer, Numbered{});
+    }
+  }
+  EXPECT_EQ(node.metrics().value(R"(link_remote_bytes_total{kind="segments"})"), 3 * (4 + 2 + 100));
+  EXPECT_EQ(node.metrics().value(R"(link_remote_bytes_total{kind="other"})"), 3 * (4 + 2 + 1));
+  // The first two went with the session's greeting.
+  EXPECT_EQ(node.metrics().value(R"(link_remote_writes_total{kind="segments"})"), 2);
+}
 
 }  // namespace
 }  // namespace duelcast::test

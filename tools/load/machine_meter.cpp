@@ -4,6 +4,7 @@
 
 #include <boost/json.hpp>
 #include <condition_variable>
+#include <cstring>
 #include <fstream>
 #include <sstream>
 
@@ -43,6 +44,11 @@ constexpr auto kNodeFigures =
                                {"missed_periods", "duelcast_stage_missed_periods_total", 1},
                                {"lateness_s", "duelcast_edge_lateness_seconds", 0, true},
                                {"longest_turn_s", "duelcast_loop_longest_turn_seconds", 0, true}});
+
+// These have a series for each kind of message, and count for the whole machine.
+constexpr auto kKindFigures =
+    std::to_array<NodeFigure>({{"sent_mbit", "duelcast_link_remote_bytes_total{kind=\"", kMbitPerByte},
+                               {"sent_writes", "duelcast_link_remote_writes_total{kind=\"", 1}});
 
 // The numbers on the last line of a kernel's table that starts with `label`, or zeros.
 std::array<double, 12> row_of(const char* table, const std::string& label) {
@@ -125,11 +131,20 @@ void MachineMeter::add_nodes(double passed_s, Reading& figures) {
     figures["silent_nodes"] += answers[i] ? 0 : 1;
     if (!answers[i]) continue;
     const Reading metrics = parse_metrics(answers[i]->body);
+    const auto growth = [&, &last = last_metrics_[node.member.name]](const Reading::value_type& now) {
+      return std::max(now.second - std::exchange(last[now.first], now.second), 0.0) / passed_s;
+    };
+    for (const auto& [name, family, rate, worst] : kKindFigures) {
+      for (auto now = metrics.lower_bound(family); now != metrics.end() && now->first.starts_with(family);
+           ++now) {
+        const std::string kind = now->first.substr(std::strlen(family));
+        figures[fmt::format("{}_of_{}", name, kind.substr(0, kind.find('"')))] += growth(*now) * rate;
+      }
+    }
     for (const auto& [name, metric, rate, worst] : kNodeFigures) {
       const auto now = metrics.find(metric);
       if (now == metrics.end()) continue;
-      const double before = std::exchange(last_metrics_[node.member.name][metric], now->second);
-      const double value = rate == 0 ? now->second : std::max(now->second - before, 0.0) * rate / passed_s;
+      const double value = rate == 0 ? now->second : growth(*now) * rate;
       double& figure = figures[fmt::format("{}_{}", name_of(node.member.role), name)];
       figure = worst ? std::max(figure, value) : figure + value;
     }

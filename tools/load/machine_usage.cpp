@@ -116,6 +116,23 @@ json::object busy_shares(const std::vector<MachineUsage>& machines, int64_t end)
   return all;
 }
 
+// What the mean machine's nodes sent to other machines in a second, from time 0 to `end`.
+json::object sent_by_kind(const std::vector<MachineUsage>& machines, int64_t end) {
+  std::map<std::string, Reading> kinds;
+  const std::map<int64_t, Reading> seconds = mean_seconds(machines);
+  for (auto second = seconds.lower_bound(0); second != seconds.lower_bound(end); ++second) {
+    for (const auto& [key, value] : second->second) {
+      for (const std::string unit : {"mbit", "writes"}) {
+        if (const std::string prefix = "sent_" + unit + "_of_"; key.starts_with(prefix))
+          kinds[key.substr(prefix.size())][unit + "_per_s"] += value / static_cast<double>(end);
+      }
+    }
+  }
+  json::object all;
+  for (const auto& [kind, figures] : kinds) all[kind] = load::rounded(figures);
+  return all;
+}
+
 // The generator's actions, those of them that were late, and those of these that met stolen cores.
 Reading late_actions(const std::vector<MachineUsage>& machines) {
   Reading sums = {{"all", 0}, {"late", 0}, {"late_while_stolen", 0}};
@@ -209,6 +226,7 @@ json::object report_machines(const std::vector<MachineUsage>& machines, Duration
     add("mbit_per_s", {"mbit_in", "mbit_out"});
     add("busy_cores", {"busy_cores"});
     add("stolen_cores", {"stolen_cores"});
+    add("viewers", {"edge_viewers"});
     for (int64_t tenth = 0; tenth < kTenths; ++tenth) {
       const int64_t first = tenth * end / kTenths;
       course[tenth] += machine.packets_per_s(first, std::max(first + 1, (tenth + 1) * end / kTenths)) / count;
@@ -227,6 +245,7 @@ json::object report_machines(const std::vector<MachineUsage>& machines, Duration
           {"most", rounded(most)},
           {"short_of_cpu", short_of_cpu(machines, end)},
           {"busy_shares", busy_shares(machines, end)},
+          {"sent_by_kind", sent_by_kind(machines, end)},
           {"actions", rounded(late_actions(machines))},
           {"packets_per_s_by_tenth", json::value_from(course)},
           {"by_second", columns_of(mean_seconds(machines))},

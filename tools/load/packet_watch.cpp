@@ -19,7 +19,7 @@ constexpr uint32_t kBytesKept = 96;
 // For a second of samples.
 constexpr int kBufferBytes = 16 << 20;
 
-// A link's frame has a size and then a type with two flags. A ping is a size that no frame has.
+// A link's frame has a size and then a type with five bits of flags. A ping is a size that no frame has.
 std::string first_message(std::string_view payload) {
   struct [[gnu::packed]] {
     uint32_t size;
@@ -29,7 +29,7 @@ std::string first_message(std::string_view payload) {
   std::memcpy(&frame, payload.data(), sizeof frame);
   if (frame.size >> 8U == 0xffffff) return "ping";
   // Any other packet begins within a message.
-  const unsigned type = frame.type & 0x3fffU;
+  const unsigned type = frame.type & 0x7ffU;
   return frame.size < 1U << 24U && type < 1000 ? fmt::format("message {}", type) : "data";
 }
 

@@ -51,6 +51,12 @@ std::string summarize_machines(const json::object& report) {
     fmt::format_to(out, "Mean of {} machines: {}.\n", show(machines.at("count")),
                    show_all(machines.at("mean")));
     fmt::format_to(out, "Most on a machine: {}.\n", show_all(machines.at("most")));
+    fmt::format_to(out, "Sent to other machines, in Mbit and writes a second:");
+    for (const auto& [kind, sent] : machines.at("sent_by_kind").as_object()) {
+      fmt::format_to(out, " {} {} and {},", std::string(kind), show(sent.at("mbit_per_s")),
+                     show(sent.at("writes_per_s")));
+    }
+    fmt::format_to(out, " by the mean machine.\n");
     for (const std::string_view key : {"join_p99_s", "vote_ack_p99_s", "stall_share", "generator_late_p99_s"})
       fmt::format_to(out, "Worst {}: {}.\n", key, worst_machines(machines.at("each").as_object(), key));
   }

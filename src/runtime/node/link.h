@@ -102,6 +102,8 @@ class Link : public LinkEnd::Listener {
   size_t lost_earlier_ = 0;
   // As of the last slow round trip.
   size_t lost_when_slow_ = 0;
+  // `is_afar()` when the session began.
+  bool afar_ = false;
   bool healthy_ = true;
   bool needs_flush_ = false;
   bool overflowed_ = false;

@@ -4,6 +4,7 @@
 
 #include "runtime/node/dial_ration.h"
 #include "runtime/node/link.h"
+#include "runtime/node/remote_traffic.h"
 
 namespace duelcast {
 
@@ -56,6 +57,7 @@ class LinkSet {
   uint64_t& received_bytes_;
   uint64_t& resets_;
   uint64_t& pings_;
+  RemoteTraffic remote_{node_.metrics()};
   absl::flat_hash_map<NodeId, Link*> by_peer_;
   // Grows while it is walked, as a link's events lead to sends on others.
   std::deque<Link> links_;
