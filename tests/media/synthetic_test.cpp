@@ -140,7 +140,7 @@ TEST(Synthetic, SettingsThatCannotBeKeptAreRefused) {
               is_refused(Code::malformed, "at least 10000 bit/s"));
   EXPECT_THAT(checking({.segment_ms = 100}), is_refused(Code::malformed, "segment_ms"));
   EXPECT_THAT(checking({.fps = 1}), is_refused(Code::malformed, "fps"));
-  EXPECT_EQ(find_codec({.codec_version = 7}), nullptr);
+  EXPECT_EQ(find_codec({.codec_version = 8}), nullptr);
 }
 
 TEST(Synthetic, AViewerNoticesFramesThatDisagreeWithTheirSegment) {

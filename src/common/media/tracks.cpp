@@ -39,6 +39,16 @@ std::string_view video_track(std::string_view tracks) {
   throw Refusal(Code::malformed, "there is no video track");
 }
 
+std::optional<Showing> showing_of(std::string_view chunk) {
+  const auto track = find_track(chunk, TrackKind::showing);
+  return track ? std::optional(wire::decode<Showing>(*track)) : std::nullopt;
+}
+
+ChunkLink link_of(const Media& media, std::string_view chunk) {
+  const auto track = media.takes_streams() ? find_track(chunk, TrackKind::showing) : std::nullopt;
+  return track ? wire::decode<ChunkLink>(*track) : ChunkLink();
+}
+
 Bytes video_chunk(std::string video) {
   return Bytes(wire::encode(std::vector<Track>{{TrackKind::video, Bytes(std::move(video))}}));
 }

@@ -29,6 +29,21 @@ size_t tracks_budget(const Media& media, Layout layout, const CutHeader& header)
 std::optional<std::string_view> find_track(std::string_view tracks, TrackKind wanted);
 // Throws Refusal(malformed) if there is none.
 std::string_view video_track(std::string_view tracks);
+// What the `showing` track of a stream's chunk holds.
+struct Showing {
+  // So many frames before its own, a chunk may still show.
+  static constexpr size_t kReach = 8;
+
+  ChunkLink link;
+  // The segment's pictures, spread evenly over it. Each is named by how many frames are decoded after it, up
+  // to the chunk's end.
+  std::vector<uint64_t> shown;
+};
+// Nothing for a chunk that stands alone. Both throw Refusal(malformed).
+std::optional<Showing> showing_of(std::string_view chunk);
+// As the chunk claims it. `Codec::check_chunk` holds H.264 to that.
+ChunkLink link_of(const Media& media, std::string_view chunk);
+
 // A chunk of one video track.
 Bytes video_chunk(std::string video);
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/error.h"
+#include "base/wire.h"
 #include "contracts/messages/basics.h"
 #include "contracts/model/battle.h"
 
@@ -12,6 +13,9 @@ struct MakeStill {
   uint64_t request = 0;
   Media media;
   Bytes chunk;
+  wire::Since<11> since11{};
+  // As in Tile.
+  std::vector<Bytes> earlier{};
 };
 
 struct StillMade {

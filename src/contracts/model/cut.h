@@ -2,6 +2,7 @@
 // and a chained one also of the earlier cuts of its group.
 #pragma once
 
+#include "base/wire.h"
 #include "contracts/model/battle.h"
 
 namespace duelcast {
@@ -47,6 +48,9 @@ struct Tile {
   // As the host sent it, for a live or held tile. A held tile shows its last frame.
   Bytes chunk;
   bool muted = false;
+  wire::Since<11> since11{};
+  // If the chunk follows others: those from its anchor on, whether a cut has shown them or not.
+  std::vector<Bytes> earlier{};
 };
 
 // Without its chunks, a cut is enough for a bridge.

@@ -99,6 +99,7 @@ Headers read_headers(std::string_view sps, std::string_view slice) {
   headers.width = headers.coded_width = 16 * (1 + bits.number(kMostMacroblocks));
   const int64_t rows = 1 + bits.number(kMostMacroblocks / 2);
   const int fields = bits.flag() ? 1 : 2;
+  headers.is_progressive = fields == 1;
   headers.height = headers.coded_height = rows * 16 * fields;
   bits.fixed(fields);
   if (bits.flag()) {

@@ -14,6 +14,8 @@ struct Headers {
   int coded_height = 0;
   bool is_8_bit_420 = false;
   bool is_field = false;
+  // By the SPS, so for all frames that use it.
+  bool is_progressive = false;
 };
 
 // Of two NAL units: a slice, and the SPS that it uses.
