@@ -125,6 +125,18 @@ TEST(Territory, MostBattlesBelongToOnePartAtTheirHomeAndSoDoThoseThatFollow) {
   EXPECT_GE(unshared, setting.plan.size() / 2);
 }
 
+// The edges' own directions do as well: see EvenMachines in tests/edge.
+TEST(Territory, TheFullestMachineHasLittleMoreThanTheMean) {
+  const Scenario scenario = read_scenario(DUELCAST_SOURCE_DIR "/scenarios/peak.toml", 0.08);
+  const Setting setting(scenario, 128, 128);
+  const Odds odds = Odds::skewed(scenario.battles.count, scenario.viewers.battle_skew);
+  Random random(1);
+  std::vector<double> viewers(64);
+  for (size_t viewer = 0; viewer < scenario.viewers.count; ++viewer)
+    ++viewers[setting.territory.seat_of(odds.draw(random), random.next()).edge % viewers.size()];
+  EXPECT_LT(std::ranges::max(viewers), 1.2 * scenario.viewers.count / 64);
+}
+
 TEST(Roster, AMachineThatWillFailPlaysNothingAndAcrossNoMachinePlaysItsOwn) {
   const Scenario scenario = read_scenario(DUELCAST_SOURCE_DIR "/scenarios/peak-machines.toml", 0.002);
   const Setting setting(scenario, 20, 20);

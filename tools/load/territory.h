@@ -1,6 +1,6 @@
 // Which part plays which viewer. Each viewer asks one of the edges over which its battle's audience will be
-// spread, and belongs to that edge's part. So a part talks to few edges, and most battles are verified and
-// recorded by one part alone.
+// spread, as often as the directions' Balance would name it, and belongs to that edge's part. So a part talks
+// to few edges, and most battles are verified and recorded by one part alone.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -37,6 +37,8 @@ class Territory {
   Region region_of(uint16_t edge) const;
 
  private:
+  // Of the first spreads.
+  void balance(std::span<const double> audiences);
   uint32_t part_at(uint16_t edge, double within) const;
 
   FleetPtr fleet_;
@@ -44,7 +46,7 @@ class Territory {
   uint32_t parts_;
   std::vector<NodeId> edges_;
   absl::flat_hash_map<NodeId, uint16_t> numbers_;
-  // By battle, and within that by region.
+  // By battle, and within that by region. An edge comes as often as it gets viewers.
   std::vector<std::vector<uint16_t>> spreads_;
   // By battle.
   std::vector<Rank> ranks_;

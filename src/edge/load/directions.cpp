@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "contracts/placement/balance.h"
 
 namespace duelcast {
 namespace {
@@ -73,7 +74,7 @@ size_t Directions::width_for(Viewers viewers) const {
   return edges_for_audience(viewers.everywhere, viewers.bits_per_s, node_.settings());
 }
 
-std::vector<std::string> Directions::for_viewer(const BattleId& battle, Viewers viewers) const {
+std::vector<std::string> Directions::for_viewer(const BattleId& battle, Viewers viewers) {
   const Homes& homes = node_.fleet().homes();
   const size_t edges = homes.regions()[homes.region_of(node_.id())].with_role(Role::edge).size();
   const size_t width = width_for(viewers);
@@ -90,12 +91,23 @@ std::vector<std::string> Directions::for_viewer(const BattleId& battle, Viewers 
   // A growing battle's first edges have had all its earlier viewers, so its later ones are favoured until
   // they have caught up.
   const bool even = width >= 2 * edges;
-  const NodeId edge = stays ? node_.id() : wide[even ? draw() : std::max(draw(), draw())];
+  const NodeId edge = balanced(stays ? node_.id() : wide[even ? draw() : std::max(draw(), draw())], wide);
   const uint64_t key = key_for(battle, viewers);
   std::vector<NodeId> choices = starting_at(edge, key);
   choices.resize(std::min(choices.size(), kChoices));
   scatter_fallbacks(choices, wide);
   return served(filled_up(std::move(choices), key), battle, viewers);
+}
+
+NodeId Directions::balanced(NodeId drawn, std::span<const NodeId> wide) {
+  const Homes& homes = node_.fleet().homes();
+  if (homes.machine_of(wide.front()) == homes.machine_of(wide.back())) return drawn;
+  machines_.want();
+  std::vector<std::optional<double>> loads(wide.size());
+  std::ranges::transform(wide, loads.begin(),
+                         [&](NodeId edge) { return machines_.of(homes.machine_of(edge)); });
+  const auto place = static_cast<size_t>(std::ranges::find(wide, drawn) - wide.begin());
+  return wide[Balance(std::move(loads)).place(place, [this] { return node_.world().random(); })];
 }
 
 // A machine's share of a finale would flood its few neighbours. A battle that reaches beyond them is on its

@@ -3,6 +3,7 @@
 #include "common/battles/battles.h"
 #include "contracts/placement/homes.h"
 #include "edge/load/edge_loads.h"
+#include "edge/load/fleet_loads.h"
 
 namespace duelcast {
 
@@ -10,7 +11,8 @@ namespace duelcast {
 std::vector<RegionNumber> regions_by_distance(Node& node);
 
 // Tells clients which edges to connect to. A small battle stays on one edge of its home, which keeps its
-// renditions few, and a large one widens with its audience, machine by machine. A client stays in the region
+// renditions few, and a large one widens with its audience, machine by machine. Among its
+// machines, the lighter ones get more. A client stays in the region
 // of the edge that it asks, where the battle's gate stands for its home, unless no edge serves there.
 //
 // The answer is only a hint, so a rough count of the audience does no harm. Edges that are known to be
@@ -29,7 +31,7 @@ class Directions {
 
   EdgeLoads& loads() { return loads_; }
   // One edge to use, and then edges on other machines for when that fails.
-  std::vector<std::string> for_viewer(const BattleId& battle, Viewers viewers) const;
+  std::vector<std::string> for_viewer(const BattleId& battle, Viewers viewers);
   std::vector<std::string> for_host(const BattleId& battle) const;
   // For a client whose `named` edges are all down: this one, and others from all over the fleet. The regions
   // take turns, the battle's first and this one last, since it may be down as a whole. Those of other regions
@@ -49,6 +51,7 @@ class Directions {
 
  private:
   std::vector<NodeId> edges_here(const BattleId& battle, size_t count) const;
+  NodeId balanced(NodeId drawn, std::span<const NodeId> wide);
   std::vector<NodeId> edges_abroad(const BattleId& battle, Viewers viewers) const;
   // Those choices, behind edges abroad if the first of them takes nobody.
   std::vector<std::string> served(const std::vector<NodeId>& choices, const BattleId& battle,
@@ -65,6 +68,7 @@ class Directions {
 
   Node& node_;
   EdgeLoads loads_;
+  FleetLoads machines_{node_, loads_};
 };
 
 }  // namespace duelcast
