@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include "stage/studio.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -307,12 +306,30 @@ TEST_F(HerDevicesInAnUpgrade, AnEncoderThatSheHasLeftStaysOffWhenItsNodeRestarts
   turn_to_phone();
   restart_ingests();
   sim.run_for(10s);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(shown_since(battle), "obs phone"), "obs phone obs");
+  phone->stop();
+  sim.run_for(10s);
+  EXPECT_EQ(shown_since(battle), "obs phone");
+}
+
+TEST_F(HerDevicesInAnUpgrade, AnEncoderThatSheHasLeftStaysOffWhenItsConnectionBreaks) {
+  turn_to_phone();
+  obs.break_connection();
+  sim.run_for(10s);
+  phone->stop();
+  sim.run_for(10s);
+  EXPECT_EQ(shown_since(battle), "obs phone");
+}
+
+TEST_F(HerDevicesInAnUpgrade, TheEncoderThatIsLiveComesBackWhenItsNodeRestarts) {
+  ASSERT_TRUE(comes_on(battle, "obs"));
+  restart_ingests();
+  sim.run_for(6s);
+  EXPECT_EQ(showing(battle), "obs");
 }
 
 TEST_F(HerDevicesInAnUpgrade, TheLaterOfTwoWithOneTokenKeepsTheSeatAtFinalize) {
   ASSERT_TRUE(comes_on(battle, "obs"));
-  encoder("twin", token);
+  SimEncoder& twin = encoder("twin", token);
   ASSERT_TRUE(comes_on(battle, "twin"));
   sim.run_for(5s);
   finalize();
@@ -320,8 +337,10 @@ TEST_F(HerDevicesInAnUpgrade, TheLaterOfTwoWithOneTokenKeepsTheSeatAtFinalize) {
   end_battle(battle);
   const BattleId later = open_battle();
   sim.run_for(5s);
-  EXPECT_NE(showing(later), "obs");
-  EXPECT_KNOWN_BUG(EXPECT_EQ(showing(later), "twin"), "twin");
+  EXPECT_EQ(showing(later), "twin");
+  twin.switch_off();
+  sim.run_for(10s);
+  EXPECT_EQ(shown_since(later), "twin");
 }
 
 TEST_F(HerDevices, AnEncoderThatIsPickedRightAfterARedialKeepsTheSeatThroughTheNext) {
@@ -334,7 +353,7 @@ TEST_F(HerDevices, AnEncoderThatIsPickedRightAfterARedialKeepsTheSeatThroughTheN
   ASSERT_TRUE(comes_on(battle, "obs"));
   obs.break_connection();
   sim.run_for(10s);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(showing(battle), "obs"), "obs");
+  EXPECT_EQ(showing(battle), "obs");
 }
 
 TEST_F(HerDevices, ASpareTakesOverInAStallAndTheFirstBecomesItsSpare) {

@@ -20,6 +20,7 @@ KnownEncoder merged(const KnownEncoder& one, const KnownEncoder& other) {
   if (one.since == 0 || (other.since != 0 && other.since < one.since)) both.since = other.since;
   both.left |= other.left;
   both.only_connection = std::max(one.only_connection, other.only_connection);
+  both.picked_by_dial = std::max(one.picked_by_dial, other.picked_by_dial);
   return both;
 }
 

@@ -80,6 +80,11 @@ std::set<LogId> FeedLines::shards() const {
   return shards;
 }
 
+void FeedLines::withdraw(const BattleId& battle, const std::string& host, uint64_t connection) {
+  if (node_.format() >= command::LeaveSeat::kSince && caller_.exists(battle.shard))
+    caller_.send(Ask{battle, 0, command::LeaveSeat{host, 0, command::LeaveSeat::How::gone, connection}});
+}
+
 void FeedLines::resend(const LogId& shard) {
   for (const auto& [id, line] : lines_) {
     if (Routes::any_epoch(line->battle().shard) == shard) line->resend();
@@ -353,6 +358,8 @@ void FeedLine::admit(const Answer& answer) {
     throw Refusal(Code::unavailable, "this node does not have the battle's codec");
   }
   if (state_ == State::offering) return take_offers_answer(answer);
+  if (!offer_ && is_sending && !listener_.may_displace())
+    throw Refusal(Code::superseded, "another device of this host has her seat");
   if (may_ignore_wait(battle, host, ticket)) waited_ms_ = 0;
   if (!offer_) return open_as(battle, host, ticket, since_at(ticket));
   if (!host.seat) throw Refusal(Code::forbidden, explain(Code::forbidden));

@@ -26,6 +26,8 @@ class FeedLines {
   bool reaches(const LogId& shard) { return caller_.exists(shard) && caller_.served(shard); }
   // The shards that its lines feed or try to, with epoch 0.
   std::set<LogId> shards() const;
+  // Tells the battle that a connection of the host's encoder has ended.
+  void withdraw(const BattleId& battle, const std::string& host, uint64_t connection);
   // For a chunk that is refused before it gets here.
   void count_refusal() { ++chunks_refused_; }
 
@@ -76,6 +78,8 @@ class FeedLine {
     virtual void on_ended(const Error& why) = 0;
     // Whether the battle that follows is to get a copy of the feed.
     virtual bool wants_sequel() const { return false; }
+    // For a line that makes no offer: whether it is to open though another device of hers is sending.
+    virtual bool may_displace() { return true; }
     // For an encoder's line: what the shard has made of its offer. Says whether the line is to open.
     virtual bool on_offer_answered(const SeatDevices& /*seat*/, const Battle& /*battle*/) { return false; }
   };

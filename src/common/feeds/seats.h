@@ -33,7 +33,7 @@ struct Found {
   BattleId battle;
 };
 
-// Before format 11, from a desk to all others who await the key. Only nodes of 0.10.0 heed it.
+// Before format 11, from a desk to all others who await the key.
 struct Rival {
   Key key = 0;
   uint64_t age_ms = 0;

@@ -152,6 +152,8 @@ struct LeaveSeat {
   // Feed::id.
   uint64_t feed = 0;
   How how = How::stopped;
+  // The EncoderDial::connection that has ended, if one has. It no longer asks for the seat.
+  uint64_t connection = 0;
 };
 
 using Command =

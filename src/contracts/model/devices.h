@@ -19,7 +19,8 @@ struct KnownEncoder {
   SenderProtocol protocol = SenderProtocol::rtmp;
   // Its token opens one battle, so no other needs to know of it.
   bool for_one_battle = false;
-  // How often a person has picked it. The fields below start afresh with each pick.
+  // It rises whenever a person picks it, and the fields below then start afresh. Before format 11, each dial
+  // that goes on air is a pick.
   uint64_t picks = 0;
   // When it first dialled or was picked, as Feed::since. 0 until a shard has seen it.
   uint64_t since = 0;
@@ -27,6 +28,8 @@ struct KnownEncoder {
   bool left = false;
   // A person has picked this one of its connections over another, so no other may have the seat.
   uint64_t only_connection = 0;
+  // The connection whose dial was the last pick, if a dial was.
+  uint64_t picked_by_dial = 0;
 
   bool operator==(const KnownEncoder&) const = default;
 };

@@ -10,8 +10,10 @@ class SeatDesk {
  public:
   using Found = std::function<void(seats::Key, const BattleId&)>;
   using Known = std::function<void(seats::Key, const Devices&)>;
+  // Before format 11: a sender at another node awaits that key too.
+  using Rival = std::function<void(seats::Key)>;
 
-  SeatDesk(Node& node, Found found, Known known);
+  SeatDesk(Node& node, Found found, Known known, Rival rival);
 
   // To be repeated for as long as the host sends here. `devices` are those that her sender knows of.
   void await(seats::Key key, Time connected, const Devices& devices);
@@ -30,7 +32,7 @@ class SeatDesk {
   void take(NodeId from, const seats::Remember& remember);
   void take(NodeId /*from*/, const seats::Found& found) { found_(found.key, found.battle); }
   void take(NodeId /*from*/, const seats::Known& known) { known_(known.key, known.devices); }
-  void take(NodeId /*from*/, const seats::Rival& /*rival*/) {}
+  void take(NodeId /*from*/, const seats::Rival& rival) { rival_(rival.key); }
   void tell(NodeId node, seats::Key key, const Entry& entry);
   void tell_all();
   void sweep();
@@ -38,6 +40,7 @@ class SeatDesk {
   Node& node_;
   Found found_;
   Known known_;
+  Rival rival_;
   stage::Outbox<seats::Notices> outbox_;
   absl::btree_map<seats::Key, Entry> entries_;
   // A desk that has just started tells nothing until every shard has had its turn to tell of hosts' devices.

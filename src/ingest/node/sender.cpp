@@ -15,6 +15,10 @@ using How = command::LeaveSeat::How;
 // Her desks answer within this time of her dial. What they tell later may be of a later device.
 constexpr Duration kDesksAnswer = 2s;
 constexpr Duration kOfferAgain = 500ms;
+// For so long after a redial her tile may show the last connection's frames.
+constexpr Duration kLongestHold = 2 * devices::kSilence;
+// The same if that connection's node is stopping, and no desk tells of it.
+constexpr Duration kLongestMove = 12s;
 
 }  // namespace
 
@@ -96,13 +100,13 @@ class Sender::Airing final : stage::FeedLine::Listener {
     return sender_.take_verdict(seat, battle);
   }
 
+  bool may_displace() override { return sender_.may_displace(); }
+
   void on_opened() override {
     if (line.media().codec != CodecKind::h264)
       return line.end({Code::unsupported, "a stream needs a battle whose codec is h264"});
     spdlog::info("host {} is on air in {}", sender_.grant_.host, to_string(line.battle()));
-    // Before format 11 no offer has dated it.
-    KnownEncoder& own = *devices::find(sender_.known_, sender_.dial_.encoder);
-    if (own.since == 0) own.since = line.since();
+    sender_.note_dial_as_pick(line.since());
     const Time opened = sender_.source_->now();
     maker_ = sender_.maker_for(line);
     maker_->lines[&line] = {.since = opened, .on_starved = [this] { take_own_maker(); }};
@@ -181,6 +185,10 @@ void Sender::learn(const Devices& known) {
   const bool was_left = is_left();
   devices::merge(known_, known);
   devices::trim(known_, dial_.encoder);
+  // Before format 11 she has moved from this connection to its twin, which is a pick of one over the other.
+  if (KnownEncoder* own = devices::find(known_, dial_.encoder);
+      was_displaced_ && own->picked_by_dial != dial_.connection && source_->silence() < devices::kSilence)
+    own->only_connection = std::max(own->only_connection, own->picked_by_dial);
   // A redial seems new only until her desks have answered.
   was_chosen_ |= is_new_ && !grant_.battle && !is_left();
   if (was_left || !is_left()) return;
@@ -191,11 +199,30 @@ void Sender::learn(const Devices& known) {
 
 // Once it has a picture, it may itself be the device that has displaced the other.
 void Sender::note_redial() {
-  if (has_picture_) return;
+  if (!has_picture_) note_left();
+}
+
+void Sender::note_left() {
   learn({.encoders = {{.id = dial_.encoder,
                        .protocol = protocol_,
                        .for_one_battle = grant_.battle.has_value(),
                        .left = true}}});
+}
+
+// Before format 11 nothing remembers the encoder that she has left for an app, so no dial displaces an app.
+// What seems to be one may be this encoder's last connection, until her tile has run dry or its node has gone.
+bool Sender::may_displace() {
+  if (since_ != 0 || has_rival_) return true;
+  if (surroundings_.node.now() > connected_ + (grant_.battle ? kLongestMove : kLongestHold)) note_left();
+  return false;
+}
+
+// Before format 11 no offer has dated the encoder.
+void Sender::note_dial_as_pick(uint64_t since) {
+  KnownEncoder& own = *devices::find(known_, dial_.encoder);
+  if (own.since != 0) return;
+  own.picks = own.since = since;
+  own.picked_by_dial = dial_.connection;
 }
 
 bool Sender::take_verdict(const SeatDevices& seat, const Battle& battle) {
@@ -256,7 +283,7 @@ void Sender::on_feed_ended(const stage::FeedLine& line, const Error& why) {
   if (why.code == Code::displaced && line.since() != 0) {
     // Before format 11 no shard can tell an encoder whether it is still hers.
     if (surroundings_.node.format() < command::OfferEncoder::kSince)
-      devices::find(known_, dial_.encoder)->left = true;
+      was_displaced_ = devices::find(known_, dial_.encoder)->left = true;
     // It has dialled another node, as it was asked to.
     is_spare_ |= moving_;
     give_way();
@@ -311,6 +338,7 @@ void Sender::end(const Error& why) {
     airing->line.leave(How::gone);
     airing->line.end(why);
   }
+  for (const auto& [battle, next] : next_offers_) surroundings_.lines.withdraw(battle, grant_.host, dial_.connection);
   surroundings_.on_change(*this);
 }
 

@@ -34,6 +34,8 @@ class Sender final : ChunkSource::Listener {
   bool check_no_voting_but_in(const std::vector<BattleId>& excepted);
   // A node of 0.10.0 has lately disconnected an encoder with its `redial_key`, as she had left it.
   void note_redial();
+  // Before format 11: she has another encoder, which she has not left.
+  void note_rival() { has_rival_ = true; }
   void ask_to_move();
   void end(const Error& why);
 
@@ -67,6 +69,9 @@ class Sender final : ChunkSource::Listener {
   bool is_time_to_offer(const BattleId& battle);
   // Says whether it has the seat.
   bool take_verdict(const SeatDevices& seat, const Battle& battle);
+  bool may_displace();
+  void note_dial_as_pick(uint64_t since);
+  void note_left();
   void give_way();
   void end_if_replaced();
   std::shared_ptr<Maker> maker_for(const stage::FeedLine& line);
@@ -90,6 +95,9 @@ class Sender final : ChunkSource::Listener {
   // By the last shard that it asked.
   bool is_spare_ = false;
   bool moving_ = false;
+  // Both are only for formats before 11.
+  bool has_rival_ = false;
+  bool was_displaced_ = false;
   std::map<BattleId, Time> next_offers_;
   std::optional<Error> ending_;
   std::unique_ptr<ChunkSource> source_;

@@ -40,6 +40,9 @@ Senders::Senders(Node& node, Keys keys)
           },
           [this](seats::Key host, const Devices& known) {
             for (Sender* sender : senders_of(host)) sender->learn(known);
+          },
+          [this](seats::Key host) {
+            for (Sender* sender : senders_of(host)) sender->note_rival();
           }) {
   Metrics& metrics = node.metrics();
   metrics.gauge("ingest_senders", "Hosts who are connected", [this] { return hosts().size(); });
@@ -165,6 +168,7 @@ void Senders::look_for_battles(Sender& sender) {
   const Grant& grant = sender.grant();
   if (node_.format() < seats::Remember::kSince) {
     desk_.await(sender.redial_key(), sender.connected(), {});
+    if (std::ranges::any_of(senders_of(host_key(grant)), &Sender::on_air)) sender.note_rival();
     // A node of 0.10.0 takes any later sender that awaits her battles for her choice.
     if (!grant.battle && (!sender.has_picture() || sender.is_left())) return;
   }

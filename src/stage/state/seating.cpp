@@ -101,6 +101,7 @@ Feed Seating::run(const command::PickEncoder& pick, uint64_t ticket) {
   encoder->since = since;
   encoder->left = false;
   encoder->only_connection = has_twin ? dial->connection : 0;
+  encoder->picked_by_dial = 0;
   if (seat.holder == *dial) return {};
   give_seat(*number, *dial, ticket);
   return clear_tile(*number);
@@ -108,8 +109,11 @@ Feed Seating::run(const command::PickEncoder& pick, uint64_t ticket) {
 
 Feed Seating::run(const command::LeaveSeat& leave) {
   const std::optional<HostNumber> number = seated(leave.host);
-  if (!number || state_.timeline.seats[*state_.battle.hosts[*number].seat].feed.id != leave.feed) return {};
+  if (!number) return {};
   SeatDevices& seat = seat_of(*number);
+  std::erase_if(seat.offers, [&](const auto& offer) { return offer.dial.connection == leave.connection; });
+  const Feed& feed = state_.timeline.seats[*state_.battle.hosts[*number].seat].feed;
+  if (feed.ticket == 0 || feed.id != leave.feed) return {};
   seat.moving = true;
   if (leave.how != command::LeaveSeat::How::soon) seat.fed_at.reset();
   return leave.how == command::LeaveSeat::How::stopped ? clear_tile(*number) : Feed();
