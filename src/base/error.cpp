@@ -31,7 +31,8 @@ std::string_view name_of(Code code) {
                                                                   "taken_down",
                                                                   "draining",
                                                                   "precondition_failed",
-                                                                  "precondition_required"});
+                                                                  "precondition_required",
+                                                                  "needs_key"});
   const auto number = static_cast<size_t>(code);
   return number < kNames.size() ? kNames[number] : "unknown_code";
 }

@@ -38,6 +38,7 @@ enum class Code : uint8_t {
   draining = 22,
   precondition_failed = 23,
   precondition_required = 24,
+  needs_key = 25,
 };
 
 std::string_view name_of(Code code);

@@ -55,7 +55,7 @@ class StageClient::Calls {
         std::move(ask),
         [reply = std::move(reply)](Result<Found> result) {
           reply(result ? Ruling{result->refusal, result->battles.front(), result->tag, result->owed,
-                                result->chunk, result->devices}
+                                result->chunk, result->earlier, result->devices}
                        : Ruling{result.error()});
         },
         patience);
@@ -129,6 +129,7 @@ class StageClient::Calls {
                                           .refusal = answer.error,
                                           .tag = answer.tag,
                                           .chunk = answer.chunk,
+                                          .earlier = std::move(answer.earlier),
                                           .devices = std::move(answer.devices)});
     if (answer.error.code != Code::unavailable) return finish(answer.request, answer.error);
     const auto found = calls_.find(answer.request);
@@ -180,6 +181,7 @@ class StageClient::Calls {
     command::Tag tag{};
     std::optional<command::Legacy> owed{};
     Bytes chunk{};
+    std::vector<Bytes> earlier{};
     SeatDevices devices{};
   };
   struct Watching {

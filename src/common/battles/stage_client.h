@@ -27,6 +27,7 @@ class StageClient {
     command::Tag tag{};
     std::optional<command::Legacy> owed{};
     Bytes chunk{};
+    std::vector<Bytes> earlier{};
     SeatDevices devices{};
 
     Result<BattlePtr> result() const { return error.code == Code::ok ? Result<BattlePtr>(battle) : error; }

@@ -5,6 +5,7 @@
 #include "common/battles/rules.h"
 #include "common/battles/unlisted.h"
 #include "common/media/codec.h"
+#include "common/media/tracks.h"
 #include "contracts/model/deadlines.h"
 #include "contracts/placement/homes.h"
 
@@ -28,6 +29,10 @@ std::string explain(Code code) {
       return "a newer connection of this host has taken over";
     case Code::ended:
       return "the battle has ended";
+    case Code::overloaded:
+      return "the battle's stage is overloaded";
+    case Code::needs_key:
+      return "the chunk cannot follow the last: send one that begins with a keyframe";
     default:
       return "the host has no seat in this battle";
   }
@@ -36,6 +41,15 @@ std::string explain(Code code) {
 bool has_seat_among(uint8_t seats, const Host& host) { return host.seat && (seats >> *host.seat & 1U) != 0; }
 
 bool is_fed(const Battle& battle, const Host& host) { return has_seat_among(battle.on_air.feeding, host); }
+
+// A mixer finds the damage of a chunk that cannot be read.
+ChunkLink claimed_link(const Media& media, const Bytes& chunk) {
+  try {
+    return link_of(media, chunk.view());
+  } catch (const Refusal&) {
+    return {};
+  }
+}
 
 bool is_voting(const Battle& battle) { return battle.phase == Phase::voting && battle.started(); }
 
@@ -126,6 +140,11 @@ void FeedLines::receive(const FeedModeration& news) {
     found->second->listener_.on_moderation(news.blanked, news.muted);
 }
 
+void FeedLines::receive(const FeedMixing& news) {
+  const auto found = lines_.find(news.feed);
+  if (found != lines_.end() && found->second->open()) found->second->listener_.on_mixing(news);
+}
+
 void FeedLines::receive(const FeedSequel& news) {
   if (const auto found = lines_.find(news.feed); found != lines_.end())
     found->second->copy_wanted_ = news.next;
@@ -141,10 +160,11 @@ class FeedLine::Sequel final : Listener {
   }
 
   // The chunk was checked against the first battle.
-  void send(const FeedLine& of, Bytes chunk) {
+  void send(const FeedLine& of, uint32_t number, Bytes chunk) {
     if (!line.open() || line.media() != of.media()) return;
     // Synthetic frames name their host.
-    if (line.media().codec == CodecKind::h264 || line.host() == of.host()) line.send(0, std::move(chunk));
+    if (line.media().codec == CodecKind::h264 || line.host() == of.host())
+      line.send(number, std::move(chunk));
   }
 
   FeedLine line;
@@ -158,12 +178,12 @@ class FeedLine::Sequel final : Listener {
   void on_ended(const Error& /*why*/) override {}
 };
 
-void FeedLine::copy_to(const BattleId& next, Bytes chunk) {
+void FeedLine::copy_to(const BattleId& next, uint32_t number, Bytes chunk) {
   // A battle that has refused the copy may yet be created, or seat her.
   if (!sequel_ || sequel_->battle != next ||
       (sequel_->line.over() && lines_.node_.now() >= sequel_->began + kSequelRetry))
     sequel_ = std::make_unique<Sequel>(*this, next);
-  sequel_->send(*this, std::move(chunk));
+  sequel_->send(*this, number, std::move(chunk));
 }
 
 FeedLine::FeedLine(FeedLines& lines, Grant grant, Listener& listener)
@@ -199,7 +219,10 @@ void FeedLine::look_at(const BattleId& battle) {
 void FeedLine::send(uint32_t number, Bytes chunk) {
   if (unsaved_.size() >= std::max<size_t>(kMaxUnsaved, kUnsavedFor / media().segment()))
     supersede(unsaved_.begin());
-  unsaved_.push_back({number, ++last_sequence_, std::move(chunk)});
+  const ChunkLink link = claimed_link(media_, chunk);
+  // The stage refuses it for the gap.
+  if (std::exchange(last_number_, number) + 1 != number && link.follows) ++last_sequence_;
+  unsaved_.push_back({number, ++last_sequence_, std::move(chunk), link});
   // Chunks would pile up on a link that is stuck, and the newest would then wait behind those.
   if (!unanswered()) send_chunks();
 }
@@ -247,19 +270,26 @@ bool FeedLine::unanswered() const {
 
 void FeedLine::supersede(const std::deque<Unsaved>::iterator& chunk) {
   ++lines_.chunks_superseded_;
+  superseded_sequence_ = chunk->sequence;
   listener_.on_chunk_answered(chunk->number, {Code::superseded, "newer chunks overtook this one"}, {});
   unsaved_.erase(chunk);
 }
 
-// Of those that leave together, the stage would keep only the newest.
+bool FeedLine::is_needed_by_next(const std::deque<Unsaved>::iterator& chunk) const {
+  return chunk[1].link.follows && !(chunk->link.follows && chunk->sequence == superseded_sequence_ + 1);
+}
+
+// Of those that leave together, the stage would keep only the newest and those that they need.
 void FeedLine::send_chunks() {
   const auto unsent = [this] {
     return std::ranges::upper_bound(unsaved_, sent_sequence_, {}, &Unsaved::sequence);
   };
-  while (std::cmp_greater(unsaved_.end() - unsent(), kWaitingChunks)) supersede(unsent());
+  while (std::cmp_greater(unsaved_.end() - unsent(), kWaitingChunks) && !is_needed_by_next(unsent()))
+    supersede(unsent());
   for (const Unsaved& unsaved : unsaved_) {
     if (unsaved.sequence <= sent_sequence_) continue;
-    lines_.caller_.send(step::AddChunk{source_, sent_sequence_ = unsaved.sequence, unsaved.chunk});
+    lines_.caller_.send(
+        step::AddChunk{source_, sent_sequence_ = unsaved.sequence, unsaved.chunk, {}, unsaved.link});
     await_answer();
   }
 }
@@ -302,9 +332,8 @@ void FeedLine::on_news(const FeedNews& news) {
   if (found == unsaved_.end()) return;
   const bool saved = news.code == Code::ok;
   ++(saved ? lines_.chunks_saved_ : lines_.chunks_refused_);
-  listener_.on_chunk_answered(found->number, {news.code, saved ? "" : "the battle's stage is overloaded"},
-                              advice);
-  if (next && listener_.wants_sequel()) copy_to(*next, std::move(found->chunk));
+  listener_.on_chunk_answered(found->number, {news.code, saved ? "" : explain(news.code)}, advice);
+  if (next && listener_.wants_sequel()) copy_to(*next, found->number, std::move(found->chunk));
   // She has been blanked or muted, or the battle has another next.
   if (saved && sequel_ && !next)
     std::exchange(sequel_, nullptr)->line.leave(command::LeaveSeat::How::stopped);

@@ -41,6 +41,7 @@ class FeedLines {
   void receive(const FeedSpare& news);
   void receive(const FeedIndex& news);
   void receive(const FeedModeration& news);
+  void receive(const FeedMixing& news);
 
  private:
   friend class FeedLine;
@@ -75,6 +76,8 @@ class FeedLine {
     virtual void on_rung(size_t rung) = 0;
     // What a moderator has done to the host, as of each chunk.
     virtual void on_moderation(bool /*blanked*/, bool /*muted*/) {}
+    // Likewise, if the battle takes streams.
+    virtual void on_mixing(const FeedMixing& /*mixing*/) {}
     virtual void on_ended(const Error& why) = 0;
     // Whether the battle that follows is to get a copy of the feed.
     virtual bool wants_sequel() const { return false; }
@@ -96,7 +99,8 @@ class FeedLine {
   // In place of `start`. The line ends once it has read the battle, and tells as usual if she has no seat
   // there.
   void look_at(const BattleId& battle);
-  // Only while it is open. `number` comes back with the answer.
+  // Only while it is open. `number` comes back with the answer. A chunk that follows another must have the
+  // next number.
   void send(uint32_t number, Bytes chunk);
   // Tells the battle, and the one that gets a copy. The line goes on until it is ended.
   void leave(command::LeaveSeat::How how);
@@ -133,12 +137,13 @@ class FeedLine {
     uint32_t number = 0;
     uint64_t sequence = 0;
     Bytes chunk;
+    ChunkLink link;
   };
 
   class Sequel;
 
   void resend();
-  void copy_to(const BattleId& next, Bytes chunk);
+  void copy_to(const BattleId& next, uint32_t number, Bytes chunk);
   void on_battle(const Answer& answer);
   void on_news(const FeedNews& news);
   void on_rung(size_t rung);
@@ -149,6 +154,7 @@ class FeedLine {
   uint64_t since_at(uint64_t ticket) const;
   bool may_ignore_wait(const Battle& battle, const Host& host, uint64_t ticket) const;
   void supersede(const std::deque<Unsaved>::iterator& chunk);
+  bool is_needed_by_next(const std::deque<Unsaved>::iterator& chunk) const;
   void send_chunks();
   void await_answer();
   bool unanswered() const;
@@ -173,7 +179,9 @@ class FeedLine {
   Advice advice_;
   std::optional<BattleId> copy_wanted_;
   std::deque<Unsaved> unsaved_;
+  uint32_t last_number_ = 0;
   uint64_t last_sequence_ = 0;
+  uint64_t superseded_sequence_ = 0;
   uint64_t sent_sequence_ = 0;
   // Of the first request since the stage's last answer.
   Time asked_ = kNever;

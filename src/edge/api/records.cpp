@@ -69,7 +69,7 @@ void still(const Call& call) {
     if (stage::find_host(*ruling.battle, host) == nullptr)
       return show(Error{Code::unknown_host, "no host of this battle has this ID"});
     if (ruling.chunk.empty()) return show(Error{Code::not_found, "the host is sending no video"});
-    edge.still(*ruling.battle, ruling.chunk, show);
+    edge.still(*ruling.battle, ruling.chunk, ruling.earlier, show);
   };
   call.edge.stage().run(call.battle_id(), command::Read{.chunk_of = host}, std::nullopt, make);
 }

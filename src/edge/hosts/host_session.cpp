@@ -74,7 +74,8 @@ void HostSession::on_message(std::string_view message) {
 
 // A chunk that is somewhat too large is read, so that it can be refused while the feed goes on.
 size_t HostSession::max_message_bytes() const {
-  return kSmallMessageBytes + (feeding() ? 2 * line_.media().max_chunk_bytes() : 0);
+  const Media& media = line_.media();
+  return kSmallMessageBytes + (feeding() ? media.max_stream_chunk_bytes() + media.max_chunk_bytes() : 0);
 }
 
 void HostSession::start(const protocol::StartFeed& request) {
@@ -129,6 +130,9 @@ void HostSession::check(const Bytes& chunk) {
   }
   paid_until_ = std::max(paid_until_, now) + price;
   find_codec(media)->check_chunk(media, line_.host(), chunk.view());
+  // A stream's large chunk counts as several.
+  const auto [size, usual] = std::pair<int64_t, int64_t>(chunk.size(), media.max_chunk_bytes());
+  if (size > usual) paid_until_ += price * (size - usual) / usual;
 }
 
 void HostSession::forward(protocol::Chunk chunk) {

@@ -23,13 +23,13 @@ Stills::Stills(Node& node) : node_(node) {
   });
 }
 
-void Stills::make(const Battle& battle, Bytes chunk, Reply<Bytes> reply) {
+void Stills::make(const Battle& battle, Bytes chunk, std::vector<Bytes> earlier, Reply<Bytes> reply) {
   const std::vector<NodeId> mixers = node_.fleet().homes().ranked(battle.id, Role::mixer, kMixersTried);
   const auto mixer = std::ranges::find_if(mixers, [this](NodeId id) { return node_.healthy(id); });
   if (mixer == mixers.end()) return reply(Error{Code::unavailable, "no mixer is in reach"});
   const uint64_t number = node_.world().random();
   requests_.try_emplace(number, *this, number, std::move(reply));
-  node_.send(*mixer, MakeStill{number, battle.spec.media, std::move(chunk)});
+  node_.send(*mixer, MakeStill{number, battle.spec.media, std::move(chunk), {}, std::move(earlier)});
 }
 
 void Stills::finish(uint64_t number, const Result<Bytes>& result) {

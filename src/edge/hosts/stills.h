@@ -12,7 +12,7 @@ class Stills {
  public:
   explicit Stills(Node& node);
 
-  void make(const Battle& battle, Bytes chunk, Reply<Bytes> reply);
+  void make(const Battle& battle, Bytes chunk, std::vector<Bytes> earlier, Reply<Bytes> reply);
 
  private:
   struct Request {

@@ -16,6 +16,10 @@ void ChunkShare::on_cut(const Staged& staged) {
   for (const SeatQueue& queue : staged.timeline.seats) {
     if (const Digest* digest = staged.timeline.digest(queue.shown))
       store_.renew(*digest, staged.battle.window());
+    // The store's slack covers the cuts between two of these.
+    if (*staged.battle.newest % (deadline::kLongestSegment / staged.period()) != 0) continue;
+    for (const ChunkNumber chunk : staged.timeline.earlier(queue.shown))
+      store_.renew(*staged.timeline.digest(chunk), staged.battle.window());
   }
 }
 

@@ -93,9 +93,17 @@ void Desk::add_extras(const Staged& staged, const command::Read& read, Answer& a
   answer.sending_unseen = sending_unseen(staged, term_.node.now());
   const Host* host = find_host(staged.battle, read.chunk_of);
   if (host == nullptr || !host->seat || staged.battle.phase == Phase::ended) return;
-  if (const auto& digest = staged.newest_chunks[*host->seat]) {
-    if (const Bytes* chunk = uses_.chunks.find(*digest)) answer.chunk = *chunk;
+  const auto& digest = staged.newest_chunks[*host->seat];
+  const Bytes* newest = digest ? uses_.chunks.find(*digest) : nullptr;
+  if (newest == nullptr) return;
+  std::vector<Bytes> earlier;
+  for (const ChunkNumber number : staged.timeline.earlier(staged.newest_numbers[*host->seat])) {
+    const Bytes* chunk = uses_.chunks.find(*staged.timeline.digest(number));
+    if (chunk == nullptr) return;
+    earlier.push_back(*chunk);
   }
+  answer.chunk = *newest;
+  answer.earlier = std::move(earlier);
 }
 
 void Desk::run(const BattleId& id, command::Command command, Answered answered,

@@ -130,9 +130,13 @@ bool Cutter::secure_chunks(const Staged& staged) {
     if (whereabouts == lost) term_.propose(step::LoseChunk{staged.serial(), chunk});
     secure &= whereabouts != sought;
   };
+  const auto check_with_earlier = [&](ChunkNumber chunk) {
+    std::ranges::for_each(staged.timeline.earlier(chunk), check);
+    check(chunk);
+  };
   for (const SeatQueue& queue : staged.timeline.seats) {
-    std::ranges::for_each(queue.waiting, check);
-    if (queue.shown != 0) check(queue.shown);
+    std::ranges::for_each(queue.waiting, check_with_earlier);
+    if (queue.shown != 0) check_with_earlier(queue.shown);
   }
   return secure;
 }

@@ -83,13 +83,19 @@ class ShardState::Applier {
   void operator()(const step::TakeChunk& step) {
     Staged* staged = open(step.source);
     if (staged == nullptr) return;
-    const Seat seat = *staged->battle.hosts[step.source.host].seat;
-    staged->timeline.add_chunk(seat, step.sequence, step.digest);
-    staged->newest_chunks[seat] = step.digest;
+    const Host& host = staged->battle.hosts[step.source.host];
+    const Seat seat = *host.seat;
+    Timeline& timeline = staged->timeline;
+    const Code verdict =
+        timeline.add_chunk(host, staged->battle.spec.media, step.sequence, step.digest, step.link);
+    if (const Digest* last = timeline.digest(timeline.last_chunk); last != nullptr && *last == step.digest) {
+      staged->newest_chunks[seat] = step.digest;
+      staged->newest_numbers[seat] = timeline.last_chunk;
+    }
     staged->chunks_came[seat] = now_;
     if (rules_.knows_devices) Seating(*staged).note_chunk(step.source.host);
     tell(&Observer::on_chunk, *staged, seat);
-    tell(&Observer::on_feed, step.source.feed, step.sequence, Code::ok);
+    tell(&Observer::on_feed, step.source.feed, step.sequence, verdict);
   }
 
   void operator()(const step::AddChunk& step) {
@@ -602,6 +608,7 @@ class ShardState::Applier {
     if (step.feed.rank() > queue.feed.rank()) {
       end_feed(std::exchange(queue.feed, step.feed), Code::displaced);
       queue.sequence = 0;
+      queue.anchor = 0;
       if (rules_.knows_devices) Seating(*staged).note_feed(step.host, step.feed);
     }
     return staged;
@@ -658,9 +665,11 @@ Outline ShardState::outline(Format format) {
     left_out.push_back({serial, staged.battle.newest.value_or(0), timeline.last_chunk});
     auto cuts = std::exchange(timeline.cuts, {});
     auto chunks = std::exchange(timeline.chunks, {});
+    auto streamed = std::exchange(timeline.streamed, {});
     write(head, staged, format);
     timeline.cuts = std::move(cuts);
     timeline.chunks = std::move(chunks);
+    timeline.streamed = std::move(streamed);
   }
   return {{Bytes(std::move(head))}, [this, left_out = std::move(left_out)]() mutable {
             for (; !left_out.empty(); left_out.pop_back()) {

@@ -29,7 +29,8 @@ struct Staged : BattleState {
   Time slot{};
   // By seat, for stills. A blanked host's is in no cut.
   std::array<std::optional<Digest>, kSeats> newest_chunks{};
-  // When this replica applied each of those.
+  std::array<ChunkNumber, kSeats> newest_numbers{};
+  // When this replica last applied a chunk of the seat.
   std::array<Time, kSeats> chunks_came{};
 
   // Whether a member that has kept running told this one when the newest cut was made.

@@ -73,6 +73,8 @@ struct TakeChunk {
   OpenFeed source;
   uint64_t sequence = 0;
   Digest digest;
+  wire::Since<11> since11{};
+  ChunkLink link{};
 };
 // No member has the chunk any more, so no further cut may name it.
 struct LoseChunk {

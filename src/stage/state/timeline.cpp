@@ -25,24 +25,52 @@ const Digest* Timeline::digest(ChunkNumber chunk) const {
   return found != chunks.end() ? &found->second : nullptr;
 }
 
-void Timeline::add_chunk(Seat seat, uint64_t sequence, const Digest& digest) {
+std::vector<ChunkNumber> Timeline::earlier(ChunkNumber chunk) const {
+  std::vector<ChunkNumber> needed;
+  const auto own = streamed.find(chunk);
+  if (own == streamed.end()) return needed;
+  for (auto each = streamed.lower_bound(own->second.anchor); each != own; ++each) {
+    if (each->second.seat == own->second.seat) needed.push_back(each->first);
+  }
+  return needed;
+}
+
+Code Timeline::add_chunk(const Host& host, const Media& media, uint64_t sequence, const Digest& digest,
+                         ChunkLink link) {
+  const Seat seat = *host.seat;
   SeatQueue& queue = seats[seat];
-  if (sequence <= queue.sequence) return;
-  queue.sequence = sequence;
+  if (sequence <= queue.sequence) return Code::ok;
+  const bool is_next = std::exchange(queue.sequence, sequence) + 1 == sequence;
+  const ChunkNumber anchor = std::exchange(queue.anchor, 0);
+  if (link.follows && (!is_next || anchor == 0 || host.blanked || queue.since_anchor > media.most_earlier()))
+    return Code::needs_key;
   skip(seat);
   queue.waiting.push_back(++last_chunk);
   chunks.emplace(last_chunk, digest);
+  if (!link.in_stream()) return Code::ok;
+  streamed.emplace(last_chunk, StreamedChunk{seat, link.follows ? anchor : last_chunk});
+  if (!host.blanked) queue.anchor = link.has_key ? last_chunk : anchor;
+  queue.since_anchor = link.has_key ? 1 : queue.since_anchor + 1;
+  return Code::ok;
 }
 
 void Timeline::lose(ChunkNumber chunk) {
+  const auto is_lost = [&](ChunkNumber each) {
+    return each == chunk || std::ranges::count(earlier(each), chunk) > 0;
+  };
   for (SeatQueue& queue : seats) {
-    if (std::erase(queue.waiting, chunk) > 0) chunks.erase(chunk);
-    if (queue.shown == chunk) queue.shown = 0;
+    for (const ChunkNumber each : std::exchange(queue.waiting, {}))
+      is_lost(each) ? release(each) : queue.waiting.push_back(each);
+    if (is_lost(queue.shown)) queue.shown = 0;
+  }
+  if (const auto found = streamed.find(chunk); found != streamed.end()) {
+    ChunkNumber& anchor = seats[found->second.seat].anchor;
+    if (anchor <= chunk) anchor = 0;
   }
 }
 
 void Timeline::skip(Seat seat) {
-  if (seats[seat].waiting.size() == SeatQueue::kLength) chunks.erase(take_oldest(seats[seat]));
+  if (seats[seat].waiting.size() == SeatQueue::kLength) release(take_oldest(seats[seat]));
 }
 
 void Timeline::vacate(Seat seat) {
@@ -67,6 +95,7 @@ void Timeline::cut(const Battle& battle, CutHeader header, HostSet removed) {
     kept.chunks[seat] = seats[seat].shown;
   }
   if (cuts.size() > window) drop_oldest_cut();
+  drop_needless_streams();
 }
 
 bool Timeline::keeps_any_up_to(Index index, ChunkNumber chunk) const {
@@ -103,6 +132,7 @@ Cut Timeline::expand(const Battle& battle, const KeptCut& kept) {
 TileState Timeline::advance(SeatQueue& queue, const Host& host, const Media& media) {
   if (host.blanked) {
     drop_waiting(queue);
+    queue.anchor = 0;
   } else if (!queue.waiting.empty()) {
     queue.shown = take_oldest(queue);
     queue.held = 0;
@@ -116,7 +146,7 @@ TileState Timeline::advance(SeatQueue& queue, const Host& host, const Media& med
 }
 
 void Timeline::drop_waiting(SeatQueue& queue) {
-  while (!queue.waiting.empty()) chunks.erase(take_oldest(queue));
+  while (!queue.waiting.empty()) release(take_oldest(queue));
 }
 
 // The cuts that name a chunk are consecutive, so the next cut tells whether it is still needed.
@@ -124,7 +154,36 @@ void Timeline::drop_oldest_cut() {
   const auto oldest = cuts.extract(cuts.begin());
   for (Seat seat = 0; seat < kSeats; ++seat) {
     const ChunkNumber chunk = oldest.mapped().chunks[seat];
-    if (chunk != cuts.begin()->second.chunks[seat]) chunks.erase(chunk);
+    if (chunk != cuts.begin()->second.chunks[seat]) release(chunk);
+  }
+}
+
+void Timeline::release(ChunkNumber chunk) {
+  if (!streamed.contains(chunk)) chunks.erase(chunk);
+}
+
+// A seat's anchors never fall, so the first chunk of a stream that anything names decides.
+ChunkNumber Timeline::oldest_needed(Seat seat) const {
+  for (const auto& [index, kept] : cuts) {
+    if (const auto found = streamed.find(kept.chunks[seat]); found != streamed.end())
+      return found->second.anchor;
+  }
+  for (const ChunkNumber chunk : seats[seat].waiting) {
+    if (const auto found = streamed.find(chunk); found != streamed.end()) return found->second.anchor;
+  }
+  return seats[seat].anchor != 0 ? seats[seat].anchor : last_chunk + 1;
+}
+
+void Timeline::drop_needless_streams() {
+  std::array<ChunkNumber, kSeats> needed{};
+  std::vector<ChunkNumber> needless;
+  for (const auto& [chunk, place] : streamed) {
+    if (needed[place.seat] == 0) needed[place.seat] = oldest_needed(place.seat);
+    if (chunk < needed[place.seat]) needless.push_back(chunk);
+  }
+  for (const ChunkNumber chunk : needless) {
+    streamed.erase(chunk);
+    chunks.erase(chunk);
   }
 }
 

@@ -26,6 +26,17 @@ struct SeatQueue {
   // The newest cut's chunk, and in how many cuts it has been held.
   ChunkNumber shown = 0;
   uint8_t held = 0;
+  wire::Since<11> since11{};
+  // That of a chunk which would follow the newest, or 0 if none may. It would need so many earlier chunks.
+  ChunkNumber anchor = 0;
+  uint8_t since_anchor = 0;
+};
+
+// A chunk of a stream needs all such chunks of its seat from its anchor on.
+struct StreamedChunk {
+  Seat seat = 0;
+  // Its own number if it follows none.
+  ChunkNumber anchor = 0;
 };
 
 // As in Cut.
@@ -67,6 +78,9 @@ struct Timeline {
   Efforts efforts{};
   // For a host who has been without a seat: the last ticket of the feeds that have ended by that.
   std::map<HostNumber, uint64_t> ended_tickets{};
+  wire::Since<11> since11{};
+  // Those of `chunks` that belong to streams. They stay for as long as a later one may need them.
+  absl::btree_map<ChunkNumber, StreamedChunk> streamed{};
 
   // The `cut_window_s` that gave that many.
   uint32_t window_ms(const Media& media) const {
@@ -74,8 +88,13 @@ struct Timeline {
   }
   // Null for a chunk that nothing names, or that a cell of one member has lost with a damaged disk.
   const Digest* digest(ChunkNumber chunk) const;
-  void add_chunk(Seat seat, uint64_t sequence, const Digest& digest);
-  // Keeps it out of further cuts.
+  // Those that it needs, the oldest first.
+  std::vector<ChunkNumber> earlier(ChunkNumber chunk) const;
+  // The host has a seat. Gives `needs_key` for a chunk that cannot follow the last. None follows a chunk of a
+  // time in which she was blanked.
+  Code add_chunk(const Host& host, const Media& media, uint64_t sequence, const Digest& digest,
+                 ChunkLink link);
+  // Keeps it out of further cuts, and those that need it.
   void lose(ChunkNumber chunk);
   // Drops the older of two waiting chunks.
   void skip(Seat seat);
@@ -90,6 +109,11 @@ struct Timeline {
   TileState advance(SeatQueue& queue, const Host& host, const Media& media);
   void drop_waiting(SeatQueue& queue);
   void drop_oldest_cut();
+  // Neither a cut nor a queue names it any more.
+  void release(ChunkNumber chunk);
+  // Of the seat's streams. Beyond the last chunk if none is needed.
+  ChunkNumber oldest_needed(Seat seat) const;
+  void drop_needless_streams();
 };
 
 }  // namespace duelcast::stage
