@@ -63,8 +63,23 @@ TEST_F(ViewerTest, AsksFullEdgesLessAndLessOften) {
     accept(viewer_);
     edge_says(JoinRefused{take<Join>().request, Code::overloaded});
   }
-  // After the first eight, it rests for 6 s on average.
-  EXPECT_THAT(attempts.size(), testing::AllOf(testing::Gt(20), testing::Lt(60)));
+  // After the first four, it rests for 6 s on average.
+  EXPECT_THAT(attempts.size(), testing::AllOf(testing::Gt(20), testing::Lt(28)));
+}
+
+// Linux resends a SYN after each of its first four seconds.
+TEST_F(ViewerTest, SendsFewSynsToEdgesThatIgnoreIt) {
+  viewer_.join(now, kBattle, kGrid, {now});
+  wait(10s);
+  attempts.clear();
+  size_t resent = 0;
+  Duration open{};
+  for (const Time end = now + 1000s; now < end; wait(10ms)) {
+    open = in_use.empty() ? 0ms : open + 10ms;
+    resent += open > 0ms && open < 4s && open % 1s == 0ms ? 1 : 0;
+  }
+  EXPECT_THAT(attempts.size(), testing::AllOf(testing::Gt(120), testing::Lt(140)));
+  EXPECT_LT(attempts.size() + resent, 250);
 }
 
 TEST_F(ViewerTest, ConnectsAsSoonAsThePathAllowsAtAnyRoundTrip) {

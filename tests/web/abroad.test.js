@@ -11,7 +11,7 @@ function dial(opens, abroadAnswers) {
       edges: () => ["a", "b", "c", "d", "e"],
       trySpare: async (_signal, abroad) => (abroad && abroadAnswers(tried.length) ? "far" : undefined),
       attempt: (edge) => new Promise((open) => opens(edge, tried.push(edge)) && open(edge)),
-      steady: () => true,
+      pace: () => "steady",
       won: () => resolve(tried),
       refused,
     }).start("a");

@@ -10,6 +10,7 @@ import { newPage, openPhone, suspend } from "./browser.js";
 const LIGHT = { media: { codec: "h264", fps: 4 }, sizes: ["portrait0", "landscape0"], result_s: 0.5 };
 const [JOIN, VOTE, VOTE_ANSWERS, RUN_ENDED, VOTES, TOKEN_ANSWER] = [16, 18, 23, 24, 25, 31];
 const [LEAVE, JOIN_REFUSED] = [19, 21];
+const READY = 5;
 const [OVERLOADED, OUT_OF_WINDOW, ENDED] = [10, 14, 15];
 const SIX = ["Alexandra", "Alexander", "Alexandria Wolfeschlegelstein-Hausen the Third", "Alexa", "Alexei", "Alexis"];
 
@@ -336,13 +337,14 @@ test("a viewer who is turned out is told why, and joins again once her votes are
   slow = true;
   await vote(0);
   joins = 0;
-  viewerSide.send(Buffer.from([RUN_ENDED, OVERLOADED, 0]));
+  viewerSide.send(Buffer.from([RUN_ENDED, OVERLOADED, 0, 1]));
   await sees("Too many are watching");
   await sees("1 vote is waiting");
-  // A full edge would refuse a Join, and the viewer would then leave the socket that carries her vote.
+  // A Join before the edge has called her would only cost it time.
   assert.equal(joins, 0);
   slow = false;
   await sees("Counted for Ana");
+  viewerSide.send(Buffer.from([READY]));
   await sees(/\d:\d\d left/);
   await takeDown(id);
 });

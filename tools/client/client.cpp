@@ -13,6 +13,8 @@ constexpr Duration kSecondKept = 5s;
 // After a longer silence, TCP's next resend is further off than a new connection.
 constexpr Duration kShortSilence = 3s;
 
+Error silence() { return {Code::timeout, "the edge is silent"}; }
+
 }  // namespace
 
 Client::Client(Transport& transport, Edges edges, uint64_t seed)
@@ -48,21 +50,34 @@ void Client::connect(Time now, EdgeNumber edge) {
 
 // Event: a turn or a rest ends.
 
-Time Client::second_deadline() const {
-  if (state_ == State::idle) return kNever;
-  if (state_ == State::connecting) return rota_.due(in_a_hurry());
+Rota::Pace Client::pace() const {
+  if (in_line() && !wants_second()) return Rota::Pace::in_line;
   // A second that takes votes but is not Ready may be busy or cut off. It gets more time once each edge has
   // had a turn.
   const bool seeks = wants_second() || (has_votes() && rota_.in_first_round());
-  if (racing() || wants_second()) return excused(rota_.due(second_open() ? seeks : in_a_hurry()));
+  if (second_open() ? seeks : in_a_hurry()) return Rota::Pace::steady;
+  return !in_a_hurry() && can_wait(rota_.dialled_at()) ? Rota::Pace::patient : Rota::Pace::usual;
+}
+
+Time Client::turn_ends() const {
+  const Rota::Pace pace = this->pace();
+  const bool has_attempt = first().step == Step::opening || second().step != Step::free;
+  return std::min(rota_.due(pace), has_attempt ? rota_.rest_begins(pace) : kNever);
+}
+
+Time Client::second_deadline() const {
+  if (state_ == State::idle) return kNever;
+  if (state_ == State::connecting) return turn_ends();
+  if (dials()) return excused(turn_ends());
   if (second().step == Step::free) return kNever;
   return second_open() ? second_kept_until_ : Time();
 }
 
 void Client::tend_second(Time now) {
   if (now < second_deadline()) return;
-  if (!connected() || racing() || wants_second()) return try_another(now);
+  if (dials() && now >= rota_.due(pace())) return try_another(now);
   drop(second_slot());
+  if (first().step == Step::opening) drop(first_slot_);
 }
 
 void Client::try_another(Time now) {
@@ -83,7 +98,7 @@ void Client::on_open(Time now, Slot slot) {
   rota_.opened(now, now - socket.began);
   if (!connected()) return adopt(now, slot);
   // An edge that speaks is as fit on a new connection as on the old one.
-  if (racing() && deaf() && socket.edge == edge_) return change_over(now);
+  if (racing() && deaf() && socket.edge == edge_) return change_over(now, silence());
   socket.step = Step::open;
   second_opened(now);
 }
@@ -102,11 +117,11 @@ void Client::adopt(Time now, Slot slot) {
 }
 
 // The first is closed before anything is asked of the second, so that the bitrate cap holds.
-void Client::change_over(Time now) {
+void Client::change_over(Time now, const Error& why) {
   state_ = State::connecting;
   drop(first_slot_);
   sockets_[first_slot_].step = Step::won;
-  lost(now, {Code::timeout, "the edge is silent"});
+  lost(now, why);
   // The listener may have closed the client.
   if (first().step == Step::won) adopt(now, first_slot_);
 }
@@ -142,8 +157,9 @@ void Client::take(Time now, Slot slot, std::string_view message) {
     if (const auto edge = url.empty() ? std::nullopt : transport_.edge_at(url)) rota_.prefer({*edge});
   }
   if (slot != first_slot_) {
-    return type == protocol::Ready::kType && racing() ? change_over(now)
-                                                      : second_received(now, type, message);
+    if (type != protocol::Ready::kType || (!racing() && !in_line()))
+      return second_received(now, type, message);
+    return change_over(now, in_line() ? Error{Code::overloaded, "the edge refused the join"} : silence());
   }
   // An edge that cannot serve the picture still answers votes and taps, and enrols and probes its voters.
   if (type != protocol::VoteAnswers::kType && type != protocol::Switched::kType &&
@@ -184,6 +200,12 @@ void Client::succeed() {
   if (racing()) return;
   rota_.forget_failures();
   if (connected()) rota_.set_due({});
+}
+
+void Client::wait_in_line(Time now, bool ask_around) {
+  state_ = State::connected;
+  if (!ask_around) rota_.skip_round();
+  rota_.failed(now, true);
 }
 
 // Event: a silence.

@@ -92,6 +92,12 @@ class Client {
   void stop();
   // Leaves the open connection, and tries another edge or stops if the error is a lasting one.
   void fail(Time now, const Error& error);
+  // The edge has no room, and has said that it will call. Meanwhile other edges are tried beside it: each
+  // once if it should `ask_around`, and otherwise only one that was named.
+  void wait_in_line(Time now, bool ask_around);
+  // The next such wait tries one further edge.
+  void ask_one_more() { rota_.allow_attempt(); }
+  Duration jittered(Duration longest) { return rota_.jittered(longest); }
   // Starts the race, as a silence does.
   void suspect(Time now);
   // An edge has served a request, so earlier failures are forgotten.
@@ -129,6 +135,10 @@ class Client {
   virtual std::optional<Duration> patience() const { return terms_.silence_ms * 1ms; }
   // Whether it has something to send that cannot wait out a back-off.
   virtual bool in_a_hurry() const { return true; }
+  // Whether nothing promises it a prompt return at that time, so that it may back off for seconds.
+  virtual bool can_wait(Time /*when*/) const { return false; }
+  // See wait_in_line.
+  virtual bool in_line() const { return false; }
   virtual bool has_votes() const { return false; }
   // The race begins.
   virtual void suspected(Time /*now*/) {}
@@ -170,7 +180,7 @@ class Client {
   void connect(Time now, EdgeNumber edge);
   void try_another(Time now);
   void adopt(Time now, Slot slot);
-  void change_over(Time now);
+  void change_over(Time now, const Error& why);
   void take(Time now, Slot slot, std::string_view message);
   void take_word(Time now, uint8_t type, wire::Reader fields);
   void start_race(Time now);
@@ -178,6 +188,10 @@ class Client {
   void drop(Slot slot);
   void send_on(Slot slot, std::string_view message);
   Time silence_deadline() const;
+  // It has no connection that serves it, or needs a second.
+  bool dials() const { return !connected() || racing() || wants_second() || in_line(); }
+  Rota::Pace pace() const;
+  Time turn_ends() const;
   Time second_deadline() const;
 
   Transport& transport_;

@@ -20,6 +20,17 @@ class Rota {
   // for a lost SYN, and then TCP, TLS and the upgrade at a round trip of 1 s.
   static constexpr Duration kAttemptLife = 4s;
 
+  // How hard a client tries.
+  enum class Pace : uint8_t {
+    // It has a deadline, so its turns do not grow.
+    steady,
+    usual,
+    // It has nothing to lose but time. After a quick round it dials seldom, so that full edges have peace.
+    patient,
+    // It waits in an edge's line. After a quick round it dials only when it is told to.
+    in_line,
+  };
+
   // `seed` spreads the clients of a lost edge over the others.
   Rota(Edges edges, uint64_t seed) : edges_(std::move(edges)), seed_(seed) {}
 
@@ -40,9 +51,18 @@ class Rota {
   bool needs_way_abroad() const;
   void found_way_abroad(EdgeNumber edge);
 
-  // When the next attempt is due. A client with a deadline takes `steady` turns, and does not back off.
-  Time due(bool steady) const { return steady ? steady_due_ : due_; }
-  void set_due(Time due) { steady_due_ = due_ = due; }
+  // When the next attempt is due.
+  Time due(Pace pace) const;
+  // When to give up the attempts without making another, or kNever.
+  Time rest_begins(Pace pace) const { return backs_off(pace) ? rest_from_ : kNever; }
+  Time dialled_at() const { return dialled_at_; }
+  // A random wait, from half of that up.
+  Duration jittered(Duration longest) { return jittered(longest, ++draws_); }
+  // No other edge is likely to have room.
+  void skip_round() { attempts_ = std::max(attempts_, quick_attempts()); }
+  // The next attempt need not wait out a back-off.
+  void allow_attempt() { told_ = true; }
+  void set_due(Time due);
   // Each of these sets it.
   void dialled(Time now);
   void opened(Time now, Duration handshake);
@@ -55,12 +75,14 @@ class Rota {
   // See Luggage.
   void carry(auto& luggage) {
     luggage(edges_, round_, seed_, due_, steady_due_, rest_, turn_, handshake_, attempts_, draws_, unopened_,
-            abroad_, turn_is_abroad_);
+            abroad_, turn_is_abroad_, dialled_at_, rest_from_, told_, unhindered_);
   }
 
  private:
   void wait(Time now, Duration usual, Duration least);
-  Duration jittered(Duration longest);
+  Duration jittered(Duration longest, uint64_t draw) const;
+  uint32_t quick_attempts() const;
+  bool backs_off(Pace pace) const;
 
   Edges edges_;
   // The edges that are left to try in this round, the next one last.
@@ -68,6 +90,9 @@ class Rota {
   uint64_t seed_;
   Time due_ = kNever;
   Time steady_due_ = kNever;
+  Time dialled_at_;
+  // When the newest attempt has failed, or has had its time.
+  Time rest_from_;
   // The longest wait after the last failure, or zero if an edge has served since.
   Duration rest_{};
   // The longest that the newest attempt has before it is replaced, or zero likewise.
@@ -81,6 +106,10 @@ class Rota {
   // The edge of another region that has answered, and `attempts_` at that time.
   std::optional<std::pair<EdgeNumber, uint32_t>> abroad_;
   bool turn_is_abroad_ = false;
+  // An edge has named the next one.
+  bool told_ = false;
+  // What has happened last is no sign of a full edge.
+  bool unhindered_ = false;
 };
 
 }  // namespace duelcast::client

@@ -7,6 +7,12 @@ const LONGEST_WAIT_IF_FULL_MS = 8000;
 const FIRST_TURN_MS = 400;
 const LONGEST_TURN_MS = 2000;
 const ATTEMPT_LIFE_MS = 4000;
+// A patient client tries so many edges before it backs off: as many as directions name.
+const QUICK_ATTEMPTS = 5;
+// From then on it gives an attempt up before TCP resends its SYN. Every so many have their whole life, or a long path
+// would never connect.
+const SHORT_LIFE_MS = 900;
+const WHOLE_LIFE_EVERY = 4;
 // The close waits for a voter to go round its edges at this pace.
 const STEADY_TURN_MS = 600;
 // TCP, TLS and the upgrade.
@@ -20,7 +26,7 @@ const ATTEMPTS_TO_LEAVE = 60;
 const ATTEMPTS_SINCE_ANSWER = 2;
 
 /** @param {number} ms */
-const jittered = (ms) => ms * (1 - Math.random() / 2);
+export const jittered = (ms) => ms * (1 - Math.random() / 2);
 
 /** An edge's no, with a code from docs/protocol.md. */
 export class Refusal extends Error {
@@ -30,6 +36,12 @@ export class Refusal extends Error {
     this.code = error;
   }
 }
+
+/**
+ * How hard a client tries. A steady one has a deadline, so its turns do not grow. After a quick round, a patient one
+ * dials seldom, so that full edges have peace, and one that waits in an edge's line only when it is told to.
+ * @typedef {"steady" | "usual" | "patient" | "inLine"} Pace
+ */
 
 /**
  * @template Result
@@ -44,7 +56,8 @@ export class Refusal extends Error {
  * @property {(refusal: Refusal) => void} refused For good.
  * @property {() => boolean} [connected] It has a connection, which the attempts only race.
  * @property {() => boolean} [stranded] It has none, or a silent one.
- * @property {() => boolean} [steady] It has a deadline, so it takes steady turns and does not back off.
+ * @property {(dialledAt: number) => Pace} [pace]
+ * @property {boolean} [needsWholeLives] Its attempts are requests, which a browser goes on dialling for anyway.
  * @property {() => boolean} [dropRacer] Closes what the last attempt won in such a race, and says if there was any.
  */
 
@@ -82,6 +95,14 @@ export class Dialer {
   #turnIsAbroad = false;
   #dueAt = 0;
   #steadyDueAt = 0;
+  #dialledAt = 0;
+  /** When the newest attempt has failed, or has had its time. */
+  #restFrom = 0;
+  #longRestMs = 0;
+  /** An edge has named the next one. */
+  #told = false;
+  /** What has happened last is no sign of a full edge. */
+  #unhindered = false;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
   #caller;
@@ -94,6 +115,26 @@ export class Dialer {
   /** Some edge has had no attempt since the last success. */
   get inFirstRound() {
     return this.#tried < this.#caller.edges().length;
+  }
+
+  get #pace() {
+    return this.#caller.pace?.(this.#dialledAt) ?? "usual";
+  }
+
+  get #quickAttempts() {
+    return Math.min(this.#caller.edges().length, QUICK_ATTEMPTS);
+  }
+
+  /** It rests for seconds between its attempts. */
+  get #backsOff() {
+    const pace = this.#pace;
+    if (this.#tried < this.#quickAttempts || this.#told) return false;
+    return pace === "inLine" || (pace === "patient" && !this.#unhindered && !this.#abroad && !this.#turnIsAbroad);
+  }
+
+  /** The newest attempt is to cost no more than one SYN. */
+  get isBrief() {
+    return this.#backsOff && this.#restFrom < this.#dialledAt + ATTEMPT_LIFE_MS;
   }
 
   /** @param {string} edge */
@@ -110,25 +151,53 @@ export class Dialer {
   /** Goes on trying edges, each when it is due. */
   resume() {
     clearTimeout(this.#timer);
-    const ms = (this.#caller.steady?.() ? this.#steadyDueAt : this.#dueAt) - performance.now();
-    if (ms > 0) this.#timer = setTimeout(() => this.#tryAnother(), ms);
-    else this.#tryAnother();
+    if (this.#backsOff) return this.#after(this.#restFrom, () => this.#rest());
+    const steady = this.#pace === "steady";
+    this.#after(steady ? this.#steadyDueAt : this.#dueAt, () => this.#tryAnother());
+  }
+
+  /**
+   * @param {number} time
+   * @param {() => void} action
+   */
+  #after(time, action) {
+    const ms = time - performance.now();
+    if (ms > 0) this.#timer = setTimeout(action, ms);
+    else action();
+  }
+
+  #rest() {
+    this.#abandonFrom(0);
+    this.#caller.dropRacer?.();
+    if (this.#pace === "inLine") return;
+    this.#after(this.#restFrom + this.#longRestMs, () => this.#tryAnother());
+  }
+
+  /** No other edge is likely to have room. */
+  skipRound() {
+    this.#tried = Math.max(this.#tried, this.#quickAttempts);
+  }
+
+  /** The next attempt need not wait out a back-off. */
+  allowAttempt() {
+    this.#told = true;
   }
 
   /** The next attempt is due at once, or after so long. */
   hurry(ms = 0) {
     this.#dueAt = this.#steadyDueAt = performance.now() + ms;
+    this.#unhindered = true;
   }
 
   /** @param {string[]} edges They are tried next, in this order. */
   prefer(edges) {
-    if (edges.length > 0) this.#round = edges;
+    if (edges.length > 0) [this.#round, this.#told] = [edges, true];
   }
 
   /** An edge has served a request, so earlier failures are forgotten. */
   succeed() {
     this.#restMs = this.#turnMs = this.#tried = this.#unopened = 0;
-    [this.#abroad, this.#turnIsAbroad] = [undefined, false];
+    [this.#abroad, this.#turnIsAbroad, this.#told] = [undefined, false, false];
     this.#round = [];
     this.hurry();
   }
@@ -144,7 +213,15 @@ export class Dialer {
     this.#restMs = Math.max(this.#restMs, FIRST_REST_MS, Math.min(2 * this.#restMs, longest));
     this.hurry(jittered(this.#restMs));
     this.#steadyDueAt = Math.min(this.#dueAt, performance.now() + STEADY_TURN_MS);
+    this.#restAt(performance.now());
+    this.#unhindered = code !== "overloaded";
     this.resume();
+  }
+
+  /** @param {number} time */
+  #restAt(time) {
+    this.#restFrom = time;
+    this.#longRestMs = jittered(LONGEST_WAIT_IF_FULL_MS);
   }
 
   /** @param {number} usualMs */
@@ -153,12 +230,15 @@ export class Dialer {
     const steadyMs = this.#tried % USUAL_TURN_EVERY === 0 ? Infinity : Math.max(STEADY_TURN_MS, leastMs);
     this.#dueAt = performance.now() + usualMs;
     this.#steadyDueAt = performance.now() + Math.min(usualMs, steadyMs);
+    this.#unhindered = false;
   }
 
-  #startTurn() {
+  /** @param {boolean} whole The attempt has its whole life, even if the client backs off. */
+  #startTurn(whole = true) {
     const turnMs = Math.max(FIRST_TURN_MS, jittered(Math.min(this.#turnMs, LONGEST_TURN_MS)));
     const handshakeMs = this.#handshakeMs < Infinity ? this.#handshakeMs : 0;
     this.#wait(Math.max(turnMs + handshakeMs, this.#restMs), FIRST_TURN_MS + handshakeMs);
+    this.#restAt(performance.now() + (whole ? ATTEMPT_LIFE_MS : Math.max(SHORT_LIFE_MS, FIRST_TURN_MS + handshakeMs)));
     this.resume();
   }
 
@@ -232,7 +312,9 @@ export class Dialer {
     this.#tried++;
     this.#unopened++;
     this.#turnMs = Math.max(this.#turnMs, FIRST_TURN_MS);
-    this.#startTurn();
+    [this.#dialledAt, this.#told] = [attempt.began, false];
+    const further = Math.max(this.#tried - this.#quickAttempts, 0);
+    this.#startTurn(further % WHOLE_LIFE_EVERY === 0 || !!this.#caller.needsWholeLives);
     const renewTurn = () => this.#attempts.at(-1) === attempt && this.#startTurn();
     const [outcome] = await Promise.allSettled([this.#caller.attempt(edge, attempt.control.signal, renewTurn)]);
     if (attempt.control.signal.aborted) return;
@@ -243,6 +325,7 @@ export class Dialer {
       if (this.#tried < ATTEMPTS_TO_LEAVE) this.#abroad = undefined;
       this.#handshakeMs = Math.min(this.#handshakeMs, ATTEMPT_LIFE_MS, performance.now() - attempt.began);
       this.#wait(Math.max(FIRST_TURN_MS, jittered(this.#turnMs)));
+      this.#restAt(this.#dueAt);
       return this.#caller.won(outcome.value, edge);
     }
     const code = outcome.reason instanceof Refusal ? outcome.reason.code : "unavailable";

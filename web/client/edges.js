@@ -34,6 +34,11 @@ export class Edges {
    * @type {(replaced?: string) => void}
    */
   onToken = () => {};
+  /**
+   * Whether nothing promises the client a prompt return at that time, so that it may back off for seconds.
+   * @type {(time: number) => boolean}
+   */
+  canWait = () => false;
   /** @type {string[]} */
   #spares = [];
   /**
@@ -173,6 +178,8 @@ export class Edges {
         edges: () => this.urls,
         trySpare: (signal, abroad) => this.trySpare(signal, abroad),
         attempt: (edge, signal, renewTurn) => this.#attempt(edge, path, signal, renewTurn),
+        pace: (dialledAt) => (this.canWait(dialledAt) ? "patient" : "usual"),
+        needsWholeLives: true,
         won: finish,
         refused: finish,
       });
@@ -236,10 +243,12 @@ export class Edges {
    * @param {string} edge
    * @param {string} path
    * @param {AbortSignal} signal
+   * @param {RequestInit} [change] For a request that is not a GET.
    */
-  async ask(edge, path, signal) {
+  async ask(edge, path, signal, change) {
     const token = await this.token();
-    const response = await this.#fetch(`${edge}/v1/${path}${path.includes("?") ? "&" : "?"}token=${token}`, signal);
+    const url = `${edge}/v1/${path}${path.includes("?") ? "&" : "?"}token=${token}`;
+    const response = await (change ? fetch(url, { ...change, signal }) : this.#fetch(url, signal));
     if (response.ok) {
       const bytes = await response.arrayBuffer();
       if (isPage(response)) throw new Error("no edge answered");

@@ -250,14 +250,20 @@ function read(reader) {
         type: "joinRefused",
         request: reader.uint(2),
         code: code(),
-        edges: reader.ended ? [] : [reader.text()],
+        edges: reader.ended ? [] : [reader.text()].filter(Boolean),
+        inLine: !reader.ended && reader.uint(1) !== 0,
       });
     case 22:
       return /** @type {const} */ ({ type: "switched", tap: reader.uint(2), code: code() });
     case 23:
       return /** @type {const} */ ({ type: "voteAnswers", answers: reader.list(answer) });
     case 24:
-      return /** @type {const} */ ({ type: "runEnded", code: code(), next: reader.uint(1) ? reader.id() : undefined });
+      return /** @type {const} */ ({
+        type: "runEnded",
+        code: code(),
+        next: reader.uint(1) ? reader.id() : undefined,
+        inLine: !reader.ended && reader.uint(1) !== 0,
+      });
     case 26:
       return /** @type {const} */ ({ type: "probe", stamp: reader.uint(2) });
     case 29:

@@ -10,6 +10,7 @@
 #include "edge/viewers/place.h"
 #include "edge/viewers/relief.h"
 #include "edge/viewers/turns.h"
+#include "edge/viewers/waiting_line.h"
 #include "edge/votes/vote_allowance.h"
 #include "edge/votes/voting.h"
 
@@ -52,6 +53,7 @@ class Audience : public Part {
   Admission admission;
   Places places{std::bind_front(&Admission::carry, &admission),
                 [this](uint32_t bits_per_s) { return admission.has_room(1, bits_per_s, Newcomer::staying); }};
+  WaitingLine line{*this};
 
   void count_vote() { overload.note_vote(); }
   // Whether an answer to a vote should wait a moment for others, which saves a write.
@@ -85,6 +87,11 @@ class Audience : public Part {
   bool starved_like_the_others() const { return !supplied() && directions_.loads().others_closed(); }
   // Says Ready to the viewer, as soon as this edge would take it.
   void welcome(uint32_t number);
+  // Its next Ready comes from the waiting line.
+  void line_up(WaitingLine::Ticket& ticket, uint32_t number, WaitingLine::Wish wish) {
+    unwelcomed_.erase(number);
+    line.add(ticket, number, wish);
+  }
 
   bool draining() const { return draining_; }
   void on_drain() override;

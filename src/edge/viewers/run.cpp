@@ -54,7 +54,12 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
   if (layout.focus == protocol::kOwnRoomFocus)
     layout.focus = default_focus(this->battle(), grant, layout.size);
   if (next_ && admit(layout) == Code::overloaded) Place::lend_old(audience_.places, grant.token);
-  if (const Code code = admit(layout); code != Code::ok) return end_in(layout, code);
+  if (const Code code = admit(layout); code != Code::ok) {
+    const bool stranger = newcomer_ == Newcomer::fresh && !outlet_.turned_out();
+    in_line_ = code == Code::overloaded && (!stranger || audience_.line.takes_strangers());
+    join_.layout = layout;
+    return end_in(layout, code);
+  }
 
   place_.take(grant.token);
   outlet_.set_turned_out(false);
@@ -64,6 +69,12 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
          can_shrink(layout, is_auto(join_.layout)) ? Need::enlarging : need_to_go_on());
   if (join_.last_segment_age_ms != protocol::kNoLastSegment)
     outlet_.pacer().resume(joined_at_, joined_at_ - join_.last_segment_age_ms * 1ms);
+}
+
+std::optional<WaitingLine::Wish> Run::wish() const {
+  if (!in_line_) return std::nullopt;
+  if (started_) return WaitingLine::Wish{bits_per_s(current_.layout())};
+  return WaitingLine::Wish{bits_per_s(join_.layout), newcomer_};
 }
 
 void Run::give_to(const Grant& grant) {
@@ -227,13 +238,14 @@ void Run::end(Code code, bool by_viewer) {
     audience_.counters.refused_joins += by_viewer ? 0 : 1;
     turned_away_ = code == Code::overloaded;
     const std::string edge = code == Code::overloaded ? audience_.edge_with_room(join_.battle) : "";
-    outlet_.queue(protocol::JoinRefused{join_.request, code, edge});
+    outlet_.queue(protocol::JoinRefused{join_.request, code, edge, in_line_});
   } else if (!by_viewer) {
     const bool meant = code == Code::ended || code == Code::taken_down || code == Code::forbidden;
     audience_.counters.broken_runs += meant ? 0 : 1;
     // Clients go to the next battle whenever it is named.
     const bool over = code == Code::ended || code == Code::taken_down || battle().phase == Phase::ended;
-    outlet_.queue(protocol::RunEnded{code, over ? battle().next : std::nullopt});
+    in_line_ = outlet_.turned_out();
+    outlet_.queue(protocol::RunEnded{code, over ? battle().next : std::nullopt, in_line_});
   }
 }
 

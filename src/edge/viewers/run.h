@@ -64,6 +64,8 @@ class Run {
   bool over() const { return over_; }
   // Its Join was refused as `overloaded`.
   bool turned_away() const { return turned_away_; }
+  // What it asked for, if its viewer was told to wait in line.
+  std::optional<WaitingLine::Wish> wish() const;
   // Its viewer seemed gone, and others have taken its place.
   bool displaced() const { return displaced_; }
   bool started() const { return started_; }
@@ -217,6 +219,7 @@ class Run {
   bool paired_ = false;
   bool over_ = false;
   bool turned_away_ = false;
+  bool in_line_ = false;
   bool displaced_ = false;
   // It was asked for while no edge nearby had pictures. Refused, it would only go from door to door.
   bool in_outage_ = false;

@@ -113,6 +113,8 @@ void Viewer::ask_stage(Layout layout, auto then) {
 void Viewer::join(const protocol::Join& request) {
   take_visit(request.visit);
   leave();
+  refused_.reset();
+  ticket_.unlink();
   if (!may_tap()) {
     return outlet_.queue(protocol::JoinRefused{request.request, Code::rate_limited});
   }
@@ -216,7 +218,11 @@ void Viewer::step() {
     return close(Code::overloaded, "go on at another edge");
   Time wake = run_ ? run_->step(now) : idle_at_;
   if (run_ && run_->displaced()) return close(Code::overloaded, "go on at another edge");
-  if (run_ && run_->over()) leave();
+  if (run_ && run_->over()) {
+    const std::optional<WaitingLine::Wish> wish = run_->wish();
+    leave();
+    if (wish) refused_ = wish;
+  }
   wake = std::min(wake, outlet_.follow_up(now));
   const Time alive_until = keep_alive(now);
   if (now >= receipt_at_ && !run_) outlet_.queue_receipt();
@@ -227,6 +233,9 @@ void Viewer::step() {
     const auto clock = [this] { return audience_.node().now(); };
     wake = std::min(wake, waits ? answers_due_ : outlet_.flush(now, clock));
   }
+
+  // Ready must not overtake the refusal.
+  if (refused_ && !outlet_.has_messages()) audience_.line_up(ticket_, number_, *std::exchange(refused_, {}));
 
   if (leave_for_ == Code::draining && !audience_.draining()) plan_stay();
   if (run_ && !leaving() && audience_.hands_on(now, *run_)) send_away(now, Code::overloaded);
@@ -275,6 +284,7 @@ void Viewer::close(Code code, const std::string& message) {
   watched_ |= run_ && run_->started();
   run_.reset();
   spectator_.reset();
+  ticket_.unlink();
   wake_.cancel();
   outlet_.say_goodbye(goodbye);
 }

@@ -113,6 +113,9 @@ class Viewer final : public Session, private VoterLine, public Prefetching {
   // These two wait to be queued.
   std::string pass_;
   std::vector<Code> token_answers_;
+  // Until the refusal has been sent.
+  std::optional<WaitingLine::Wish> refused_;
+  WaitingLine::Ticket ticket_;
 };
 
 }  // namespace duelcast
