@@ -236,3 +236,17 @@ e4a78553 with the default segments, on 32 cores that ran nothing else of ours. T
 
 The failure of `peak-machines.toml` was not traced. c78b154c had passed it three times of three, and `peak-slow.toml` twice, while the third shared the machine.
 That commit also played the TLS run on 16 machines a fourth time, which [failed](../docs/scaling.md#runs) with joins mended to 0.68 s.
+
+## A quarter of the peak with the numbered roster
+
+Four runs of a quarter had failed with 0.10.0, at 500 ms because one stage member's loop drowned in voters' names at the mass close, and at 250 ms because nothing stopped the decline.
+The [roster](edges-keep-names.md), [the edges' levels](overload-levels.md) and [the placement](even-machines.md) have changed since.
+
+On one quiet machine with 32 cores and the default segments, df43bc5f failed `peak-machines.toml` at 0.01 three times of three, twice by its finals alone (3.9 and 4.1 s). At 500 ms, 029d9e4b passed one of three.
+82c98029 then passed three of four, and `peak-slow.toml` at 0.01 and `peak-faults.toml` at 0.002 once each. The fourth failed only by its finals, which [waited for a lost edge](late-finals.md) and all showed within 1.9 s of their closes.
+
+One machine has one stage cell and no tunnel, and loses a fifth of its edges where a fleet loses a 64th. So these questions need 64 machines:
+
+8. Does a stage member still fall behind when 9,600 battles close at once, or when the top battle's audience moves on?
+9. What fills a machine's tunnel, by kind of message?
+10. What else fails `peak-machines.toml` at 0.24 and `top-battle-machines.toml`, at 500 ms?
