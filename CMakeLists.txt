@@ -78,8 +78,9 @@ endif()
 
 # The build of libsrt that Debian's FFmpeg loads too.
 find_library(SRT_LIBRARY srt-gnutls REQUIRED)
+find_library(SRTP_LIBRARY srtp2 REQUIRED)
 find_library(SECCOMP_LIBRARY seccomp REQUIRED)
-target_link_libraries(duelcast_ingest PRIVATE ${SRT_LIBRARY})
+target_link_libraries(duelcast_ingest PRIVATE ${SRT_LIBRARY} ${SRTP_LIBRARY})
 target_link_libraries(duelcast_common PRIVATE ${SECCOMP_LIBRARY})
 
 add_executable(duelcast $<TARGET_OBJECTS:duelcast_commands>)

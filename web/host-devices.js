@@ -32,6 +32,12 @@ export class Devices {
   /** A page that cannot tell whether she has muted herself must not let her be heard. */
   #muted = readMute() ?? true;
   #openings = 0;
+  #ask;
+
+  /** @param {"audio"} [only] */
+  constructor(only) {
+    this.#ask = only ? askForMicrophone : ask;
+  }
 
   get muted() {
     return this.#muted;
@@ -48,11 +54,18 @@ export class Devices {
     return (this.stream?.getTracks() ?? []).filter(({ muted }) => muted).map(({ kind }) => kind);
   }
 
+  /** The same in words, if it has taken any. */
+  get interruption() {
+    const taken = ["video", "audio"].filter((kind) => this.interrupted.includes(kind));
+    const names = taken.map((kind) => (kind === "video" ? "camera" : "microphone")).join(" and ");
+    return names && `The system has taken your ${names}, as it does for a call. You are back when that ends.`;
+  }
+
   /** Gives nothing if there is no camera, or if they were closed or opened again meanwhile. */
   async open() {
     this.close();
     const opening = this.#openings;
-    const { stream, trouble } = await ask();
+    const { stream, trouble } = await this.#ask();
     if (opening !== this.#openings) return void release(stream);
     [this.stream, this.trouble] = [stream, trouble];
     // She may have muted herself in another tab.
@@ -72,11 +85,22 @@ export class Devices {
   }
 }
 
+/** @param {unknown} error */
+const isRefusal = (error) => error instanceof Error && error.name === "NotAllowedError";
+
+/** @returns {ReturnType<typeof ask>} */
+async function askForMicrophone() {
+  try {
+    return { stream: await navigator.mediaDevices.getUserMedia({ audio: MICROPHONE }), trouble: "" };
+  } catch (error) {
+    return { trouble: isRefusal(error) ? "Allow the microphone." : "No free microphone was found." };
+  }
+}
+
 /** @returns {Promise<{stream?: MediaStream, trouble: string}>} */
 async function ask() {
   const { mediaDevices } = navigator;
   const refused = { trouble: "Allow the camera and the microphone." };
-  const isRefusal = (/** @type {unknown} */ error) => error instanceof Error && error.name === "NotAllowedError";
   try {
     return { stream: await mediaDevices.getUserMedia({ video: CAMERA, audio: MICROPHONE }), trouble: "" };
   } catch (error) {

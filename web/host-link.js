@@ -5,6 +5,15 @@ import { Edges } from "./client/edges.js";
 import { callOnDevices } from "./host-others.js";
 
 const ASK_AGAIN_MS = 2000;
+/** What a host is told, by the code of a verdict or an ending. */
+export const DEAD_LINKS = new Map([
+  ["ended", "The battle has ended."],
+  ["taken_down", "The battle was taken down."],
+  ["forbidden", "You have no seat in this battle."],
+  ["unknown_battle", "There is no such battle."],
+  ["malformed", "This link is incomplete. Open the whole link."],
+  ["unsupported", "This battle takes no real video."],
+]);
 
 /**
  * @typedef {import("./show.js").Battle} Battle

@@ -1,12 +1,13 @@
 // The host's page: it sends the camera and the microphone to the battle that its address names, as
-// #battle=ID&token=TOKEN, and shows that battle without sound, which would echo.
+// #battle=ID&token=TOKEN, and shows that battle without sound, which would echo. She hears the others in the call.
 import { Ballots } from "./ballots.js";
 import { canHost } from "./client/camera.js";
 import { claimsOf } from "./client/claims.js";
 import { Host } from "./client/host.js";
 import { element, fill, finalOf, lastResultOf, statusOf, write } from "./controls.js";
+import { HostCall } from "./host-call.js";
 import { Devices } from "./host-devices.js";
-import { watchLink } from "./host-link.js";
+import { DEAD_LINKS, watchLink } from "./host-link.js";
 import { OtherDevices } from "./host-others.js";
 import { Link } from "./link.js";
 import { canPlay } from "./screen.js";
@@ -21,14 +22,6 @@ const STALLED_MS = 3000;
 const SETTLING_MS = 600;
 // How often it asks for her other devices. A page that is live hears at once if another takes over.
 const OTHERS_EVERY_MS = { offAir: 1500, live: 5000 };
-const DEAD_LINKS = new Map([
-  ["ended", "The battle has ended."],
-  ["taken_down", "The battle was taken down."],
-  ["forbidden", "You have no seat in this battle."],
-  ["unknown_battle", "There is no such battle."],
-  ["malformed", "This link is incomplete. Open the whole link."],
-  ["unsupported", "This battle takes no real video."],
-]);
 const ENDINGS = new Map([
   ["displaced", "This page was stopped from another device."],
   ["no_camera", "Your camera or microphone has stopped."],
@@ -44,6 +37,7 @@ const seat = () => JSON.stringify([given("battle"), claimsOf(given("token")).sub
 const link = new Link();
 const devices = new Devices();
 const others = new OtherDevices(EDGE);
+const hosts = new HostCall(EDGE, link, element("guests"));
 /**
  * @typedef {object} Live
  * @property {Host} host
@@ -110,9 +104,11 @@ async function goLive() {
       own.waits = false;
       others.leaveOut(host.since);
       others.assume(undefined);
-      if (link.token === given("token") || battle !== given("battle")) return;
-      takeTokenFor(battle);
-      openShow(battle);
+      if (link.token !== given("token") && battle === given("battle")) {
+        takeTokenFor(battle);
+        openShow(battle);
+      }
+      if (hosts.ending !== "displaced") hosts.join(battle, { stream, feed: host.since });
     },
     answered: (code, message) => {
       trouble = code === "ok" || code === "superseded" ? "" : `Your picture cannot be shown: ${message}`;
@@ -146,6 +142,7 @@ function closeShow() {
 function stop() {
   if (live) changedAt.live = changedAt.look = performance.now();
   live?.host.close();
+  hosts.leave();
   devices.close();
   stopWatchingLink();
   [live, trouble] = [undefined, ""];
@@ -231,7 +228,7 @@ function observe(live) {
 function wordsWhile({ host, sub, waits, liveAt, viewAt, wasBlanked }) {
   const now = performance.now();
   if (!host.feeding) {
-    if (devices.interrupted.length > 0) return ["Connecting", wordsWhileInterrupted(devices.interrupted)[1]];
+    if (devices.interrupted.length > 0) return ["Connecting", devices.interruption];
     if (waits) return ["Waiting for a valid link", link.trouble];
     if (show?.viewer.awaitsToken || show?.awaitingNext) return ["Connecting", show.trouble];
     return ["Connecting", now - liveAt > NOT_THROUGH_MS ? "Your picture is not getting through." : ""];
@@ -239,7 +236,7 @@ function wordsWhile({ host, sub, waits, liveAt, viewAt, wasBlanked }) {
   const stalled = now - viewAt > STALLED_MS;
   const known = host.moderation ?? (stalled ? undefined : show?.hostWithId(host.battle, sub));
   if (known?.blanked) return ["Nobody sees or hears you", "A moderator has hidden you."];
-  if (devices.interrupted.length > 0) return wordsWhileInterrupted(devices.interrupted);
+  if (devices.interrupted.length > 0) return wordsWhileInterrupted();
   const muted = known?.muted ? "A moderator has muted you." : "";
   if (stalled) {
     const cause = show?.viewer.awaitsToken ? link.trouble : "The battle's picture has stalled.";
@@ -249,15 +246,12 @@ function wordsWhile({ host, sub, waits, liveAt, viewAt, wasBlanked }) {
   return !known && wasBlanked ? ["You are sending", ""] : ["You are live", muted];
 }
 
-/**
- * @param {string[]} kinds Of the tracks that bring nothing.
- * @returns {[status: string, notice: string]}
- */
-function wordsWhileInterrupted(kinds) {
+/** @returns {[status: string, notice: string]} */
+function wordsWhileInterrupted() {
+  const kinds = devices.interrupted;
   const status =
     kinds.length > 1 ? "Nobody sees or hears you" : kinds[0] === "video" ? "Nobody sees you" : "Nobody hears you";
-  const taken = kinds.length > 1 ? "camera and microphone" : kinds[0] === "video" ? "camera" : "microphone";
-  return [status, `The system has taken your ${taken}, as it does for a call. You are back when that ends.`];
+  return [status, devices.interruption];
 }
 
 const liveElsewhere = () => (live ? undefined : others.all?.find(({ state }) => state === "live"));
@@ -325,6 +319,7 @@ function draw() {
   const [status, notice] = live ? wordsWhile(live) : wordsOffAir();
   write("status", status);
   write("battle", battleLine());
+  write("call-trouble", hosts.draw());
   write(
     "notice",
     others.trouble ||

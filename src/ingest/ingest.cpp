@@ -2,10 +2,12 @@
 
 #include <boost/asio/post.hpp>
 
+#include "ingest/call/switchboard.h"
 #include "ingest/node/senders.h"
 #include "ingest/ports/rtmp_port.h"
 #include "ingest/srt/sandboxed_port.h"
 #include "ingest/transcoder/transcoded_source.h"
+#include "ingest/webrtc/port.h"
 
 namespace duelcast::ingest {
 namespace {
@@ -22,7 +24,12 @@ std::string token_of_srt(std::string_view stream_id, const std::string& signatur
 class Ingest::Parts : public Part {
  public:
   Parts(boost::asio::io_context& io, Node& node, const Ports& ports, Keys keys, TlsContext tls)
-      : Part(node), io_(io), takes_plain_tokens_(ports.rtmp != 0), senders_(node, std::move(keys)) {
+      : Part(node),
+        io_(io),
+        takes_plain_tokens_(ports.rtmp != 0),
+        senders_(node, keys),
+        switchboard_(node, *node.part<Leaders>(), *node.part<FleetTime>(), std::move(keys),
+                     open_webrtc(ports)) {
     const auto take_flv = [this, open = in_each_connection_](std::string_view key,
                                                              std::shared_ptr<Pipe> pipe) {
       senders_.take(key, SenderProtocol::rtmp,
@@ -43,7 +50,8 @@ class Ingest::Parts : public Part {
 
   void configure(Keys keys, TlsContext tls) {
     if (rtmps_) rtmps_->set_tls(std::move(tls));
-    senders_.set_keys(std::move(keys));
+    senders_.set_keys(keys);
+    switchboard_.set_keys(std::move(keys));
   }
 
   // A refused connection makes an encoder or a balancer try the next node, and a refusal in RTMP does not.
@@ -58,6 +66,13 @@ class Ingest::Parts : public Part {
   }
 
  private:
+  call::OpenLine open_webrtc(const Ports& ports) {
+    if (ports.call == 0) return nullptr;
+    webrtc_.emplace(io_, node_, boost::asio::ip::udp::endpoint(ports.address, ports.call),
+                    ports.call_address);
+    return std::bind_front(&webrtc::Port::open, &*webrtc_);
+  }
+
   // From any thread.
   void post(std::function<void()> work) { boost::asio::post(io_, std::move(work)); }
 
@@ -90,7 +105,9 @@ class Ingest::Parts : public Part {
   std::shared_ptr<void> in_each_connection_ = std::make_shared<bool>();
   TranscodedSource::Surroundings sources_{
       node_, [&io = io_](std::function<void()> work) { boost::asio::post(io, std::move(work)); }};
+  std::optional<webrtc::Port> webrtc_;
   Senders senders_;
+  call::Switchboard switchboard_;
   std::optional<RtmpPort> rtmp_;
   std::optional<RtmpPort> rtmps_;
   std::optional<srt::SandboxedPort> srt_;

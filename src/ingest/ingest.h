@@ -1,4 +1,5 @@
-// The ingest role: it takes hosts' RTMP, RTMPS and SRT, and feeds their battles. docs/hosts.md describes it.
+// The ingest role: it takes hosts' RTMP, RTMPS and SRT, and feeds their battles. It also carries the hosts'
+// call. docs/hosts.md and docs/call.md describe it.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -16,6 +17,9 @@ struct Ports {
   uint16_t rtmp = 0;
   uint16_t rtmps = 0;
   uint16_t srt = 0;
+  uint16_t call = 0;
+  // The IP address at which hosts reach that.
+  std::string call_address{};
 };
 
 class Ingest {

@@ -249,9 +249,12 @@ TEST_F(Door, EveryDescribedCallExistsAndOpensOnlyToItsCallersAndTheirBattle) {
     const std::string target =
         fmt::format(fmt::runtime(path), arg("battle", to_string(id)), arg("host", "ana"), arg("sub", "troll"),
                     arg("name", "glove"), arg("gift", to_string(VoteId{})), arg("layout", "grid.portrait0"),
-                    arg("size", "portrait0"), arg("index", 0), arg("signature", std::string(32, '0')));
+                    arg("size", "portrait0"), arg("index", 0), arg("signature", std::string(32, '0')),
+                    arg("connection", std::string(40, '0')));
+    // A connection's ID is its own credential, and this one names no node.
     if (callers.empty()) {
-      EXPECT_THAT(refusal(method, target), StartsWith("403 forbidden: the signature"));
+      EXPECT_THAT(refusal(method, target),
+                  StartsWith(path.ends_with("{connection}") ? "503" : "403 forbidden: the signature"));
       continue;
     }
     EXPECT_THAT(refusal(method, target, ""), StartsWith("401"));

@@ -63,7 +63,7 @@ TEST_F(Described, EachBodyHasTheKeysThatTheServerTakes) {
   const std::string battle = to_string(id_of(create()));
   for (const OpenApi::Operation& operation : api.operations()) {
     const json::value* body = operation.description.if_contains("requestBody");
-    if (body == nullptr) continue;
+    if (body == nullptr || body->at("content").as_object().contains("application/sdp")) continue;
     const std::string target =
         absl::StrReplaceAll(operation.path, {{"{battle}", battle}, {"{host}", "ana"}, {"{name}", "glove"}});
     compare_keys(operation.method, target, body->at_pointer("/content/application~1json/schema"),

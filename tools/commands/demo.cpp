@@ -32,7 +32,7 @@ void demo(const DemoOptions& options) {
   tools::Gateway gateway;
   tools::Screen screen;
   const TempFolder folder;
-  LocalCluster cluster({.folder = folder.path(), .settings = {.mixer_threads = 2}});
+  LocalCluster cluster({.folder = folder.path(), .shape = {.ingests = 1}, .settings = {.mixer_threads = 2}});
   const FleetFile& fleet = cluster.file();
   gateway.set_edges(fleet.edge_urls());
   screen.say(fmt::format("Started {} nodes. Their fleet file is {}", fleet.nodes.size(),
@@ -55,6 +55,10 @@ void demo(const DemoOptions& options) {
                            options.keep ? kKeptVoting : voting);
   screen.say(fmt::format("Web player: {}/player/#battle={}&token={}", fleet.edge_urls().at(0),
                          to_string(second.id()), second.viewer_token()));
+  for (const size_t host : {0, 1}) {
+    screen.say(fmt::format("The hosts' call, as host {}: {}/host/call#battle={}&token={}", host + 1,
+                           fleet.edge_urls().at(0), to_string(second.id()), second.host_token(host)));
+  }
   screen.say(options.keep ? "It runs for an hour. Ctrl-C stops it."
                           : "With --keep, it runs until you stop it.");
   second.rematch(true);

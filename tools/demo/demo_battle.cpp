@@ -43,10 +43,11 @@ BattleId create(Gateway& gateway, const Keys& keys, const BattleId& id, const Ba
 }
 
 // It opens the rematch too.
-std::string room_token(const Keys& keys, const std::string& room) {
-  return sign_token(
-      keys.tokens.at(0),
-      {.grant = {.room = room}, .expires_s = static_cast<int64_t>(client::wall_now() / 1000 + 86'400)});
+std::string room_token(const Keys& keys, const std::string& room, const std::string& host = {}) {
+  return sign_token(keys.tokens.at(0),
+                    {.role = host.empty() ? TokenRole::viewer : TokenRole::host,
+                     .grant = {.room = room, .host = host},
+                     .expires_s = static_cast<int64_t>(client::wall_now() / 1000 + 86'400)});
 }
 
 }  // namespace
@@ -82,6 +83,10 @@ void DemoBattle::wait_for(const std::function<bool()>& done, Duration limit) {
     throw std::runtime_error("the battle has stopped moving");
   }
   if (broken()) throw std::runtime_error(watcher_.end()->message);
+}
+
+std::string DemoBattle::host_token(size_t host) const {
+  return room_token(keys_, spec_.hosts.at(host).room, spec_.hosts.at(host).id);
 }
 
 void DemoBattle::play_for(Duration picture) {

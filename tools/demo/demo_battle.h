@@ -14,6 +14,7 @@ class DemoBattle {
 
   const BattleId& id() const { return id_; }
   const std::string& viewer_token() const { return viewer_token_; }
+  std::string host_token(size_t host) const;
 
   // Runs until the viewer has had this much of the picture.
   void play_for(Duration picture);

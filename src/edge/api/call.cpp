@@ -159,7 +159,7 @@ const std::vector<Route>& routes() {
   static const std::vector<Route> all = [] {
     std::vector<Route> joined;
     for (const auto group : {socket_routes(), segment_routes(), hls_routes(), vote_routes(), gift_routes(),
-                             record_routes(), device_routes(), battle_routes()}) {
+                             record_routes(), device_routes(), hosts_call_routes(), battle_routes()}) {
       joined.insert(joined.end(), group.begin(), group.end());
     }
     return joined;

@@ -73,7 +73,7 @@ struct Route {
   uint8_t callers;
   void (*handle)(const Call&);
   // The keys of its query, besides `token`, if it is checked for others.
-  std::array<std::string_view, 3> query{};
+  std::array<std::string_view, 4> query{};
   IfFull if_full = IfFull::refused;
 };
 
@@ -82,6 +82,7 @@ std::span<const Route> vote_routes();
 std::span<const Route> gift_routes();
 std::span<const Route> record_routes();
 std::span<const Route> device_routes();
+std::span<const Route> hosts_call_routes();
 std::span<const Route> segment_routes();
 std::span<const Route> hls_routes();
 std::span<const Route> socket_routes();

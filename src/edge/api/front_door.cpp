@@ -1,6 +1,7 @@
 #include "edge/api/front_door.h"
 
 #include "edge/api/call.h"
+#include "edge/hosts/call_dialler.h"
 #include "runtime/net/resends.h"
 
 namespace duelcast {
@@ -74,6 +75,7 @@ struct FrontDoor::Parts : Part {
   http::FrameFiles files;
   api::TokenLimits limits;
   api::Playlists playlists;
+  call::Dialler dialler{node_};
   // Since the last count.
   Duration shaking{};
   uint64_t turned_away = 0;

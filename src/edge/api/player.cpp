@@ -36,6 +36,7 @@ HttpResponse player_file(const HttpRequest& request) {
     return HttpResponse{.status = 302}.with_header("Location", path.substr(1) + "/" + query);
   }
   if (path == "/host/") path = "/player/host.html";
+  if (path == "/host/call") path = "/player/call.html";
   if (path.ends_with('/')) path += "index.html";
   const auto found = files.find(path);
   if (found == files.end()) throw Refusal(Code::not_found, "the player has no such file");

@@ -9,6 +9,12 @@ namespace {
 
 constexpr Duration kRetry = 200ms;
 
+// An ingest node watches for the hosts' call, so the close need not hear from it.
+bool may_have_voters(const Node& node, NodeId watcher) {
+  const Member* member = node.fleet().find(watcher);
+  return member == nullptr || member->role != Role::ingest;
+}
+
 }  // namespace
 
 Watchers::Watchers(Term& term, const Uses& uses, Desk& desk, CutServer& cuts)
@@ -74,7 +80,8 @@ void Watchers::inquire(const BattleId& id) {
 void Watchers::forget(NodeId peer) {
   for (auto& [id, subscribers] : subscribers_) {
     const Staged* staged = subscribers.watchers.erase(peer) > 0 ? term_.state.find(id) : nullptr;
-    if (staged != nullptr && staged->battle.phase == Phase::voting) lost_[id] = term_.node.now();
+    if (staged != nullptr && staged->battle.phase == Phase::voting && may_have_voters(term_.node, peer))
+      lost_[id] = term_.node.now();
   }
   std::erase_if(subscribers_, [](const auto& entry) { return entry.second.empty(); });
 }
@@ -87,8 +94,10 @@ uint32_t Watchers::viewers(const BattleId& id) const {
 std::vector<NodeId> Watchers::of(const BattleId& id) const {
   const auto found = subscribers_.find(id);
   if (found == subscribers_.end()) return {};
-  const auto nodes = std::views::keys(found->second.watchers);
-  return {nodes.begin(), nodes.end()};
+  std::vector<NodeId> nodes;
+  std::ranges::copy_if(std::views::keys(found->second.watchers), std::back_inserter(nodes),
+                       [this](NodeId watcher) { return may_have_voters(term_.node, watcher); });
+  return nodes;
 }
 
 Time Watchers::lost(const BattleId& id) const {

@@ -8,7 +8,7 @@
 
 namespace duelcast::stage {
 
-// A leader's subscribers: edges and relays that watch battles, and whoever asks for one that is not in
+// A leader's subscribers: the nodes that watch battles, and whoever asks for one that is not in
 // memory.
 class Watchers : public Observer {
  public:
@@ -29,6 +29,7 @@ class Watchers : public Observer {
 
   // It may stay 0 while one edge is enough for them.
   uint32_t viewers(const BattleId& id) const;
+  // Those that may have voters.
   std::vector<NodeId> of(const BattleId& id) const;
   // When the session of one of the battle's watchers last ended.
   Time lost(const BattleId& id) const;

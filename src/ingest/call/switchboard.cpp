@@ -1,0 +1,199 @@
+#include "ingest/call/switchboard.h"
+
+#include <fmt/format.h>
+
+#include "ingest/node/gate.h"
+
+namespace duelcast::call {
+namespace {
+
+constexpr size_t kCallersPerCore = 16;
+// All their packets pass the node's one loop.
+constexpr size_t kMostCallers = 128;
+// Her pages, and the dials that she has given up.
+constexpr size_t kCallersPerHost = 4;
+// Each dial starts a process.
+constexpr size_t kDialsPerHost = 12;
+constexpr Duration kDialsCount = 10s;
+// Callers move within a second of being told to.
+constexpr Duration kTimeToMove = 3s;
+
+}  // namespace
+
+Switchboard::Switchboard(Node& node, Leaders& leaders, FleetTime& time, Keys keys, OpenLine open_line)
+    : Part(node),
+      time_(time),
+      keys_(std::move(keys)),
+      open_line_(std::move(open_line)),
+      refused_(node.metrics().counter("call_refused_total", "Dials that were turned away at the door")),
+      packets_(node.metrics().counter("call_packets_total", "Packets that callers here have had passed on")),
+      stage_(node, leaders, *this) {
+  node.on<Dial>([this](NodeId edge, const Dial& dial) { take(edge, dial); });
+  node.on<Ask>([this](NodeId edge, const Ask& ask) { take(edge, ask); });
+  const auto take_each = [this](NodeId from, const auto& batch) {
+    for (const auto& item : batch.items) std::visit([&](const auto& each) { this->take(from, each); }, item);
+  };
+  node.on<Notices>(take_each);
+  node.on<Talk>(take_each);
+  node.metrics().gauge("call_callers", "Connections in hosts' calls", [this] { return callers_.size(); });
+  node.metrics().gauge("call_caller_limit", "The most that it takes", [this] { return room(); });
+}
+
+void Switchboard::set_keys(Keys keys) {
+  keys_ = std::move(keys);
+  for (const auto& [secret, caller] : callers_) {
+    const auto signed_it = [&grant = caller->grant()](const TokenKey& key) {
+      return fingerprint(key) == grant->key;
+    };
+    if (caller->grant() && std::ranges::none_of(keys_.tokens, signed_it))
+      caller->end({Code::unauthorized, "the key that signed this call's token was removed"});
+  }
+}
+
+void Switchboard::on_drain() {
+  leave_by_ = node_.now() + kTimeToMove;
+  review_all();
+}
+
+bool Switchboard::drained() const { return callers_.empty() || node_.now() >= leave_by_; }
+
+size_t Switchboard::room() const {
+  if (!open_line_) return 0;
+  return std::min(kMostCallers, kCallersPerCore * std::min(node_.world().cores(), kMostCallers));
+}
+
+void Switchboard::take(NodeId edge, const Dial& dial) {
+  try {
+    Caller::Owner& owner = *this;
+    auto caller = std::make_unique<Caller>(node_, owner, edge, dial, admit(dial));
+    const Secret secret = caller->secret();
+    callers_.emplace(secret, std::move(caller));
+  } catch (const Refusal& refusal) {
+    ++refused_;
+    node_.send(edge, Answer{dial.request, refusal.error()});
+  }
+}
+
+std::optional<Grant> Switchboard::admit(const Dial& dial) {
+  if (!open_line_) throw Refusal(Code::unsupported, "no ingest node has a call_port");
+  if (draining()) throw Refusal(Code::draining, "the ingest node is draining");
+  std::optional<Grant> grant;
+  if (!dial.token.empty()) {
+    const Claims claims = check_token(keys_, dial.token, time_.now());
+    if (claims.role != TokenRole::host) throw Refusal(Code::forbidden, "the call needs a host's token");
+    grant = claims.grant;
+    if (grant->battle && grant->battle != dial.battle)
+      throw Refusal(Code::forbidden, "the token is for another battle");
+    limit_dials_of(*grant);
+  }
+  const auto is_there = [](const auto& each) { return !each.second->has_ended(); };
+  if (const size_t count = std::ranges::count_if(callers_, is_there); count >= room())
+    throw Refusal(Code::overloaded, fmt::format("the ingest node is full, with {} callers", count));
+  return grant;
+}
+
+// Her oldest connection that is not heard makes way for the new one.
+void Switchboard::limit_dials_of(const Grant& grant) {
+  const uint64_t host = ingest::host_key(grant);
+  std::erase_if(dials_,
+                [too_old = node_.now() - kDialsCount](auto& each) { return each.second.back() < too_old; });
+  std::vector<Time>& times = dials_[host];
+  if (times.size() == kDialsPerHost) {
+    if (times.front() >= node_.now() - kDialsCount)
+      throw Refusal(Code::rate_limited, "this host has dialled too often");
+    times.erase(times.begin());
+  }
+  times.push_back(node_.now());
+
+  std::vector<Caller*> hers;
+  for (const auto& [secret, caller] : callers_) {
+    if (caller->grant() && !caller->has_ended() && ingest::host_key(*caller->grant()) == host)
+      hers.push_back(caller.get());
+  }
+  if (hers.size() < kCallersPerHost) return;
+  const auto worth = [](const Caller* caller) { return std::pair(caller->speaks(), caller->dialled()); };
+  std::ranges::min(hers, {}, worth)->end({Code::displaced, "this host has too many connections to the call"});
+}
+
+void Switchboard::take(NodeId edge, const Ask& ask) {
+  const auto found = callers_.find(ask.secret);
+  if (found != callers_.end() && !found->second->has_ended()) return found->second->take(edge, ask);
+  node_.send(edge, Answer{ask.request, {Code::not_found, "the connection has ended"}});
+}
+
+void Switchboard::take(NodeId from, const auto& notice) {
+  const auto found = battles_.find(notice.battle);
+  if (found != battles_.end()) found->second.circle->take(from, notice);
+}
+
+void Switchboard::take(NodeId /*from*/, const Said& said) {
+  // News that came just before the packet may bar it, or let it through.
+  if (unreviewed_.contains(said.battle)) review();
+  const auto found = battles_.find(said.battle);
+  if (found == battles_.end() || found->second.circle->battle() == nullptr || said.voice == 0) return;
+  for (Caller* caller : found->second.callers) caller->hear(said.voice, said.packet);
+}
+
+void Switchboard::take(NodeId /*from*/, const Wished& wished) {
+  const auto found = battles_.find(wished.battle);
+  if (found == battles_.end()) return;
+  for (Caller* caller : found->second.callers) caller->heed(wished.voice, wished.wish);
+}
+
+void Switchboard::pass_on(Circle& circle, uint64_t voice, const Packet& packet) {
+  if (circle.battle() == nullptr) return;
+  ++packets_;
+  for (Caller* caller : battles_.at(circle.id()).callers) caller->hear(voice, packet);
+  circle.spread(voice, packet);
+}
+
+void Switchboard::pass_back(const Circle& circle, const Circle::Speaker& speaker, const Wish& wish) {
+  const Wished wished{circle.id(), speaker.voice, wish};
+  speaker.node == node_.id() ? take(node_.id(), wished) : talk_.send(speaker.node, wished);
+}
+
+std::shared_ptr<Circle> Switchboard::circle_of(const BattleId& battle) {
+  Entry& entry = battles_[battle];
+  if (!entry.circle) entry.circle = std::make_shared<Circle>(surroundings_, battle);
+  return entry.circle;
+}
+
+void Switchboard::on_watched(const BattleId& id, const Result<BattlePtr>& battle) {
+  if (const auto found = battles_.find(id); found != battles_.end()) found->second.circle->on_watched(battle);
+}
+
+void Switchboard::review_soon(const BattleId& battle) {
+  unreviewed_.insert(battle);
+  review_.set_soon();
+}
+
+void Switchboard::review_all() {
+  for (const auto& [battle, entry] : battles_) review_soon(battle);
+}
+
+void Switchboard::review() {
+  while (!unreviewed_.empty()) {
+    const auto found = battles_.find(unreviewed_.extract(unreviewed_.begin()).value());
+    if (found == battles_.end()) continue;
+    auto& [circle, callers] = found->second;
+    callers.clear();
+    std::vector<Voice> voices;
+    for (const auto& [secret, caller] : callers_) {
+      if (&caller->circle() != circle.get()) continue;
+      caller->check_seat();
+      if (&caller->circle() != circle.get() || caller->has_ended()) continue;
+      callers.push_back(caller.get());
+      if (auto voice = caller->voice()) voices.push_back(std::move(*voice));
+    }
+    circle->set_own_voices(std::move(voices));
+    for (Caller* caller : callers) caller->route();
+  }
+  std::erase_if(callers_, [](const auto& each) { return each.second->has_ended(); });
+  std::erase_if(battles_, [](const auto& each) {
+    const bool is_unused = each.second.circle.use_count() == 1;
+    if (is_unused) each.second.circle->leave();
+    return is_unused;
+  });
+}
+
+}  // namespace duelcast::call

@@ -1,0 +1,75 @@
+#pragma once
+
+#include "common/clocks/fleet_time.h"
+#include "contracts/protocol/tokens.h"
+#include "ingest/call/caller.h"
+#include "ingest/call/desk.h"
+
+namespace duelcast::call {
+
+// An ingest node's part in the hosts' calls: whom it takes, and who hears whom. It does no I/O, so the
+// simulator runs it too.
+class Switchboard final : public Part, Caller::Owner, StageClient::Watcher {
+ public:
+  // Without `open_line` it takes no caller, and is only a desk.
+  Switchboard(Node& node, Leaders& leaders, FleetTime& time, Keys keys, OpenLine open_line);
+
+  // Callers whose key has gone are disconnected.
+  void set_keys(Keys keys);
+
+  void on_fleet_change() override { review_all(); }
+  void on_drain() override;
+  bool drained() const override;
+
+ private:
+  // A battle's circle, and the callers who are in it now.
+  struct Entry {
+    std::shared_ptr<Circle> circle;
+    std::vector<Caller*> callers;
+  };
+
+  std::shared_ptr<Circle> circle_of(const BattleId& battle) override;
+  std::unique_ptr<Line> open_line(const std::string& offer, Line::Listener& listener) override {
+    return open_line_(offer, listener);
+  }
+  void pass_on(Circle& circle, uint64_t voice, const Packet& packet) override;
+  void pass_back(const Circle& circle, const Circle::Speaker& speaker, const Wish& wish) override;
+  void review_soon(const BattleId& battle) override;
+  TimeBounds time() override { return time_.now(); }
+  bool draining() const override { return leave_by_ != kNever || node_.self().draining; }
+  void on_watched(const BattleId& id, const Result<BattlePtr>& battle) override;
+
+  void take(NodeId edge, const Dial& dial);
+  void take(NodeId edge, const Ask& ask);
+  void take(NodeId from, const Meet& meet) { desk_.take(from, meet); }
+  void take(NodeId from, const auto& notice);
+  void take(NodeId from, const Said& said);
+  void take(NodeId from, const Wished& wished);
+  // These throw Refusal.
+  std::optional<Grant> admit(const Dial& dial);
+  void limit_dials_of(const Grant& grant);
+  size_t room() const;
+  void review_all();
+  void review();
+
+  FleetTime& time_;
+  Keys keys_;
+  OpenLine open_line_;
+  Time leave_by_ = kNever;
+  uint64_t& refused_;
+  uint64_t& packets_;
+  StageClient stage_;
+  stage::Outbox<Notices> notices_{node_};
+  stage::Outbox<Talk> talk_{node_};
+  Desk desk_{node_, notices_};
+  Circle::Surroundings surroundings_{node_, stage_, notices_, talk_,
+                                     [this](const BattleId& battle) { review_soon(battle); }};
+  std::map<BattleId, Entry> battles_;
+  std::map<Secret, std::unique_ptr<Caller>> callers_;
+  // By host: the times of her latest dials.
+  std::map<uint64_t, std::vector<Time>> dials_;
+  std::set<BattleId> unreviewed_;
+  Timer review_{node_, [this] { review(); }};
+};
+
+}  // namespace duelcast::call

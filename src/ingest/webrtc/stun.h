@@ -1,0 +1,24 @@
+// All that ICE asks of a server with a public address (RFC 8445's "lite"): to answer checks.
+#pragma once
+
+#include <optional>
+#include <string>
+
+namespace duelcast::webrtc {
+
+struct IceSecrets {
+  std::string name;
+  std::string password;
+};
+
+struct PeerAddress {
+  // 4 or 16 bytes.
+  std::string ip;
+  uint16_t port = 0;
+};
+
+// Nothing unless the packet is a binding request that proves these secrets.
+std::optional<std::string> answer_check(std::string_view packet, const IceSecrets& secrets,
+                                        const PeerAddress& from);
+
+}  // namespace duelcast::webrtc

@@ -1,0 +1,71 @@
+// Plays the other hosts of a call, each in a tile with her name.
+
+// A picture that has had no frame for so long is covered, since a player keeps the last one for ever.
+const STILL_MS = 1500;
+
+/** @typedef {import("./client/call.js").Guest} Guest */
+
+class Tile {
+  element = document.createElement("figure");
+  #sound = Object.assign(document.createElement("audio"), { autoplay: true });
+  #picture = Object.assign(document.createElement("video"), { autoplay: true, muted: true, playsInline: true });
+  #caption = document.createElement("figcaption");
+  #frames = 0;
+  #movedAt = -Infinity;
+
+  /** @param {Guest} guest */
+  constructor(guest) {
+    this.element.dataset.host = guest.id;
+    this.element.append(this.#picture, this.#sound, this.#caption);
+  }
+
+  /** @param {Guest} guest */
+  play({ sound, picture }) {
+    if (this.#sound.srcObject !== sound) [this.#sound.srcObject, this.#picture.srcObject] = [sound, picture];
+  }
+
+  /** @param {Guest} guest */
+  draw({ name, inCall, muted, blanked }) {
+    const frames = this.#picture.getVideoPlaybackQuality().totalVideoFrames;
+    if (frames > this.#frames) this.#movedAt = performance.now();
+    if (blanked || !inCall) this.#movedAt = -Infinity;
+    this.#frames = frames;
+    this.element.className = performance.now() < this.#movedAt + STILL_MS ? "" : "covered";
+    const state = blanked ? "hidden" : !inCall ? "not in the call" : muted ? "muted" : "";
+    const words = state ? `${name}, ${state}` : name;
+    if (this.#caption.textContent !== words) this.#caption.textContent = words;
+  }
+}
+
+export class Guests {
+  /** @type {Map<string, {guest: Guest, tile: Tile}>} */
+  #shown = new Map();
+  #element;
+
+  /** @param {HTMLElement} element */
+  constructor(element) {
+    this.#element = element;
+  }
+
+  /**
+   * It starts their sound at once, since a page in the background draws nothing.
+   * @param {Guest[]} guests
+   */
+  show(guests) {
+    const before = this.#shown;
+    this.#shown = new Map(
+      guests.map((guest) => [guest.id, { guest, tile: before.get(guest.id)?.tile ?? new Tile(guest) }]),
+    );
+    for (const [id, { tile }] of before) if (!this.#shown.has(id)) tile.element.remove();
+    for (const { guest, tile } of this.#shown.values()) {
+      // A player that is moved pauses.
+      if (!tile.element.isConnected) this.#element.append(tile.element);
+      tile.play(guest);
+    }
+    this.draw();
+  }
+
+  draw() {
+    for (const { guest, tile } of this.#shown.values()) tile.draw(guest);
+  }
+}
