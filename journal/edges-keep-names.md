@@ -70,7 +70,19 @@ With 20 battles and 20,000 viewers closing at once on a stage that is 14 times s
 At twice that size and 7 times slower, four cores are too few for the edges. In three runs the closes were 0.26, 1.15 and 0.18 s late, joins took 2.7 to 12 s, and two had bridges. The one run whose metrics were read missed no cut.
 A move of 30,000 viewers to the next battle, with the stage 20 times slower, had joins of 0.77 s and passed. While other work filled the machine it had 2.4 and 2.6 s, against 1.7 s for 0.10.0 and 1.5 s with the stage at full speed. The edges then waited for two to three cores.
 
-What is left, in order: the sampled entries, whose absent times could take a byte in place of four. Then the last ping's entries, which the bits already imply. Then its words of bits, which are sparse in each report.
+### A second pass
+
+A profile at 1,104,000 voters showed the leader's time in cache misses. Its tree of entries has four to a node, each insert went down it twice, and the wait walked it about 25 times in a grace.
+
+| Change | Why it helps |
+|---|---|
+| An entry, a visit and a summary leave out their empty fields | A plain entry takes about 29 bytes in place of 63 |
+| A plain voter's answer to the last ping is only its bit | A mass close then has no work for each name, in small battles too |
+| The bits lie in a flat array, and an insert finds its name's neighbours by its own place | Fewer misses |
+| Before the last ping, the wait rests 100 µs for each entry. Until the deadline it looks once a call | Fewer walks |
+
+Bytes fell from 17.5 a voter to 10.6 and 10.0, which is a 13th of 0.10.0's. The CPU fell from 242 ns to 182 and 189, before the wait looked only once a call. The changes were not timed one by one.
+
 
 ## One rule for the wait
 
@@ -85,4 +97,4 @@ lose their signal, or leave with their edge. Every client of 0.10.0 is such a vo
 - The sample first counted names that are listed anyway. A crowd of sockets that only vote was then estimated, though the log had them all.
 - With a sample, nearly every mover looks like a stranger, so strangers were no longer matched. Twelve movers with renewed tokens then forced a close beside 200 stayers. They are now matched by their visits, which is exact.
 - A mover without a pass whose old socket lingers is listed only once that edge misses it. If it moves after zero, it can be counted twice.
-- The witnesses of a close were the battle's five named edges for as long as one had ever served it, so stopping those five forced the close. Others may now vouch once nobody whom the five served at the end is missing. One such voter still forces it.
+- The witnesses of a close were the battle's five named edges for as long as one had ever served it, so stopping those five forced the close. Others may now vouch once nobody whom the five served at the end is missing. One such voter then still forced it, so three quarters are now enough: the rest were told of the same edges.

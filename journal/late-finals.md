@@ -38,4 +38,16 @@ But three voters were still unheard there, so neither had fired. Probably the lo
 A fourth throwaway rule counted the 4.5 s from the first call that the edge left unanswered, and called the witnesses before any loss. In `Witnesses.LetTheFinalCome*` the close was then 3.75 s late in place of 4.50 s, which is still over 3 s.
 45 tests of lost edges and HTTP voters passed with it. It was dropped, since it takes 0.8 s from senders who must move and still misses the limit.
 
-Left untried: a battle that [awaits its platform's sign-off](../docs/integration.md#signing-off) and takes no votes over HTTP could use rule 2.
+## Once everybody has spoken
+
+The first reason fell when edges began to [number their voters](edges-keep-names.md): the count is exact at any size, and a viewer on HLS is in it before its first vote. Only a gift can still be the first that any node hears of its sender, and the platform's [sign-off](../docs/integration.md#signing-off) covers that.
+So rule 1 is now in force for a battle whose platform has signed off. It closes as soon as no voter is unheard, and the edges that are left have settled their votes.
+
+| An edge loses power before the close, by | 2 s | 1.1 s | 1 s | 0.6 s | 0.2 s |
+|---|---|---|---|---|---|
+| The close is late by, in ms | 195 | 195 | 3 | 294 | 794 |
+| The same if the shard's leader dies with it | 195 | 26 | 94 | 544 | 944 |
+
+That is `Witnesses.AreNotNeededOnce*`, in the simulator. Without the sign-off, the loss at 1 s makes the close 4.5 s late. One unheard voter also brings the whole wait back, since it may be on its way with a vote. A large real audience nearly always has one.
+
+`top-battle-machines.toml` sends gifts until its close and never signs off, so it is unchanged. Meeting 3 s there would take the gifts that `LateLoss.*` keeps.

@@ -89,7 +89,7 @@ class StandIn::Life {
     entry.cleared = entry.signed_off = 1;
     entry.visits[0].state = roster::Visit::State::signed_off;
     ++summary_.signed_off;
-    reporter.note(name, entry, 0us);
+    reporter.note_answer(name, entry, 0us);
   }
 
   StandIn& edge_;

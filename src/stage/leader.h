@@ -76,7 +76,7 @@ class Leader {
   CutServer& cuts_;
   Scorer scorer_{term_,
                  {services_.settings, services_.lanes, services_.choice, services_.means, services_.serials,
-                  services_.leaders}};
+                  services_.leaders, services_.from_backup}};
   Janitor janitor_{term_, {services_.settings, services_.archive}};
   Rewind rewind_{term_, {services_.replica, services_.archive}};
   Announcer announcer_{term_, {services_.notifier, services_.archive}};

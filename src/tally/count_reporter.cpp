@@ -166,7 +166,9 @@ void CountReporter::take(NodeId from, const tally::Lease& lease) {
   const Time asked = std::clamp(Time(Duration(lease.asked_us)), kLongAgo, node_.now());
   for (const tally::Pair& pair : watcher->second.pairs) {
     Lane* lane = find(pair.lane);
-    if (lane != nullptr && std::ranges::count(lease.unheard, pair) == 0) lane->renew_lease(pair.shard, asked);
+    if (lane == nullptr || std::ranges::count(lease.unheard, pair) > 0) continue;
+    const auto reports = lease.roster_reports.find(pair.shard.log);
+    lane->renew_lease(pair.shard, asked, reports != lease.roster_reports.end() ? reports->second : 0);
   }
 }
 

@@ -44,6 +44,7 @@ size_t Lane::backlog() const { return leads_ ? tally_.replica().backlog(number_)
 tally::Obeyed Lane::obeyed(const LogId& shard) const {
   tally::Obeyed obeyed = state_.obeyed(shard);
   if (const auto asked = leases_.last_asked(shard)) obeyed.leased_ms_ago = (node_.now() - *asked) / 1ms;
+  obeyed.roster_reports = leases_.roster_reports(shard);
   return obeyed;
 }
 
@@ -142,8 +143,8 @@ void Lane::take(const tally::Confirm::Item& item) {
   release(shard);
 }
 
-void Lane::renew_lease(const LogId& shard, Time asked) {
-  leases_.grant(shard, asked);
+void Lane::renew_lease(const LogId& shard, Time asked, uint64_t roster_reports) {
+  leases_.grant(shard, asked, roster_reports);
   release(shard);
 }
 

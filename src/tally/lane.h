@@ -28,7 +28,7 @@ class Lane : public Machine {
   void take(NodeId from, const tally::Orders& orders);
   void take(const tally::Confirm::Item& item);
   // The shard has answered a question that was asked then.
-  void renew_lease(const LogId& shard, Time asked);
+  void renew_lease(const LogId& shard, Time asked, uint64_t roster_reports);
   // For a follower. A stage may have no link to the leader.
   void pass_on(NodeId from, const Bytes& message);
   // Shows a battle that is open here to its shard, which answers with the orders that the lane lacks.

@@ -16,9 +16,14 @@ std::optional<Time> Leases::last_asked(const LogId& shard) const {
   return found->second.asked;
 }
 
-void Leases::grant(const LogId& shard, Time asked) {
-  Time& latest = answered_[shard].asked;
-  latest = std::max(latest, asked);
+uint64_t Leases::roster_reports(const LogId& shard) const {
+  const auto found = answered_.find(shard);
+  return found != answered_.end() ? found->second.roster_reports : 0;
+}
+
+void Leases::grant(const LogId& shard, Time asked, uint64_t roster_reports) {
+  Answered& latest = answered_[shard];
+  if (asked >= latest.asked) std::tie(latest.asked, latest.roster_reports) = std::pair(asked, roster_reports);
 }
 
 void Leases::note_entry(LogIndex index, Time made) {

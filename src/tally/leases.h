@@ -19,9 +19,11 @@ class Leases {
   // Whether a vote that came at that time may be saved.
   bool covers(const LogId& shard, Time came) const;
   // The shard has answered a tally::AskLease of that time.
-  void grant(const LogId& shard, Time asked);
+  void grant(const LogId& shard, Time asked, uint64_t roster_reports);
   // The latest such time. An entry tells of no leader at its time, since a later one may confirm it.
   std::optional<Time> last_asked(const LogId& shard) const;
+  // Of the answer to that question, or 0.
+  uint64_t roster_reports(const LogId& shard) const;
 
   // This leader has applied an entry that it made at that time.
   void note_entry(LogIndex index, Time made);
@@ -38,6 +40,7 @@ class Leases {
   struct Answered {
     Time asked = kLongAgo;
     Time entry = kLongAgo;
+    uint64_t roster_reports = 0;
   };
 
   std::map<LogId, Answered> answered_;

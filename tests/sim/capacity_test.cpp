@@ -539,6 +539,14 @@ TEST_P(ASlowMember, HandsOnItsLogsThoughTheMembersAreFarApart) {
   cluster->lag(0ms);
 }
 
+// It has two logs, and room for a third. Both others may see that room at once.
+TEST_P(ASlowMember, PilesNoLogsOnTheOneThatIsIdle) {
+  for (const NodeId member : std::span(members).first(2)) waits_for_core(member, 10s);
+  keep_voting(10s);
+  EXPECT_GE(led_by(members[2]), 3);
+  EXPECT_LE(led_by(members[2]), 4);
+}
+
 TEST_P(ASlowMember, KeepsItsLogsIfAllAreAsSlow) {
   for (const NodeId member : members) waits_for_core(member, 10s);
   EXPECT_EQ(handovers_in(15s), 0);

@@ -96,10 +96,11 @@ void Machines::restart(NodeId id, DiskState disk) {
   static constexpr std::array kDisks = {"", " on an old disk", " on an empty disk", " with a flipped bit"};
   note(member(id).name + " restarts" + kDisks[static_cast<size_t>(disk)]);
   Storage& storage = storage_.at(id);
-  if (disk == DiskState::old) {
+  if (disk == DiskState::old || disk == DiskState::unpacked) {
     const Storage& backup = backups_.at(id);
     storage.disk = backup.disk;
     storage.disk.append_error = storage.disk.sync_error = 0;
+    storage.disk.unreleased_copy = disk == DiskState::unpacked;
     if (backup.results) storage.results = backup.results->copy();
   } else if (disk == DiskState::empty) {
     storage = {};

@@ -28,7 +28,8 @@ enum class Crash : uint8_t {
   power,
 };
 
-enum class DiskState : uint8_t { intact, old, empty, flipped_bit };
+// An `old` disk has gone back to a snapshot. One that is `unpacked` has a copy of the backup's files.
+enum class DiskState : uint8_t { intact, old, empty, flipped_bit, unpacked };
 
 class Machines {
  public:

@@ -317,22 +317,49 @@ TEST_F(OwnWord, CannotBeMissingFromOneWhomASilentEdgeCouldNotEnrol) {
 }
 
 // The edges restart too, so none can tell the stage that its log has gone back.
-TEST_F(OwnWord, IsMissingFromOneWhoJoinedAfterTheBackupThatIsRestored) {
-  join(3);
-  const std::vector<NodeId> stage = cluster.in_region(0, Role::stage);
-  for (const NodeId id : stage) cluster.back_up(id);
-  const std::vector<SimViewer*> later = join(1);
-  later.front()->go_offline(true);
-  for (const NodeId id : stage) cluster.crash(id);
-  for (const NodeId id : cluster.in_region(0, Role::edge)) {
-    cluster.crash(id);
-    cluster.restart(id);
+class OwnWordAfterARestart : public OwnWord {
+ protected:
+  // A fourth voter joins after the backup, and loses its vote.
+  std::optional<VoterCount> count_after(
+      DiskState stage_disks, const std::function<void()>& meanwhile = [] {}) {
+    join(3);
+    for (const NodeId id : stage) cluster.back_up(id);
+    const std::vector<SimViewer*> later = join(1);
+    later.front()->go_offline(true);
+    for (const NodeId id : stage) cluster.crash(id);
+    restart(Role::edge);
+    meanwhile();
+    for (const NodeId id : stage) cluster.restart(id, stage_disks);
+    later.front()->vote(0);
+    const BattlePtr result = final();
+    EXPECT_EQ(result->points.at(0).total(), 0);
+    return result->voter_count;
   }
-  for (const NodeId id : stage) cluster.restart(id, DiskState::old);
-  later.front()->vote(0);
-  const BattlePtr result = final();
-  ASSERT_EQ(result->points.at(0).total(), 0);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(!result->voter_count || result->voter_count->unheard > 0), "unheard");
+  void restart(Role role) {
+    for (const NodeId id : cluster.with_role(role)) cluster.crash(id);
+    for (const NodeId id : cluster.with_role(role)) cluster.restart(id);
+  }
+
+  std::vector<NodeId> stage = cluster.with_role(Role::stage);
+};
+
+TEST_F(OwnWordAfterARestart, IsMissingFromOneWhoHasGone) {
+  EXPECT_EQ(count_after(DiskState::intact), (VoterCount{4, 1, 1}));
+}
+
+TEST_F(OwnWordAfterARestart, IsNotCountedIfTheTallyRemembersMoreVoters) {
+  EXPECT_EQ(count_after(DiskState::old), std::nullopt);
+}
+
+TEST_F(OwnWordAfterARestart, IsNotCountedIfTheTallyTellsThatOnlyAfterTheClose) {
+  const auto tally = cluster.with_role(Role::tally);
+  Timer back(cluster.sim().node(tally.front()), [&] { contest.part(stage, tally, false); });
+  back.set_in(95s);
+  EXPECT_EQ(count_after(DiskState::old, [&] { contest.part(stage, tally); }), std::nullopt);
+}
+
+TEST_F(OwnWordAfterARestart, IsNotCountedIfTheFoldersAreCopiesThoughTheTallyHasRestarted) {
+  EXPECT_EQ(count_after(DiskState::unpacked, [&] { restart(Role::tally); }), std::nullopt);
 }
 
 TEST_F(OwnWord, OnASocketAlsoEndsAFetchWithItsToken) {

@@ -164,7 +164,8 @@ TEST_P(FarTooShortEdges, KeepAsManyLiveAsTheyCanCarry) {
     ASSERT_TRUE(out || !first_voter_out) << i;
   }
   if (!first_voter_out) return;
-  EXPECT_FALSE(people.front()->run_ends.empty());
+  for (size_t i = 0; i < people.size(); i += 2)
+    EXPECT_TRUE(!is_spectator(i) || people[i]->lost_connections > 0 || !people[i]->run_ends.empty()) << i;
   SimViewer& voter = *people[*first_voter_out];
   EXPECT_TRUE(cluster->vote(voter, 0).saved());
   EXPECT_EQ(voter.lost_connections, 0);

@@ -860,8 +860,8 @@ TEST(Witnesses, AreThoseOfThePresentFleet) {
   EXPECT_LE(contest.judge(), 35s + 1s + allowed_for(2s));
 }
 
-TEST(Witnesses, AreTheServingEdgesOnceAllVotersOfTheNamedOnesHaveMoved) {
-  for (const bool one_is_missing : {false, true}) {
+TEST(Witnesses, AreTheServingEdgesOnceMostVotersOfTheNamedOnesHaveMoved) {
+  for (const uint64_t missing : {0, 1, 2}) {
     Contest contest(1, 0s, {.edges = 8, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, 30s,
                     0);
     Cluster& cluster = contest.cluster;
@@ -872,10 +872,10 @@ TEST(Witnesses, AreTheServingEdgesOnceAllVotersOfTheNamedOnesHaveMoved) {
     const auto viewers =
         join(cluster, contest.battle, 6, std::stoi(cluster.sim().fleet().find(named[0])->name.substr(4)));
     contest.run_to(10s);
-    viewers[0]->line().offline = one_is_missing;
+    for (SimViewer* viewer : std::span(viewers).first(missing)) viewer->line().offline = true;
     for (const NodeId edge : named) cluster.crash(edge);
-    expect_unheard(await_final(cluster, contest.battle), one_is_missing ? Outcome::forced : Outcome::exact,
-                   one_is_missing ? 1 : 0);
+    expect_unheard(await_final(cluster, contest.battle), missing > 1 ? Outcome::forced : Outcome::exact,
+                   missing);
   }
 }
 
@@ -1204,6 +1204,38 @@ TEST(Witnesses, LetTheFinalComeWithinThreeSecondsOfAnEdgesLossInTheGrace) {
   contest.cluster.crash(node_id("edge0"), Crash::power);
   const Duration closed = contest.judge();
   EXPECT_KNOWN_BUG(EXPECT_LE(closed, kClose + 3s), "closed");
+}
+
+TEST(Witnesses, AreNotNeededOnceThePlatformAndAllVotersHaveSpoken) {
+  for (const Duration before_close : {2000ms, 1100ms, 1000ms, 600ms, 200ms}) {
+    for (const bool with_leader : {false, true}) {
+      SCOPED_TRACE(testing::Message() << before_close / 1ms << " ms before, leader " << with_leader);
+      Contest contest(1, 0s, kSixEdges);
+      Cluster& cluster = contest.cluster;
+      contest.run_to(kVoting + 1s);
+      ASSERT_TRUE(cluster.command(contest.battle, command::SignOff{}));
+      contest.run_to(kClose - before_close);
+      if (with_leader) cluster.crash(cluster.stage_leader(contest.battle), Crash::power);
+      cluster.crash(node_id("edge0"), Crash::power);
+      EXPECT_LE(contest.judge() / 1ms, (kClose + 1500ms) / 1ms);
+    }
+  }
+}
+
+TEST(Witnesses, AreNeededThoughThePlatformHasSpokenIfOneVoterHasNot) {
+  Contest contest(1, 0s, kSixEdges, kVoting, 0);
+  Cluster& cluster = contest.cluster;
+  const auto viewers = join(cluster, contest.battle, 8, 0);
+  contest.run_to(kVoting - 500ms);
+  viewers[0]->line().offline = true;
+  viewers[0]->vote(0);
+  contest.run_to(kVoting + 1s);
+  ASSERT_TRUE(cluster.command(contest.battle, command::SignOff{}));
+  contest.run_to(kClose - 1s);
+  cluster.crash(node_id("edge0"), Crash::power);
+  contest.run_to(kClose + 2s);
+  viewers[0]->go_offline(false);
+  EXPECT_EQ(await_final(cluster, contest.battle)->points.at(0).total(), 1);
 }
 
 // Its only viewer has left, and its marks have said so.

@@ -52,7 +52,7 @@ class NumberedRoster : public testing::Test {
 TEST(NumberSet, HasEveryRangeExactly) {
   for (const uint64_t first : {0, 1, 63, 64, 65}) {
     for (const uint64_t last : {0, 62, 63, 64, 127, 128, 200}) {
-      const NumberSet set = range(first, last);
+      const auto set = wire::decode<NumberSet>(wire::encode(range(first, last)));
       for (uint64_t number = 0; number < 260; ++number)
         ASSERT_EQ(set.has(number), first <= number && number <= last)
             << first << ' ' << last << ' ' << number;
@@ -94,6 +94,40 @@ TEST_F(NumberedRoster, TiesTheNumbersOfAVisitWithOrWithoutAPass) {
   EXPECT_EQ(count(), (VoterCount{9, 9, 9}));
   report(3, {.given = 1, .heard = range(1, 1)}, {{7, run(1, signed_off)}});
   EXPECT_EQ(count(), (VoterCount{9, 8, 8}));
+}
+
+TEST_F(NumberedRoster, TiesAMoverWithoutAPassToANumberThatHasNoEntry) {
+  using enum roster::Visit::State;
+  report(1, {.given = 3, .passless = {{2, 76}, {3, 77}}}, {}, 8);
+  report(2, {.given = 1, .passless = {{1, 77}}}, {{7, run(1, open)}});
+  EXPECT_EQ(count(), (VoterCount{3, 3, 3}));
+  report(1, {.given = 3, .heard = range(3, 3)}, {}, 8);
+  EXPECT_EQ(count(), (VoterCount{3, 3, 3}));
+  report(1, {.given = 3, .reopened = range(3, 3)}, {}, 8);
+  report(2, {.given = 1, .heard = range(1, 1)}, {{7, run(1, signed_off)}});
+  EXPECT_EQ(count(), (VoterCount{3, 2, 2}));
+}
+
+TEST_F(NumberedRoster, HearsAPlainVoterByItsNumberAlone) {
+  using enum roster::Visit::State;
+  report(1, {.given = 1}, {{7, run(1, open, 0)}});
+  report(2, {.given = 1}, {{7, run(1, open)}});
+  EXPECT_EQ(count(), (VoterCount{1, 1, 1}));
+  report(1, {.given = 1, .heard = range(1, 1)});
+  EXPECT_EQ(count(), (VoterCount{1, 0, 0}));
+}
+
+TEST_F(NumberedRoster, WritesAPlainEntryInAFewBytesAndReadsAnyBack) {
+  Entry entry = run(300, roster::Visit::State::open, Entry::kTraceable);
+  EXPECT_LE(wire::encode(entry).size(), 15);
+  entry.voted = {-5};
+  entry.signed_off = UINT32_MAX;
+  entry.person = UINT64_MAX;
+  entry.visits.push_back({.id = 1, .state = roster::Visit::State::left, .used = {9}, .glance = true});
+  const auto read = wire::decode<Entry>(wire::encode(entry));
+  EXPECT_EQ(wire::encode_in(10, read), wire::encode_in(10, entry));
+  EXPECT_EQ(read.visits, entry.visits);
+  EXPECT_EQ(read.person, entry.person);
 }
 
 TEST_F(NumberedRoster, HasNoVoterForAWithdrawnNumber) {

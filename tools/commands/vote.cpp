@@ -16,19 +16,31 @@ struct VoteOptions {
   uint32_t points = 0;
 };
 
+// A result can count a missing vote only if its voter has enrolled. A lasting refusal is left to the vote,
+// which an edge of 0.10.0 takes without this call.
+void enrol(tools::Gateway& gateway, const client::HttpRequest& request) {
+  try {
+    gateway.call(request);
+  } catch (const Refusal& refusal) {
+    if (is_transient(refusal.code())) throw;
+  }
+}
+
 void vote(const VoteOptions& options) {
   const std::string id = to_string(options.id.empty() ? tools::random_vote_id() : parse_vote_id(options.id));
   boost::json::object body = {{"id", id}, {"host", options.host}};
   if (options.points > 0) body["points"] = options.points;
+  const std::string battle = tools::battle_path(options.access.battle());
   const client::HttpRequest request{
       .method = "POST",
-      .target = tools::battle_path(options.access.battle()) +
-                (options.points > 0 ? "/votes" : "/votes?visit=" + id),
+      .target = battle + (options.points > 0 ? "/votes" : "/votes?visit=" + id),
       // Under a limit on free votes each `sub` has IDs of its own, so a repeat needs the same one.
       .bearer =
           options.points > 0 ? options.access.platform_key() : options.access.viewer_token("vote-" + id),
       .body = serialize(body)};
   const auto gateway = options.access.connect();
+  if (options.points == 0)
+    enrol(*gateway, {.method = "POST", .target = battle + "/enrol?visit=" + id, .bearer = request.bearer});
   const auto in_doubt = [&](Code code, const std::exception& error) {
     return Refusal(code, fmt::format("{}. The vote may be saved: repeat it with --id {}", error.what(), id));
   };

@@ -56,7 +56,7 @@ void Watcher::switch_to(Layout layout) {
 }
 
 void Watcher::vote_for(Seat seat) {
-  if (!viewer_.watching()) return;
+  if (!viewer_.enrolled()) return;
   const HostNumber host = view_.header.seating[seat];
   if (host == kNoHost) return screen_.say(fmt::format("Nobody is in seat {}.", seat));
   const VoteId id = random_vote_id();

@@ -7,7 +7,7 @@
 
 #include "base/number_set.h"
 #include "base/time.h"
-#include "base/wire.h"
+#include "base/wire_sparse.h"
 #include "contracts/messages/basics.h"
 #include "contracts/model/ids.h"
 #include "contracts/placement/fleet.h"
@@ -49,6 +49,14 @@ constexpr Stamp stamp_of(Duration age) { return std::chrono::floor<Stamp>(age); 
 // The roster's times are late by their report's way, so those from two edges have no order within this.
 inline constexpr Stamp kReportDelay = 500ms;
 
+// Most fields of a plain voter are empty, so from format 11 on they take no room.
+void write_sparsely(wire::Writer& writer, const auto& value) {
+  writer.format() >= 11 ? put_sparse(writer, value) : writer.put_fields(value);
+}
+void read_sparsely(wire::Reader& reader, auto& value) {
+  reader.format() >= 11 ? get_sparse(reader, value) : reader.get_fields(value);
+}
+
 // A Stamp in a message or on disk.
 struct When {
   int32_t ms = kNoStamp.count();
@@ -57,6 +65,7 @@ struct When {
   explicit operator bool() const { return **this != kNoStamp; }
   void set(Stamp stamp) { ms = stamp.count(); }
   void shift(Stamp by) { ms += *this ? by.count() : 0; }
+  bool operator==(const When&) const = default;
 };
 
 // One client's run at one edge. Its runs at other edges, and under other names, have the same `id`.
@@ -82,6 +91,10 @@ struct Visit {
   void reopen() {
     if (cleared_for_now()) state = State::open;
   }
+  bool operator==(const Visit&) const = default;
+
+  void write(wire::Writer& writer) const { write_sparsely(writer, *this); }
+  void read(wire::Reader& reader) { read_sparsely(reader, *this); }
 };
 
 // All that one edge knows of one name.
@@ -141,6 +154,11 @@ struct Entry {
     if (state == State::answered) state = State::here;
     for (Visit& visit : visits) visit.reopen();
   }
+  // It is one run that has joined and stayed. The log learns of its last answer by its number alone.
+  bool is_plain() const { return !has(kSingled) && connected() && visits.size() == 1 && visits[0].counted; }
+
+  void write(wire::Writer& writer) const { write_sparsely(writer, *this); }
+  void read(wire::Reader& reader) { read_sparsely(reader, *this); }
 };
 
 // One socket's stay at an edge, while it watches and may not vote.
@@ -178,6 +196,9 @@ struct Summary {
   bool past_taps = false;
   // The edge is short of CPU, and has yet to hear many of its voters to the end. Their votes may lie unread.
   bool behind = false;
+
+  void write(wire::Writer& writer) const { write_sparsely(writer, *this); }
+  void read(wire::Reader& reader) { read_sparsely(reader, *this); }
 };
 
 // A voter's number at another edge, or in an earlier run, as its pass proves.
@@ -197,6 +218,8 @@ struct Numbers {
   NumberSet withdrawn{};
   // Each new number takes the place of that pass.
   std::vector<std::pair<Number, Pass>> moves{};
+  // The visits of new numbers whose clients take no pass, in rising order.
+  std::vector<std::pair<Number, uint64_t>> passless{};
 };
 
 // A *life* is a time in which one process of an edge keeps a battle's voters. Each of its reports has all

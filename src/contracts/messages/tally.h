@@ -1,6 +1,8 @@
 // What the tally says to other nodes. A changed format takes a new type number.
 #pragma once
 
+#include <map>
+
 #include "contracts/messages/basics.h"
 #include "contracts/messages/lane_report.h"
 #include "contracts/model/answer_list.h"
@@ -117,6 +119,9 @@ struct Obeyed {
   wire::Since<10> since10{};
   // How long ago this member asked for its last lease from the shard, if it has had one.
   std::optional<uint64_t> leased_ms_ago{};
+  wire::Since<11> since11{};
+  // As that lease had it.
+  uint64_t roster_reports = 0;
 
   Item of(uint64_t serial) const {
     const auto found = std::ranges::lower_bound(items, serial, {}, &Item::serial);
@@ -172,6 +177,9 @@ struct Lease {
   static constexpr Format kSince = 10;
   uint64_t asked_us = 0;
   std::vector<Pair> unheard{};
+  wire::Since<11> since11{};
+  // By shard: how many reports of voters its log has. A lane tells that back after the stage's restart.
+  std::map<LogNumber, uint64_t> roster_reports{};
 };
 // These battles' votes have found no way from a lane to the next for a second. The lane's leader says so to
 // its watchers, and to its followers, who tell theirs.

@@ -15,6 +15,9 @@ constexpr const char* kEnrolFirst =
     "this edge does not know the voter, so the vote was not taken: send it again with ?visit=..., and call "
     "POST battles/ID/enrol?visit=... before you offer votes";
 
+constexpr std::string_view kEnrolBefore =
+    ", and a result tells of a missing vote only if its viewer has enrolled, as by POST battles/ID/enrol";
+
 // A vote as its caller sent it.
 struct Sent {
   Vote vote;
@@ -48,9 +51,13 @@ std::string why_unknown(const Battle* battle, const std::string& id) {
 
 std::string why_retry(const Battle* battle, const Sent& sent) {
   if (is_withdrawal(sent.vote)) return "the gift may not be withdrawn yet: make the call again";
-  if (battle == nullptr)
-    return "this edge knows no battle with this ID so far: check that, and send the vote again under the "
-           "same ID";
+  const std::string_view enrol = sent.grant ? kEnrolBefore : "";
+  if (battle == nullptr) {
+    return fmt::format(
+        "this edge knows no battle with this ID so far{}: check that, and send the vote again under the same "
+        "ID",
+        enrol);
+  }
   if (sent.vote.gift != 0 && stage::find_host(*battle, sent.host) == nullptr) {
     return fmt::format(
         "no host of this battle has the ID \"{}\" so far: seat her or correct it and send the gift again, or "
@@ -59,7 +66,7 @@ std::string why_retry(const Battle* battle, const Sent& sent) {
   }
   if (sent.vote.gift != 0 && battle->in_lobby())
     return "send the vote again under the same ID, once the battle has started";
-  return "the vote may not be saved: send it again under the same ID";
+  return fmt::format("the vote may not be saved{}: send it again under the same ID", enrol);
 }
 
 // `battle` is null if this edge lacks it.

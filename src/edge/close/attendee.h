@@ -64,6 +64,8 @@ struct Attendee {
   bool only_watches = false;
   // As the client has shown it.
   std::string pass{};
+  // Its client names a visit, but would show no pass if it moved.
+  bool passless = false;
 
   // The rest is set as it enters.
   std::optional<roster::Name> name{};

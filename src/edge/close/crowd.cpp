@@ -52,8 +52,16 @@ void Crowd::change(Person& person, Visit& visit, const auto& edit) {
   const bool opens = run.counted && ((visit.open() && (!before.counted || before.state != run.state)) ||
                                      run.number != before.number);
   if (opens) person.report = reporter.next();
+  if (person.passless && visit.listed() && run.number != 0 && run.number != before.number)
+    reporter.note_passless(run.number, run.id);
   reporter.note(opens ? 0us : haste());
-  reporter.note(person.name, person.entry, haste());
+  note_entry(person, before.state == roster::Visit::State::open && run.number == before.number &&
+                         run.state == roster::Visit::State::signed_off);
+}
+
+void Crowd::note_entry(const Person& person, bool by_last_ping) {
+  by_last_ping ? reporter.note_answer(person.name, person.entry, haste())
+               : reporter.note(person.name, person.entry, haste());
 }
 
 void Crowd::apply(Person& person, uint64_t run, Visit::Event event) {
@@ -63,7 +71,7 @@ void Crowd::apply(Person& person, uint64_t run, Visit::Event event) {
 void Crowd::flag(Person& person, Entry::Flag flag) {
   if (person.entry.has(flag)) return;
   person.entry.flags |= flag;
-  reporter.note(person.name, person.entry, haste());
+  note_entry(person, flag == Entry::kThrough);
 }
 
 void Crowd::restate(Person& person, Time missed) {
@@ -76,7 +84,7 @@ void Crowd::restate(Person& person, Time missed) {
     entry.heard.set(reporter.stamp_of(person.signed_out() ? missed : heard));
     entry.missed.set(reporter.stamp_of(missed));
   }
-  reporter.note(person.name, entry, haste());
+  note_entry(person, state == Entry::State::answered);
 }
 
 Probing& Crowd::add_socket(Person& person, Attendee& attendee) {
@@ -92,6 +100,7 @@ Probing& Crowd::add_socket(Person& person, Attendee& attendee) {
   socket->only_watches = attendee.only_watches;
   if (person.entry.state == Entry::State::none) person.entry.came.set(reporter.stamp_of(now));
   person.entry.person = attendee.person;
+  person.passless |= attendee.passless;
   if (attendee.traceable) person.entry.flags |= Entry::kTraceable;
   if (closing()) round_.set_by(std::max(hear_from_, now + kRoundGap));
   return *socket;

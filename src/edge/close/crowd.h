@@ -97,6 +97,7 @@ class Crowd {
   void begin_visit(Person& person, Attendee& attendee, bool has_pass);
   // Calls edit(), and then reports what has become of the visit.
   void change(Person& person, Visit& visit, const auto& edit);
+  void note_entry(const Person& person, bool by_last_ping);
   void apply(Person& person, uint64_t run, Visit::Event event);
   void flag(Person& person, roster::Entry::Flag flag);
   void restate(Person& person, Time missed);

@@ -55,6 +55,8 @@ struct Person {
   uint64_t report = 0;
   // Its words that wait for their votes' answers.
   uint32_t clearings = 0;
+  // See Attendee.
+  bool passless = false;
 };
 
 }  // namespace duelcast

@@ -81,6 +81,10 @@ void RosterReporter::void_heard() {
   absl::erase_if(unsaved_standings_, [](const auto& each) { return each.second.first == Standing::heard; });
 }
 
+void RosterReporter::note_passless(roster::Number number, uint64_t visit) {
+  unsaved_passless_[number] = {visit, next()};
+}
+
 void RosterReporter::note(Duration within) {
   if (node_.now() + within >= due_) return;
   due_ = node_.now() + within;
@@ -89,7 +93,8 @@ void RosterReporter::note(Duration within) {
 
 void RosterReporter::note(roster::Name name, const roster::Entry& entry, Duration within) {
   if (!lists(name, entry)) return;
-  if (node_.now() < rush_until_ && entry.state == roster::Entry::State::here &&
+  only_answered_.erase(name);
+  if (node_.now() < rush_until_ && entry.state == roster::Entry::State::here && entry.cleared == 0 &&
       !entry.has(roster::Entry::kSingled)) {
     held_[name] = entry;
     return note(within);
@@ -97,6 +102,19 @@ void RosterReporter::note(roster::Name name, const roster::Entry& entry, Duratio
   held_.erase(name);
   unsaved_[name] = {entry, next()};
   note(within);
+}
+
+void RosterReporter::note_answer(roster::Name name, const roster::Entry& entry, Duration within) {
+  if (!lists(name, entry)) return;
+  const bool log_has_rest =
+      only_answered_.contains(name) || !(unsaved_.contains(name) || held_.contains(name));
+  note(name, entry, within);
+  if (!numbered_ || !log_has_rest || !entry.is_plain() || held_.contains(name)) return;
+  if (entry.visits[0].state == roster::Visit::State::signed_off) {
+    unsaved_.erase(name);
+  } else {
+    only_answered_.insert(name);
+  }
 }
 
 void RosterReporter::note(roster::Spectator::Place place, const roster::Spectator& spectator) {
@@ -127,6 +145,7 @@ void RosterReporter::take(const roster::Reported& reported) {
   absl::erase_if(unsaved_spectators_, is_saved);
   absl::erase_if(unsaved_standings_, is_saved);
   absl::erase_if(unsaved_moves_, is_saved);
+  absl::erase_if(unsaved_passless_, is_saved);
   const bool answered = saved_ >= usual_.last;
   if (answered) patience_ = std::clamp(2 * (node_.now() - sent_at_), kLeastPatience, kMostPatience);
   unanswered_since_ = answered ? kNever : sent_at_;
@@ -145,7 +164,9 @@ roster::Report RosterReporter::make(Way& way) {
     for (auto& [name, entry] : std::exchange(held_, {})) unsaved_[name] = {std::move(entry), next()};
   }
   roster::Report report{battle_, node_.id(), life_, ++made_, {stamp_of(now).count()}, summarize_()};
-  const bool few = unsaved_.size() + unsaved_spectators_.size() + unsaved_moves_.size() <= kFewItems;
+  const bool few =
+      unsaved_.size() + unsaved_spectators_.size() + unsaved_moves_.size() + unsaved_passless_.size() <=
+      kFewItems;
   const bool repeats = !numbered_ || few || now >= way.repeated + kRepeatEvery;
   report.after = repeats ? saved_ : std::max(saved_, way.last);
   way = {made_, report.after == saved_ ? now : way.repeated};
@@ -160,6 +181,7 @@ roster::Report RosterReporter::make(Way& way) {
   copy(unsaved_spectators_, report.spectators);
   roster::Numbers& numbers = report.numbers;
   copy(unsaved_moves_, numbers.moves);
+  copy(unsaved_passless_, numbers.passless);
   numbers.given = given_;
   const std::array sets{&numbers.reopened, &numbers.heard, &numbers.left, &numbers.withdrawn};
   for (const auto& [number, standing] : unsaved_standings_)

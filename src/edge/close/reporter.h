@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
@@ -42,10 +43,14 @@ class RosterReporter {
   // withdrawn.
   roster::Number take_over(const roster::Pass& pass, roster::Number last);
   void void_heard();
+  // The client of a new number can show no pass if it moves.
+  void note_passless(roster::Number number, uint64_t visit);
 
   // The summary has changed, or that entry. A report is to go within that time.
   void note(Duration within);
   void note(roster::Name name, const roster::Entry& entry, Duration within);
+  // The same for a change by the close's last ping, which the entry's number may tell by itself.
+  void note_answer(roster::Name name, const roster::Entry& entry, Duration within);
   // It goes with the next report.
   void note(roster::Spectator::Place place, const roster::Spectator& spectator);
   // The number of the first report that will have what was noted so far.
@@ -98,9 +103,12 @@ class RosterReporter {
   NumberSet staying_;
   NumberSet heard_;
   Unsaved<roster::Name, roster::Entry> unsaved_;
+  // Those of them that have had no change but by `note_answer`.
+  absl::flat_hash_set<roster::Name> only_answered_;
   Unsaved<roster::Spectator::Place, roster::Spectator> unsaved_spectators_;
   Unsaved<roster::Number, Standing> unsaved_standings_;
   Unsaved<roster::Number, roster::Pass> unsaved_moves_;
+  Unsaved<roster::Number, uint64_t> unsaved_passless_;
   // The numbers of the last report, and of the last that the log has.
   uint64_t made_ = 0;
   uint64_t saved_ = 0;

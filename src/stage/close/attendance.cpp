@@ -255,7 +255,7 @@ struct Attendance::Audience {
       came = std::min(came, *entry.came);
       if (entry.pictured) pictured = std::min(pictured, *entry.pictured);
       began |= entry.runs > 0 && !entry.has(Entry::kResumed);
-      through |= entry.has(Entry::kThrough);
+      through |= entry.has(Entry::kThrough) || life.has_answered(entry);
       singled |= entry.has(Entry::kSingled);
     }
     if (last == nullptr) return;
@@ -277,6 +277,7 @@ struct Attendance::Audience {
     // One who vanished again just after its move has found no way that works.
     const bool for_edge = last_lost != nullptr && to <= *last_lost->told + roster::kQuiet;
     const Roster::Life* lost = for_edge ? last_lost : stranded ? last_life : nullptr;
+    absent[for_edge ? last_lost : last_life] += voters;
     missing.push_back({{std::clamp(last_heard - margins.spread, came, to), to, voters},
                        last_heard,
                        last_life,
@@ -329,6 +330,16 @@ struct Attendance::Audience {
            life.summary.serves_http;
   }
 
+  // Whether over three quarters of a lost life's voters have left or are heard elsewhere, and it had only
+  // sockets. The rest have been told of the same edges.
+  bool has_mostly_moved(const Roster& roster, uint64_t id, const Spectators& spectators) const {
+    const Roster::Life& life = roster.lives.at(id);
+    const auto all = had.find(id);
+    const auto some = absent.find(&life);
+    return all != had.end() && (some == absent.end() || 4 * some->second < all->second) &&
+           spectators.stranded(life) == 0 && !life.summary.serves_http;
+  }
+
   // All edges list the names that are kept after so many halvings.
   uint8_t sample;
   Weights weights;
@@ -344,6 +355,8 @@ struct Attendance::Audience {
   absl::flat_hash_map<uint64_t, std::pair<Stamp, roster::Name>> resumes;
   // Of each lost life: its voters whom another edge would report.
   absl::btree_map<uint64_t, double> had;
+  // Of each life: those who are missing, however long ago.
+  absl::flat_hash_map<const Roster::Life*, double> absent;
   // The lost lives that had a voter who has been heard nowhere since, however long ago.
   absl::flat_hash_set<const Roster::Life*> stranding;
   // In a sample of the names: each life's runs that are not cleared.
@@ -451,8 +464,9 @@ void Attendance::find_vacated(const Roster& roster, const Audience& audience, St
   }
   vacated_.clear();
   for (const auto& [id, life] : roster.lives) {
-    if (is_lost(life) && !just_missed.contains(&life) && !audience.may_be_at(roster, id, spectators))
-      vacated_.insert(id);
+    if (!is_lost(life)) continue;
+    const bool all_moved = !just_missed.contains(&life) && !audience.may_be_at(roster, id, spectators);
+    if (all_moved || audience.has_mostly_moved(roster, id, spectators)) vacated_.insert(id);
   }
 }
 

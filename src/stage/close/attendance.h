@@ -40,7 +40,7 @@ class Attendance {
   void answered(NodeId edge, uint64_t life, Stamp now);
   // The lost edges of missing voters. The close must call them, whether or not they watch.
   const absl::btree_set<NodeId>& sought() const { return sought_; }
-  // That life is lost, and all whom it served at the end have left or are heard elsewhere.
+  // That life is lost, and most whom it served at the end have left or are heard elsewhere.
   bool is_vacated(uint64_t life) const { return vacated_.contains(life); }
   // A lost edge of a region that is awaited, or none.
   NodeId silent_abroad() const { return silent_abroad_; }

@@ -25,8 +25,9 @@ constexpr Duration kMostBehind = 2s;
 constexpr Duration kLateClose = 1s;
 constexpr size_t kLoggedWaits = 8;
 // A large roster is looked at less often, so that this takes a small share of the time.
-// Before the deadline no look can end the wait, so one for each call will do.
+// Before the deadline no look can end the wait, so one for each call will do, and fewer before the last ping.
 constexpr Duration kRestForEntry = 2us;
+constexpr Duration kRestBeforeLastPing = 100us;
 constexpr int64_t kSpectatorsPerEntry = 4;
 
 using calls::stamp_of;
@@ -111,7 +112,7 @@ std::vector<NodeId> Close::witnesses() const {
   std::ranges::stable_partition(edges, [this](NodeId id) { return !term_.node.fleet().find(id)->draining; });
   edges.resize(std::min(edges.size(), Homes::kNamedEdges));
   if (std::ranges::any_of(edges, [this](NodeId id) { return term_.node.healthy(id); })) return edges;
-  // If none of these has served the battle, or all whom they served have moved, its clients have found
+  // If none of these has served the battle, or most whom they served have moved, its clients have found
   // others.
   std::vector<NodeId> serving;
   for (const auto& [id, life] : staged_.roster.lives) {
@@ -188,7 +189,8 @@ Time Close::step(const Schedule& schedule) {
   const bool settled = time_of(roll_.sum().settled) >= std::max(quiet_.deadline, attended_);
   const bool signed_off = staged_.battle.signed_off || !staged_.battle.spec.await_sign_off;
   const bool cleared = !awaits_clearings();
-  const bool complete = witnessed && settled && signed_off && cleared;
+  const bool complete = signed_off && ((witnessed && settled && cleared) ||
+                                       (all_have_spoken_ && time_of(roll_.sum().settled) >= schedule.due));
   const bool ripe = schedule.fixed && (complete || (now >= schedule.due && is_full(staged_)));
   // It waits beyond the longest stop only for a deadline that can still be met.
   const Time latest = schedule.on_time + deadline::kLatestClose;
@@ -282,8 +284,10 @@ void Close::hear_voters(Time due) {
   const bool settled = time_of(roll_.sum().settled) >= quiet_.deadline;
   if (std::exchange(heard_settled_, settled) == settled && now < next_hearing_) return;
   next_hearing_ = now + kRestForEntry * std::ssize(staged_.roster.entries);
-  if (staged_.roster.common_sample(roster::kNoStamp) > 0 && now + deadline::kCallEvery < quiet_.deadline)
-    next_hearing_ = std::max(next_hearing_, roll_.called() + deadline::kCallEvery);
+  if (staged_.roster.common_sample(roster::kNoStamp) > 0)
+    next_hearing_ = std::max(next_hearing_, std::min(quiet_.deadline, roll_.called() + deadline::kCallEvery));
+  next_hearing_ = std::max(
+      next_hearing_, std::min(hear_from_, now + kRestBeforeLastPing * std::ssize(staged_.roster.entries)));
   for (const Roster::Life& life : std::views::values(staged_.roster.lives))
     next_hearing_ += kRestForEntry * std::ssize(life.spectators) / kSpectatorsPerEntry;
   const bool heard = attendance_.heard(staged_.roster, term_.node.fleet(),
@@ -296,6 +300,13 @@ void Close::hear_voters(Time due) {
                                         .cell = staged_.battle.id.shard.cell,
                                         .banned = &banned_names()});
   attended_ = heard && !awaits_doors(due) ? std::min(attended_, roll_.called()) : kNever;
+  all_have_spoken_ = staged_.roster.numbered && now >= due && quiet_.troubled && staged_.battle.signed_off &&
+                     lacks_no_voter(due);
+}
+
+bool Close::lacks_no_voter(Time due) const {
+  const std::optional<VoterCount> count = staged_.roster.count(age_at(due - deadline::kGrace));
+  return count && count->unheard == 0;
 }
 
 // A voter whom a loaded edge has sent on may be at a door that ignores it, with its vote.
@@ -305,8 +316,7 @@ bool Close::awaits_doors(Time due) const {
   if (now > time_of(sum.overloaded) + deadline::kLossRemembered ||
       now > time_of(sum.full) + deadline::kQuietAfterLoss)
     return false;
-  const std::optional<VoterCount> count = staged_.roster.count(age_at(due - deadline::kGrace));
-  return !count || count->unheard > 0;
+  return !lacks_no_voter(due);
 }
 
 // Voters who are about to be cleared would otherwise be counted as unheard.

@@ -76,6 +76,7 @@ class Close {
   bool extend(Quiet& quiet, Time due, Time lost, calls::Blame blame, const calls::Mark& sum) const;
   void note_wait(const Schedule& schedule, bool signed_off, bool settled);
   void hear_voters(Time due);
+  bool lacks_no_voter(Time due) const;
   bool awaits_doors(Time due) const;
   bool awaits_clearings();
   const absl::flat_hash_set<roster::Name>& banned_names();
@@ -106,6 +107,8 @@ class Close {
   // The voters are looked at again by then, and whenever the marks reach the deadline.
   Time next_hearing_ = kLongAgo;
   bool heard_settled_ = false;
+  // The platform has signed off and every voter is heard to the end, so no loss can have cost a timely vote.
+  bool all_have_spoken_ = false;
   // Of the call since which the voters count as heard.
   Time attended_ = kNever;
   absl::btree_map<NodeId, Streak> streaks_;

@@ -174,7 +174,11 @@ void LaneWatcher::take(NodeId from, const tally::AskLease& ask) {
     tally::Lease lease{ask.asked_us};
     for (const auto& [pair, use] : dealings.pairs) {
       const Listener* shard = listener_of(pair.shard);
-      if (shard == nullptr || shard->doubts(pair.lane)) lease.unheard.push_back(pair);
+      if (shard == nullptr || shard->doubts(pair.lane)) {
+        lease.unheard.push_back(pair);
+      } else if (const uint64_t reports = shard->roster_reports(); reports > 0) {
+        lease.roster_reports[pair.shard.log] = reports;
+      }
     }
     node_.send(from, lease);
   }

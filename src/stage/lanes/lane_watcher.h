@@ -25,6 +25,8 @@ class LaneWatcher : public Part {
     }
     // Whether it may yet take all that the lane holds, even of a battle that has closed.
     virtual bool doubts(const LogId& /*lane*/) const { return false; }
+    // See tally::Lease.
+    virtual uint64_t roster_reports() const { return 0; }
     virtual void on_outgrown(const tally::Outgrown& /*outgrown*/) {}
     virtual void on_vacancy(const tally::Vacancy& /*vacancy*/) {}
     // The lane's cell has been founded anew. It is told again and again.

@@ -24,7 +24,7 @@ Scorer::Scorer(Term& term, const Uses& uses) : term_(term), uses_(uses) {
   uses_.lanes.watch(term_.shard, *this);
   doubts_ = term_.state.books().eras.in_doubt && !term_.state.battles().empty();
   if (!doubts_) return;
-  term_.propose(step::DoubtCounts{});
+  term_.propose(step::DoubtCounts{.from_backup = uses.from_backup});
   unheard_timer_.set_in(kLookAtUnheardEvery);
 }
 
@@ -82,7 +82,7 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
   count(lane, std::move(reports), urgent ? Term::kTick / 2 : Term::kTick, std::move(committed));
   if (heard && doubts_) {
     recall_closes(group);
-    term_.propose_later(step::HearLane{lane});
+    term_.propose_later(step::HearLane{.lane = lane, .roster_reports = group.obeyed->roster_reports});
   }
   if (group.reach.after == 0) close_sealed(group.reports);
   if (group.obeyed) recall_take_downs(group);

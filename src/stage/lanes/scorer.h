@@ -23,6 +23,8 @@ class Scorer : public Observer, public LaneWatcher::Listener {
     Means& means;
     UsedSerials& serials;
     Leaders& leaders;
+    // See step::DoubtCounts.
+    bool from_backup;
   };
 
   Scorer(Term& term, const Uses& uses);
@@ -41,6 +43,7 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   void on_outgrown(const tally::Outgrown& outgrown) override { spills_.on_outgrown(outgrown); }
   void on_vacancy(const tally::Vacancy& vacancy) override { spills_.on_vacancy(vacancy); }
   bool doubts(const LogId& lane) const override;
+  uint64_t roster_reports() const override { return term_.state.books().roster_reports; }
   void on_lost(const LogId& lane) override;
   LaneOrders review(const tally::Holdings& holdings) override;
 

@@ -228,8 +228,16 @@ void BattleState::note_contenders() {
   fix_winners();
 }
 
+bool BattleState::give_up_voters() {
+  roster.whole = false;
+  if (!std::exchange(battle.voter_count, std::nullopt)) return false;
+  ++battle.version;
+  return true;
+}
+
 void BattleState::give_up_own_close() {
   battle.voter_count.reset();
+  closed_by_clock = false;
   for (History::Event& event : chronicle.history.events) {
     if (event.kind == History::Kind::timed_close) event.kind = History::Kind::close_recovered;
   }

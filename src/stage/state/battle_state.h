@@ -77,6 +77,9 @@ struct BattleState {
   wire::Since<11> since11{};
   // By host number. It may be shorter than the hosts. See Seating.
   std::vector<SeatDevices> devices{};
+  // See ShardBooks::roster_reports and step::DoubtCounts.
+  uint64_t roster_reports_at_doubt = 0;
+  bool closed_by_clock = false;
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }
@@ -118,6 +121,8 @@ struct BattleState {
   void note_contenders();
   // The clock may have closed it while its lanes were unheard, though they had been sealed before.
   void give_up_own_close();
+  // The log has lost reports of voters, so it states no count. Says whether that makes a new version.
+  bool give_up_voters();
   // See step::RecallClose. Removals since the log went back came after that close, unless the lanes knew
   // them.
   void recall(const step::RecallClose& close);
@@ -133,7 +138,8 @@ struct BattleState {
   void fix_winners();
   // Its close was forced, or the clock has closed it without time that the log has forgotten.
   bool may_lack_timely_votes() const {
-    return forced || (battle.voter_count && !recalled_winners && battle.added_ms() < recalled_ms);
+    const bool timed = closed_by_clock || battle.voter_count;
+    return forced || (timed && !recalled_winners && battle.added_ms() < recalled_ms);
   }
   HostSet all_but(HostSet hosts) const { return (only_host(battle.hosts.size()) - 1) & ~hosts; }
   HostSet cannot_win() const;

@@ -63,18 +63,21 @@ class Census {
   }
 
   void join_by_visit() {
-    absl::flat_hash_map<uint64_t, Visitor> visitors;
+    Visitors visitors(roster_.entries.size());
     roster_.for_each_name([&](const auto& entries) {
       const roster::Stamp heard = last_heard(entries);
       const roster::Stamp on_socket = last_on_socket(entries);
       for (const auto& [key, entry] : entries) {
         const Roster::Life& life = roster_.lives.at(key.second);
+        const bool answered = life.has_answered(entry);
         uint64_t without_visit = entry.runs - entry.cleared;
         for (roster::Visit visit : entry.visits) {
+          if (!life.numbers.passless.empty()) with_entry_[&life].add(visit.number);
           const bool counted = visit.counted && !life.late;
           const bool open = counted && visit.state == roster::Visit::State::open;
           const bool in_voters = roster_.numbered ? life.numbers.counts(visit.number) : counted;
           const bool in_unheard = roster_.numbered ? life.numbers.is_open(visit.number) : open;
+          if (answered) visit.state = roster::Visit::State::signed_off;
           // An entry may be reported later than its number.
           if (in_unheard) visit.state = roster::Visit::State::open;
           Visitor& visitor = visitors[visit.id];
@@ -89,6 +92,7 @@ class Census {
         date(without_visit, heard);
       }
     });
+    for (const Roster::Life& life : std::views::values(roster_.lives)) add_passless(life, visitors);
     for (const Visitor& visitor : std::views::values(visitors)) {
       if (visitor.previews && visitor.runs == 1) continue;
       count_.voters += visitor.voter ? 1 : 0;
@@ -122,6 +126,23 @@ class Census {
   }
 
  private:
+  using Visitors = absl::flat_hash_map<uint64_t, Visitor>;
+
+  // A mover without a pass is listed where it has arrived, but its first edge may have told only its visit.
+  void add_passless(const Roster::Life& life, Visitors& visitors) {
+    using enum roster::Visit::State;
+    const NumberSet& with_entry = with_entry_[&life];
+    for (const auto& [number, id] : life.numbers.passless) {
+      const auto found = visitors.find(id);
+      if (found == visitors.end() || with_entry.has(number) || !life.numbers.counts(number)) continue;
+      const uint64_t unheard = life.numbers.is_open(number) ? 1 : 0;
+      found->second.add({.id = id, .state = unheard > 0 ? open : came_late}, true, *life.told);
+      --count_.voters;
+      count_.unheard -= unheard;
+      listed_[&life] += unheard;
+    }
+  }
+
   // An edge that leaves a voter out of its sample has heard it until its last report.
   uint64_t early_unlisted() const {
     uint64_t early = 0;
@@ -163,6 +184,7 @@ class Census {
   uint64_t early_ = 0;
   // How many of each life's open runs have an entry.
   absl::flat_hash_map<const Roster::Life*, uint64_t> listed_;
+  absl::flat_hash_map<const Roster::Life*, NumberSet> with_entry_;
 };
 
 }  // namespace

@@ -39,6 +39,7 @@ struct EntryRules {
   bool states_voters_only_by_visits = format >= 11;
   // A time of the close that moves makes a new version.
   bool tells_later_closes = format >= 11;
+  bool notices_lost_voters = format >= 11;
   bool knows_devices = format >= 11;
 };
 

@@ -6,6 +6,9 @@ namespace duelcast::stage {
 
 // The numbers that one life of an edge has given to its runs.
 struct Numbering {
+  // Later ones stay unheard if they move unseen.
+  static constexpr size_t kMostPassless = 65'536;
+
   // The new numbers of a `late` life do not count. Those that an `outdated` report has heard stay open.
   void take(const roster::Numbers& changes, bool late, bool outdated) {
     (late ? uncounted : staying).add(given + 1, changes.given);
@@ -14,6 +17,10 @@ struct Numbering {
     for (const auto& [number, pass] : changes.moves) {
       uncounted.remove(number);
       staying.add(number);
+    }
+    for (const auto& visit : changes.passless) {
+      if (passless.empty() || (visit.first > passless.back().first && passless.size() < kMostPassless))
+        passless.push_back(visit);
     }
     heard.remove(changes.reopened);
     if (!outdated) heard.add(changes.heard);
@@ -43,6 +50,8 @@ struct Numbering {
   NumberSet staying{};
   NumberSet heard{};
   NumberSet uncounted{};
+  // See roster::Numbers.
+  std::vector<std::pair<roster::Number, uint64_t>> passless{};
 };
 
 }  // namespace duelcast::stage

@@ -54,10 +54,10 @@ uint64_t Roster::take(const roster::Report& report, roster::Stamp now, bool late
       entry.flags &= ~Entry::kLeftAfterMove;
     }
     if (roster::is_kept(name, halvings)) {
-      if (by_visits && !has_name(name)) ++names;
       const bool sampled = numbered && !entry.has(Entry::kSingled);
-      if (entries.insert_or_assign({name, report.life}, std::move(entry)).second && sampled)
-        life.sampled.push_back(name);
+      const auto [at, is_new] = entries.insert_or_assign({name, report.life}, std::move(entry));
+      if (is_new && by_visits && is_only_one(at)) ++names;
+      if (is_new && sampled) life.sampled.push_back(name);
     } else {
       NamedRuns runs;
       runs.add(entry);
@@ -84,15 +84,16 @@ void Roster::set_sample(uint64_t id, uint8_t sample) {
   for (const roster::Name name : lost) {
     const auto found = entries.find({name, id});
     if (found == entries.end() || found->second.is_listed(name, sample)) continue;
+    if (is_only_one(found)) --names;
     entries.erase(found);
-    if (!has_name(name)) --names;
   }
   life.sampled.erase(lost.begin(), lost.end());
 }
 
-bool Roster::has_name(roster::Name name) const {
-  const auto first = entries.lower_bound({name, 0});
-  return first != entries.end() && first->first.first == name;
+bool Roster::is_only_one(decltype(entries)::const_iterator entry) const {
+  const roster::Name name = entry->first.first;
+  return (entry == entries.begin() || std::prev(entry)->first.first != name) &&
+         (std::next(entry) == entries.end() || std::next(entry)->first.first != name);
 }
 
 void Roster::limit_names() {

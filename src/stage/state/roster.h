@@ -48,6 +48,11 @@ struct Roster {
     roster::Stamp heard_on_socket(const roster::Entry& entry) const {
       return entry.connected() ? *told : *entry.heard;
     }
+    // The entry may not say so itself: see Entry::is_plain.
+    bool has_answered(const roster::Entry& entry) const {
+      return entry.is_plain() && entry.visits[0].state == roster::Visit::State::open &&
+             numbers.heard.has(entry.visits[0].number);
+    }
     // Its edge is lost if it has not reported again by then.
     roster::Stamp lapses() const { return *told + roster::stamp_of(roster::kReportEvery + 1s); }
   };
@@ -97,7 +102,8 @@ struct Roster {
  private:
   void take_pass(const roster::Pass& pass);
   void set_sample(uint64_t id, uint8_t sample);
-  bool has_name(roster::Name name) const;
+  // Whether no other life has an entry under its name.
+  bool is_only_one(decltype(entries)::const_iterator entry) const;
   void limit_names();
 };
 

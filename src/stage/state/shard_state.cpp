@@ -161,6 +161,7 @@ class ShardState::Applier {
     Staged* staged = look_up(shard_.by_id_, report.battle);
     const bool voting = staged != nullptr && staged->battle.phase == Phase::voting;
     const uint64_t taken = voting ? staged->roster.take(report, *step.now, step.late) : report.number;
+    if (voting && rules_.notices_lost_voters) ++books_.roster_reports;
     const uint8_t halvings = staged != nullptr ? staged->roster.halvings : 0;
     tell(&Observer::on_reported, roster::Reported{report.battle, report.life, taken, halvings, report.way});
   }
@@ -180,6 +181,7 @@ class ShardState::Applier {
     }
     if (staged->roster.by_visits || !rules_.states_voters_only_by_visits)
       staged->battle.voter_count = staged->roster.count(roster::Stamp(step.zero_ms));
+    staged->closed_by_clock = rules_.notices_lost_voters;
     close(*staged, History::Kind::timed_close);
   }
 
@@ -332,11 +334,13 @@ class ShardState::Applier {
           serial < step.forgotten_below && staged.owns_serial_in(step.cell) && shard_.counts_on(staged);
   }
 
-  void operator()(const step::DoubtCounts& /*step*/) {
+  void operator()(const step::DoubtCounts& step) {
     std::vector<uint64_t> doubted;
     for (auto& [serial, staged] : shard_.battles_) {
       if (rules_.keeps_removals && !shard_.doubts(staged))
         staged.removed_in_time = staged.battle.removed_hosts();
+      if (!shard_.doubts(staged)) staged.roster_reports_at_doubt = books_.roster_reports;
+      if (step.from_backup) staged.roster.whole = false;
       if (staged.battle.phase == Phase::voting) staged.unheard = staged.battle.ballot.lanes;
       if (shard_.counts_on(staged)) doubted.push_back(serial);
     }
@@ -345,7 +349,11 @@ class ShardState::Applier {
 
   void operator()(const step::HearLane& step) {
     for (auto& [serial, staged] : shard_.battles_) {
-      if (shard_.doubts(staged)) hear(staged, step.lane);
+      if (!shard_.doubts(staged)) continue;
+      if (step.roster_reports > staged.roster_reports_at_doubt &&
+          std::ranges::count(staged.unheard, step.lane) > 0 && staged.give_up_voters())
+        changed(staged);
+      hear(staged, step.lane);
     }
   }
 

@@ -90,6 +90,8 @@ struct ShardBooks {
   Reservations unreserved{};
   wire::Since<11> since11{};
   PastDevices past_devices{};
+  // How many it has taken. Lanes remember that, so it shows whether a restore has lost any.
+  uint64_t roster_reports = 0;
 
   // Whether that result is kept, even if its sequence is dropped.
   bool spares(const FinalName& name) const;

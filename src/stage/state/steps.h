@@ -191,10 +191,17 @@ struct SkipSerials {
 };
 // The log may have gone back, and so lack acknowledged votes of its voting battles. Each of their lanes
 // counts on, even after a close, until it has been heard. The final waits for that.
-struct DoubtCounts {};
+struct DoubtCounts {
+  wire::Since<11> since11{};
+  // The leader's folder is a copy, so the log may lack voters too.
+  bool from_backup = false;
+};
 // The log has all that the lane had counted when this leader began.
 struct HearLane {
   LogId lane;
+  wire::Since<11> since11{};
+  // See tally::Obeyed.
+  uint64_t roster_reports = 0;
 };
 // These two are only from formats 7 and 8, and do nothing.
 struct NoteVoters {
