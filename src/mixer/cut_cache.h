@@ -39,7 +39,7 @@ class CutCache : private CutSource::Listener {
     ClockStamp dated{};
     // As in MixInput.
     Duration decoding{};
-    std::shared_ptr<bool> charged;
+    std::shared_ptr<Preparation> preparation;
   };
   struct Waiter {
     Layout layout;
@@ -53,6 +53,9 @@ class CutCache : private CutSource::Listener {
     Time last_used;
     // Decoded frames are large, so only the newest cut's outlive their jobs.
     MixInput newest;
+    // It goes a while after the last cut with chunks, and the hosts' decoders with it.
+    std::shared_ptr<Backstage> backstage;
+    Time had_chunks;
     absl::btree_map<Index, Kept> kept;
     absl::btree_map<Index, std::vector<Waiter>> waiting;
   };
@@ -63,7 +66,7 @@ class CutCache : private CutSource::Listener {
   void follow(const BattleId& battle, Followed& followed);
   void drop(BattleId battle, Code code);
   void sweep();
-  static MixInput input_of(Kept& kept);
+  static MixInput input_of(Followed& followed, Kept& kept);
   static void refuse(Followed& followed, Index index, Code code);
 
   Node& node_;

@@ -22,7 +22,7 @@ void StillMaker::take(NodeId from, const MakeStill& request) {
       Workers::bulk,
       [made, request] {
         try {
-          made->jpeg = h264::still_of(request.media, request.chunk.view());
+          made->jpeg = h264::still_of(request.media, request.chunk, request.earlier);
         } catch (const Refusal& refusal) {
           made->error = {Code::not_found, std::string("the host's video is damaged: ") + refusal.what()};
         } catch (const std::exception& failure) {

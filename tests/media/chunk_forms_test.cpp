@@ -43,9 +43,9 @@ int error_of(const Picture& picture, Colour colour) {
 
 TEST(ChunkForms, AGreyPictureOfOddSizeIsTheSameInTheSandbox) {
   const Bytes chunk = video_chunk(wire::encode(encoded("testsrc=s=65x49", "-pix_fmt gray -color_range tv")));
-  const Bytes still = still_of(kVideo, chunk.view());
+  const Bytes still = still_of(kVideo, chunk);
   decoding::use_decoders(1);
-  EXPECT_EQ(still_of(kVideo, chunk.view()), still);
+  EXPECT_EQ(still_of(kVideo, chunk), still);
 }
 
 TEST(ChunkForms, ReorderedFramesNeedNoBitstreamRestriction) {

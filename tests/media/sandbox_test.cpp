@@ -8,6 +8,8 @@
 #include "common/media/h264/ffmpeg.h"
 #include "common/media/h264/golden.h"
 #include "common/media/h264/still.h"
+#include "common/media/h264/test_picture.h"
+#include "common/media/h264/test_stream.h"
 #include "common/media/sandbox/decoder.h"
 #include "common/media/sandbox/decoding.h"
 #include "common/media/sandbox/desk.h"
@@ -19,6 +21,7 @@ namespace duelcast::h264 {
 namespace {
 
 constexpr std::string_view kPoison = "a bug in FFmpeg";
+constexpr std::string_view kEndless = "an endless loop in FFmpeg";
 
 [[gnu::constructor]] void serve_if_a_decoder(int count, char** arguments) {
   if (count == 2 && std::string_view(arguments[1]) == decoding::kCommand) decoding::run_decoder();
@@ -28,6 +31,19 @@ Bytes poisoned(const Bytes& chunk) {
   auto frames = wire::decode<std::vector<std::string>>(video_track(chunk.view()));
   frames.back() += kPoison;
   return video_chunk(wire::encode(frames));
+}
+
+// The poison is in its second chunk, and the next keyframe in the fifth.
+std::vector<Bytes> poisoned_stream(std::string_view poison) {
+  const auto picture = [](size_t k) { return test_picture(64, 64, 0, k); };
+  TestStream stream(18, picture, kSlowVideo.fps, "keyint=12:scenecut=0:bframes=0");
+  stream.frames[4] += poison;
+  return stream.chunks(kSlowVideo);
+}
+
+std::string last_picture(decoding::HostStream& stream, const std::vector<Bytes>& chunks, Index index) {
+  return pixels_of(
+      decoding::pictures_of(kSlowVideo, tile_of_stream(kSlowVideo, chunks, index), 3, stream, index).back());
 }
 
 // Decoders have the depth 1, and their workers 2.
@@ -45,10 +61,10 @@ TEST(Sandbox, GivesTheSameBytesEvenIfDecodersDieOfSomethingElse) {
   Cut cut = video_battle(kSlowVideo, 2);
   cut.tiles[1].state = TileState::held;
   const Bytes segment = mix_afresh(cut, kSmallGrid);
-  const Bytes still = still_of(cut.media, cut.tiles[0].chunk.view());
+  const Bytes still = still_of(cut.media, cut.tiles[0].chunk);
   decoding::use_decoders(1);
   EXPECT_EQ(find_difference(), std::nullopt);
-  EXPECT_EQ(still_of(cut.media, cut.tiles[0].chunk.view()), still);
+  EXPECT_EQ(still_of(cut.media, cut.tiles[0].chunk), still);
   for (const auto& [depth, signal] : {std::pair{2, SIGSEGV}, {2, SIGKILL}, {1, SIGKILL}}) {
     signal_descendants(depth, signal);
     EXPECT_EQ(mix_afresh(cut, kSmallGrid), segment) << depth << " " << signal;
@@ -75,10 +91,39 @@ TEST(Sandbox, AChunkThatCrashesItsDecoderCostsOnlyItsTile) {
   ASSERT_NE(whole, without_her);
   cut.tiles[0].chunk = poisoned(sound);
   for (int count = 0; count < 3; ++count) EXPECT_EQ(mix_afresh(cut, kSmallGrid), without_her);
-  EXPECT_THAT([&] { still_of(cut.media, cut.tiles[0].chunk.view()); },
-              is_refused(Code::malformed, "crashes"));
+  EXPECT_THAT([&] { still_of(cut.media, cut.tiles[0].chunk); }, is_refused(Code::malformed, "crashes"));
   cut.tiles[0].chunk = sound;
   EXPECT_EQ(mix_afresh(cut, kSmallGrid), whole);
+}
+
+TEST(Sandbox, AStreamGoesOnThoughItsDecoderDiesOrIsStopped) {
+  decoding::use_decoders(1);
+  const auto chunks = poisoned_stream("");
+  decoding::HostStream warm;
+  Index index = 0;
+  for (const auto& [depth, signal] :
+       {std::pair{2, SIGSEGV}, {2, SIGSTOP}, {2, SIGKILL}, {1, SIGKILL}, {1, 0}}) {
+    decoding::HostStream cold;
+    const std::string pixels = last_picture(warm, chunks, index);
+    EXPECT_TRUE(pixels == last_picture(cold, chunks, index++)) << depth << " " << signal;
+    signal_descendants(depth, signal);
+  }
+}
+
+TEST(Sandbox, AFrameThatCrashesOrHangsItsDecoderIsDamageUntilTheNextKeyframe) {
+  decoding::use_decoders(1);
+  for (const std::string_view poison : {kPoison, kEndless}) {
+    const auto chunks = poisoned_stream(poison);
+    decoding::HostStream warm;
+    for (Index index = 0; index < chunks.size(); ++index) {
+      if (index >= 1 && index < 4) {
+        EXPECT_THAT([&] { last_picture(warm, chunks, index); }, is_refused(Code::malformed, "the decoder"));
+      } else {
+        decoding::HostStream cold;
+        EXPECT_TRUE(last_picture(warm, chunks, index) == last_picture(cold, poisoned_stream(""), index));
+      }
+    }
+  }
 }
 
 // Edges read headers without FFmpeg.
@@ -107,9 +152,13 @@ int real_send_packet(AVCodecContext* decoder, const AVPacket* packet) asm("__rea
 int crashing_send_packet(AVCodecContext* decoder, const AVPacket* packet) asm("__wrap_avcodec_send_packet");
 
 int crashing_send_packet(AVCodecContext* decoder, const AVPacket* packet) {
-  if (packet != nullptr &&
-      std::string_view(reinterpret_cast<const char*>(packet->data), packet->size).ends_with(kPoison))
-    std::abort();
+  const auto ends_with = [&](std::string_view poison) {
+    return packet != nullptr &&
+           std::string_view(reinterpret_cast<const char*>(packet->data), packet->size).ends_with(poison);
+  };
+  if (ends_with(kPoison)) std::abort();
+  for (const volatile bool endless = ends_with(kEndless); endless;) {
+  }
   return real_send_packet(decoder, packet);
 }
 

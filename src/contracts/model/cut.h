@@ -51,6 +51,8 @@ struct Tile {
   wire::Since<11> since11{};
   // If the chunk follows others: those from its anchor on, whether a cut has shown them or not.
   std::vector<Bytes> earlier{};
+  // For a stream: the battle's numbers for those, and then for the chunk. See common/battles/known_chunks.h.
+  std::vector<uint64_t> numbers{};
 };
 
 // Without its chunks, a cut is enough for a bridge.

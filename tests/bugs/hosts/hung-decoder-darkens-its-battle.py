@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """A host's decoder hangs. That may cost her tile, but not her battle's picture. CONTROL=1 has no fault."""
-# KNOWN BUG: the battles got \[[0-7], ([89]|[12][0-9])\] of 16 pictures
 from hung_decoder import hang
 from rig import main
 

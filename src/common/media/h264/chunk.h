@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/media/h264/encoder.h"
+#include "common/media/h264/picture_room.h"
 #include "common/media/sound/samples.h"
 
 namespace duelcast::h264 {
@@ -22,6 +23,7 @@ std::vector<std::string_view> read_frames(const Media& media, std::string_view t
 // Gives the pictures that a segment of `shown` frames needs: at most that many, or for a held tile the last.
 // Throws Refusal at any sign of damage, since decoders differ in how they would conceal it.
 void decode_chunk(const Media& media, std::string_view chunk, size_t shown, bool held,
-                  const std::function<void(const Picture&)>& take);
+                  const std::function<void(const Picture&)>& take,
+                  const PictureRoom& room = room_on_the_heap);
 
 }  // namespace duelcast::h264

@@ -6,6 +6,7 @@
 #include "common/media/h264/bridge_fragment.h"
 #include "common/media/h264/cards.h"
 #include "common/media/h264/cmaf.h"
+#include "common/media/h264/costs.h"
 #include "common/media/h264/lean/encoder.h"
 #include "common/media/h264/palette.h"
 #include "common/media/h264/rate_control.h"
@@ -105,8 +106,16 @@ struct VideoChain final : ChainState {
 
 class VideoScene final : public Scene {
  public:
-  explicit VideoScene(CutPtr cut)
-      : cut_(std::move(cut)), frames_(cut_->media.frames_in(cut_->header.index)), store_(*cut_) {}
+  VideoScene(std::shared_ptr<VideoBackstage> backstage, CutPtr cut)
+      : cut_(std::move(cut)),
+        frames_(cut_->media.frames_in(cut_->header.index)),
+        store_(std::move(backstage), *cut_) {}
+
+  std::vector<Chore> chores() override {
+    std::vector<Chore> chores = store_.chores();
+    chores.push_back({[this] { sound(); }, cost_of_sound(cut_->media)});
+    return chores;
+  }
 
   std::vector<Track> mix(Layout layout, size_t budget) override {
     if (layout.is_bridge()) return {{TrackKind::video, Bytes(make_bridge(layout.size, track_room(budget)))}};
@@ -121,13 +130,6 @@ class VideoScene final : public Scene {
     const HostSet hosts = hosts_on_show();
     if ((std::exchange(video.hosts, hosts) & ~hosts) != 0) video.start_afresh();
     return mix_on(video, layout, budget);
-  }
-
-  bool reserves() const override {
-    for (Seat seat = 0; seat < kSeats; ++seat) {
-      if (cut_->header.seating[seat] != kNoHost && cut_->tiles[seat].state != TileState::live) return true;
-    }
-    return false;
   }
 
  private:
@@ -148,10 +150,13 @@ class VideoScene final : public Scene {
   }
 
   std::vector<Track> mix_on(VideoChain& chain, Layout layout, size_t budget) {
-    store_.share_decoding();
+    const size_t room = track_room(budget - std::min(budget, wire::encode(sound()).size()));
+    return {{TrackKind::video, Bytes(make_video(chain, layout, room))}, sound()};
+  }
+
+  const Track& sound() {
     std::call_once(sound_made_, [&] { sound_ = {TrackKind::sound, Bytes(cmaf_sound_fragment(*cut_))}; });
-    const size_t room = track_room(budget - std::min(budget, wire::encode(sound_).size()));
-    return {{TrackKind::video, Bytes(make_video(chain, layout, room))}, sound_};
+    return sound_;
   }
 
   std::string make_video(VideoChain& chain, Layout named, size_t room) {
@@ -342,6 +347,8 @@ Encoding encoding_of(const Media& media, Size size) {
           .sharp_rows = panel_bounds(size).height};
 }
 
-std::shared_ptr<Scene> open_scene(CutPtr cut) { return std::make_shared<VideoScene>(std::move(cut)); }
+std::shared_ptr<Scene> open_scene(std::shared_ptr<VideoBackstage> backstage, CutPtr cut) {
+  return std::make_shared<VideoScene>(std::move(backstage), std::move(cut));
+}
 
 }  // namespace duelcast::h264

@@ -7,6 +7,7 @@ namespace duelcast::h264 {
 
 Encoding encoding_of(const Media& media, Size size);
 
-std::shared_ptr<Scene> open_scene(CutPtr cut);
+class VideoBackstage;
+std::shared_ptr<Scene> open_scene(std::shared_ptr<VideoBackstage> backstage, CutPtr cut);
 
 }  // namespace duelcast::h264

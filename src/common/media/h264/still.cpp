@@ -32,10 +32,10 @@ av::Ptr<AVFrame> in_jpeg_colours(const Picture& picture) {
 
 }  // namespace
 
-Bytes still_of(const Media& media, std::string_view chunk) {
-  av::Ptr<AVFrame> frame;
-  decoding::pictures_of(media, chunk, 1, true,
-                        [&](const Picture& picture) { frame = in_jpeg_colours(picture); });
+Bytes still_of(const Media& media, const Bytes& chunk, std::vector<Bytes> earlier) {
+  decoding::HostStream stream;
+  const Tile tile{.state = TileState::held, .chunk = chunk, .earlier = std::move(earlier)};
+  const auto frame = in_jpeg_colours(decoding::pictures_of(media, tile, 1, stream, 0)[0]);
   const auto encoder = av::own(avcodec_alloc_context3(avcodec_find_encoder(AV_CODEC_ID_MJPEG)));
   encoder->width = frame->width;
   encoder->height = frame->height;

@@ -8,8 +8,6 @@
 namespace duelcast::h264 {
 namespace {
 
-bool is_key(std::string_view frame) { return !of_types(units_of(frame), {kIdrUnit}).empty(); }
-
 ChunkLink link_for(const std::vector<std::string_view>& frames, const std::vector<uint64_t>& shown) {
   const auto is_own = [&](uint64_t back) { return back < frames.size(); };
   return {.follows = frames.empty() || !is_key(frames[0]) || !std::ranges::all_of(shown, is_own),
@@ -17,6 +15,8 @@ ChunkLink link_for(const std::vector<std::string_view>& frames, const std::vecto
 }
 
 }  // namespace
+
+bool is_key(std::string_view frame) { return !of_types(units_of(frame), {kIdrUnit}).empty(); }
 
 std::optional<Headers> check_stream_frame(std::string_view frame) {
   const Units units = units_of(frame);
@@ -34,13 +34,15 @@ std::optional<Headers> check_stream_frame(std::string_view frame) {
 
 StreamChunk read_stream_chunk(const Media& media, std::string_view chunk) {
   const std::string_view video = video_track(chunk);
+  std::optional<Showing> showing = showing_of(chunk);
+  if (!showing) throw Refusal(Code::malformed, "the chunk is no part of a stream");
   const uint64_t most = 2 * media.first_frame(1) + 2;
   // The last picture may need frames that are shown after it.
   if (const auto count = wire::decode<uint64_t>(video); count > most + Showing::kReach) {
     throw Refusal(Code::malformed,
                   fmt::format("the chunk has {} frames: send {} at most", count, most + Showing::kReach));
   }
-  StreamChunk read{wire::decode<std::vector<std::string_view>>(video), showing_of(chunk).value()};
+  StreamChunk read{wire::decode<std::vector<std::string_view>>(video), std::move(*showing)};
   const auto& [link, shown] = read.showing;
   if (shown.empty() || shown.size() > most) {
     throw Refusal(Code::malformed,
@@ -51,6 +53,15 @@ StreamChunk read_stream_chunk(const Media& media, std::string_view chunk) {
   for (const std::string_view frame : read.frames) check_stream_frame(frame);
   require(link == link_for(read.frames, shown), "the chunk's `follows` or `has_key` is wrong");
   return read;
+}
+
+size_t frames_in(std::string_view chunk) { return wire::decode<uint64_t>(video_track(chunk)); }
+
+size_t pixels_of_last_key(std::string_view chunk) {
+  const auto frames = wire::decode<std::vector<std::string_view>>(video_track(chunk));
+  const auto key = std::find_if(frames.rbegin(), frames.rend(), is_key);
+  const Headers headers = key == frames.rend() ? Headers() : headers_of(*key);
+  return static_cast<size_t>(headers.coded_width) * headers.coded_height;
 }
 
 Bytes make_stream_chunk(const std::vector<std::string_view>& frames, std::vector<uint64_t> shown,

@@ -1,6 +1,7 @@
 #include "common/media/h264/tile_store.h"
 
 #include "base/error.h"
+#include "common/media/h264/costs.h"
 #include "common/media/h264/scaler.h"
 #include "common/media/sandbox/decoding.h"
 
@@ -10,7 +11,7 @@ namespace {
 // No tile is narrower.
 constexpr int kSmallestWidth = 56;
 
-// Halving a picture as soon as it is decoded finds it still in the CPU's cache.
+// Each half is halved again while it is still in the CPU's cache.
 void add_with_halves(std::vector<Clip>& levels, Picture picture) {
   for (size_t level = 0;; ++level) {
     if (level == levels.size()) levels.emplace_back();
@@ -22,8 +23,23 @@ void add_with_halves(std::vector<Clip>& levels, Picture picture) {
 
 }  // namespace
 
-void TileStore::share_decoding() {
-  for (size_t seat = next_seat_++; seat < kSeats; seat = next_seat_++) source_for(seat, {});
+std::vector<Scene::Chore> TileStore::chores() {
+  std::vector<Scene::Chore> chores;
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    decoding::HostStream& stream = backstage_->stream(seat);
+    stream.age();
+    if (!has_chunk(seat)) {
+      backstage_->note(seat, cut_.header.index, false);
+      continue;
+    }
+    const auto run = [this, seat] {
+      if (!source_for(seat, {}).empty() && cut_.effort == Effort::lean) motion(seat);
+    };
+    const Tile& tile = cut_.tiles[seat];
+    chores.push_back(
+        {run, cost_of_tile(cut_.media, tile), stream.is_behind(cut_.media, tile, cut_.header.index)});
+  }
+  return chores;
 }
 
 const Clip& TileStore::source_for(Seat seat, Rect rect) {
@@ -61,17 +77,23 @@ const lean::Motion& TileStore::motion(Seat seat) {
   return source.motion;
 }
 
+bool TileStore::has_chunk(Seat seat) const {
+  const TileState state = cut_.tiles[seat].state;
+  return cut_.header.seating[seat] != kNoHost && (state == TileState::live || state == TileState::held);
+}
+
 std::vector<Clip> TileStore::decode(Seat seat) const {
-  const Tile& tile = cut_.tiles[seat];
-  const bool held = tile.state == TileState::held;
   std::vector<Clip> levels(1);
-  if (cut_.header.seating[seat] == kNoHost || (tile.state != TileState::live && !held)) return levels;
+  if (!has_chunk(seat)) return levels;
+  const Index index = cut_.header.index;
   try {
-    decoding::pictures_of(cut_.media, tile.chunk.view(), cut_.media.frames_in(cut_.header.index), held,
-                          [&](const Picture& picture) { add_with_halves(levels, picture); });
+    for (const Picture& picture : decoding::pictures_of(
+             cut_.media, cut_.tiles[seat], cut_.media.frames_in(index), backstage_->stream(seat), index))
+      add_with_halves(levels, picture);
   } catch (const Refusal&) {
-    return std::vector<Clip>(1);
+    levels.assign(1, {});
   }
+  backstage_->note(seat, index, levels[0].empty());
   return levels;
 }
 

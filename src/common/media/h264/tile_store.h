@@ -1,21 +1,21 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <mutex>
 
+#include "common/media/h264/backstage.h"
 #include "common/media/h264/lean/motion.h"
-#include "contracts/model/cut.h"
 
 namespace duelcast::h264 {
 
 // The hosts' pictures for one cut. Each is decoded, scaled or searched once, by the first thread that asks.
 class TileStore {
  public:
-  explicit TileStore(const Cut& cut) : cut_(cut) {}
+  TileStore(std::shared_ptr<VideoBackstage> backstage, const Cut& cut)
+      : backstage_(std::move(backstage)), cut_(cut) {}
 
-  // Decodes the seats that no other thread has begun, so that threads do not all wait for the same one.
-  void share_decoding();
+  // One for each seat that shows a picture.
+  std::vector<Scene::Chore> chores();
   // Halved as often as it stays as large as `rect`. Empty if the seat shows no picture.
   const Clip& source_for(Seat seat, Rect rect);
   // At the size of `rect`.
@@ -36,11 +36,12 @@ class TileStore {
     Clip clip;
   };
 
+  bool has_chunk(Seat seat) const;
   std::vector<Clip> decode(Seat seat) const;
 
+  std::shared_ptr<VideoBackstage> backstage_;
   const Cut& cut_;
   std::array<Source, kSeats> sources_;
-  std::atomic<size_t> next_seat_ = 0;
   std::mutex mutex_;
   // By seat, width and height.
   std::map<std::array<int, 3>, Scaled> scaled_;

@@ -1,14 +1,18 @@
 #include "common/media/sandbox/decoder.h"
 
 #include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <iostream>
+#include <span>
 
 #include "base/allocator.h"
 #include "base/wire.h"
 #include "common/media/h264/chunk.h"
+#include "common/media/h264/stream_decoder.h"
 #include "common/media/sandbox/desk.h"
 #include "common/media/sandbox/sandbox.h"
 #include "common/media/sound/host_track.h"
@@ -19,54 +23,117 @@ namespace {
 // A worker's exit status for a failure that its input has not caused.
 constexpr int kUnfit = 3;
 
-Outcome do_job(const Desk& desk) {
-  const std::string message = desk.message();
-  const auto job = wire::decode<Job>(std::string_view(message));
-  Outcome outcome;
-  size_t offset = 0;
-  const auto put = [&](const h264::Picture& picture) {
-    desk.picture_at(offset, picture.width(), picture.height()).copy_from(picture);
-    outcome.pictures.emplace_back(picture.width(), picture.height());
-  };
-  try {
-    if (job.kind == Job::Kind::sound) {
+// The dearest frame that the format allows takes a fifth of this. One that takes more hangs the decoder, and
+// the timer's signal makes that a crash. It counts only the time on a core.
+void allow_time_for_a_frame() {
+  const itimerval limit{.it_value = {.tv_sec = 1}};
+  setitimer(ITIMER_PROF, &limit, nullptr);
+}
+
+class Worker {
+ public:
+  explicit Worker(const Desk& desk) : desk_(desk) {}
+
+  Outcome do_job() {
+    allow_time_for_a_frame();
+    const std::string message = desk_.message();
+    const auto job = wire::decode<Job>(std::string_view(message));
+    lent_.reset();
+    for (const uint16_t slot : job.lent) lent_.set(slot);
+    Outcome outcome;
+    try {
+      decode(job, outcome);
+    } catch (const Refusal& refusal) {
+      return {refusal.what()};
+    }
+    return outcome;
+  }
+
+ private:
+  void decode(const Job& job, Outcome& outcome) {
+    using Kind = Job::Kind;
+    const h264::PictureRoom room = [this] { return free_slot(); };
+    const auto put = [&](const h264::Picture& picture) { outcome.pictures.push_back(lend(picture)); };
+    if (job.kind == Kind::sound) {
       const sound::Samples samples = sound::decode_host_track(job.media, job.input);
       outcome.sound.assign(reinterpret_cast<const char*>(samples.data()), samples.size() * sizeof samples[0]);
+    } else if (job.kind == Kind::pictures || job.kind == Kind::held_picture) {
+      stream_.reset();
+      h264::decode_chunk(job.media, job.input, job.shown, job.kind == Kind::held_picture, put, room);
     } else {
-      h264::decode_chunk(job.media, job.input, job.shown, job.kind == Job::Kind::held_picture, put);
+      if (job.kind == Kind::first_of_stream || !stream_) stream_.emplace(room);
+      const std::vector<h264::Decoded> shown = stream_->decode(job.media, job.input);
+      for (const h264::Decoded& frame : job.shown > 0 ? std::span(shown) : std::span(shown).first(0))
+        put(frame.converted());
     }
-  } catch (const Refusal& refusal) {
-    return {refusal.what()};
   }
-  return outcome;
-}
+
+  // The lowest, so that few pages are ever touched.
+  std::shared_ptr<uint8_t[]> free_slot() {
+    allow_time_for_a_frame();
+    for (size_t slot = 0; slot < kSlots; ++slot) {
+      if (lent_[slot] || used_[slot]) continue;
+      used_.set(slot);
+      return {desk_.slot(slot), [this, slot](uint8_t* /*pixels*/) { used_.reset(slot); }};
+    }
+    throw std::bad_alloc();
+  }
+
+  // Only a picture that was converted is copied.
+  Placed lend(const h264::Picture& picture) {
+    std::optional<Placed> placed = desk_.place_of(picture);
+    if (!placed) {
+      const auto copy = h264::Picture::over(free_slot(), picture.width(), picture.height());
+      copy.copy_from(picture);
+      placed = desk_.place_of(copy);
+    }
+    lent_.set(placed.value().slot);
+    return *placed;
+  }
+
+  const Desk& desk_;
+  Slots lent_;
+  Slots used_;
+  std::optional<h264::StreamDecoder> stream_;
+};
 
 [[noreturn]] void work(const Desk& desk) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   try {
     enter_sandbox();
-    while (desk.hear() == Word::job) {
-      desk.put_message(wire::encode(do_job(desk)));
-      desk.say(Word::done);
-    }
+    for (Worker worker(desk); desk.hear() == Word::job; desk.say(Word::done))
+      desk.put_message(wire::encode(worker.do_job()));
   } catch (const std::exception& failure) {
     std::cerr << "a decoder has failed: " << failure.what() << '\n';
   }
   _exit(kUnfit);
 }
 
-// Gives how it has ended.
-Word run_worker(const Desk& desk) {
-  auto [watched, held_by_worker] = socket_pair();
+// Gives how it has ended. `changes` has input whenever a child ends or stops.
+Word run_worker(const Desk& desk, const Descriptor& changes) {
   const pid_t worker = fork();
   if (worker == 0) work(desk);
-  held_by_worker = Descriptor();
-  // A worker that hangs does not notice that the node has gone, but it dies with this process.
-  if (!desk.outlasts(watched)) _exit(0);
+  if (worker < 0) return Word::killed;
   int status = 0;
-  if (worker < 0 || TEMP_FAILURE_RETRY(waitpid(worker, &status, 0)) < 0) return Word::killed;
+  while (true) {
+    // A worker that hangs does not notice that the node has gone, but it dies with this process.
+    if (!desk.outlasts(changes)) _exit(0);
+    signalfd_siginfo change;
+    std::ignore = read(changes.get(), &change, sizeof change);
+    if (waitpid(worker, &status, WNOHANG | WUNTRACED) != worker) continue;
+    if (!WIFSTOPPED(status)) break;
+    kill(worker, SIGKILL);
+  }
   const bool blameless = WIFSIGNALED(status) ? WTERMSIG(status) == SIGKILL : WEXITSTATUS(status) == kUnfit;
   return blameless ? Word::killed : Word::crashed;
+}
+
+Descriptor watch_children() {
+  sigset_t child;
+  sigemptyset(&child);
+  sigaddset(&child, SIGCHLD);
+  sigprocmask(SIG_BLOCK, &child, nullptr);
+  return Descriptor(signalfd(-1, &child, 0));
 }
 
 }  // namespace
@@ -78,8 +145,9 @@ void run_decoder() {
   forbid_dumps();
   keep_freed_memory();
   const Desk desk(Descriptor(0), Descriptor(1));
+  const Descriptor changes = watch_children();
   while (true) {
-    desk.say(run_worker(desk));
+    desk.say(run_worker(desk, changes));
     for (Word word = desk.hear(); word != Word::restart; word = desk.hear()) {
       if (word == Word::gone) _exit(0);
     }

@@ -2,20 +2,21 @@
 // nothing else. The results are the same. All of it is thread-safe.
 #pragma once
 
-#include <functional>
-
 #include "common/media/h264/picture.h"
+#include "common/media/sandbox/host_stream.h"
 #include "common/media/sound/samples.h"
 
 namespace duelcast::decoding {
 
-// From now on decoders do the work. So many start at once, and more whenever all are busy.
+// From now on decoders do the work. So many start at once, and more as they are taken.
 void use_decoders(size_t count);
 
-// As h264::decode_chunk and sound::decode_host_track. What crashes a fresh decoder counts as damaged. They
-// throw other exceptions than Refusal if no decoder runs.
-void pictures_of(const Media& media, std::string_view chunk, size_t shown, bool held,
-                 const std::function<void(const h264::Picture&)>& take);
+// Both throw Refusal for damage. What crashes or hangs a fresh decoder counts as that. They throw other
+// exceptions if no decoder runs.
+//
+// Gives the pictures that a segment of `frames` needs: at most that many, or for a held tile the last. They
+// have one size, and depend on the tile alone. `stream` only saves work, and `index` is the cut's.
+h264::Clip pictures_of(const Media& media, const Tile& tile, size_t frames, HostStream& stream, Index index);
 sound::Samples sound_of(const Media& media, std::string_view track);
 
 }  // namespace duelcast::decoding

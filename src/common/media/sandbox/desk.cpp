@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "base/error.h"
+#include "common/media/h264/picture_room.h"
 
 namespace duelcast::decoding {
 namespace {
@@ -17,9 +18,12 @@ void check_fit(bool fits) {
 
 }  // namespace
 
-// Only the pages in use take memory. A second of 720p at 60 frames/s fits.
+// Only the pages in use take memory.
 struct Desk::Memory {
-  std::array<uint8_t, 96 << 20> pixels;
+  // An odd number of cache lines, so that the same place in two frames falls into different sets.
+  static constexpr size_t kSlotBytes = h264::kPictureBytes + 17 * h264::kPictureAlignment;
+
+  std::array<uint8_t, kSlots * kSlotBytes> slots;
   std::atomic<size_t> message_size;
   std::array<char, 32 << 20> message;
 };
@@ -53,8 +57,8 @@ bool Desk::has_word_within(Duration time) const {
   return poll(&wanted, 1, static_cast<int>(time / 1ms)) > 0;
 }
 
-bool Desk::outlasts(const Descriptor& socket) const {
-  pollfd ends[] = {{.fd = socket_.get()}, {.fd = socket.get()}};
+bool Desk::outlasts(const Descriptor& other) const {
+  pollfd ends[] = {{.fd = socket_.get()}, {other.get(), POLLIN}};
   TEMP_FAILURE_RETRY(poll(ends, std::size(ends), -1));
   return ends[0].revents == 0;
 }
@@ -70,12 +74,34 @@ std::string Desk::message() const {
   return {memory_->message.data(), size};
 }
 
-h264::Picture Desk::picture_at(size_t& offset, int width, int height) const {
-  const size_t begin = offset;
-  offset += size_t{3} * width * height / 2;
-  check_fit(std::min(width, height) >= 16 && std::max(width, height) <= 2048 &&
-            offset <= memory_->pixels.size());
-  return h264::Picture::over({memory_, &memory_->pixels[begin]}, width, height);
+h264::Picture Desk::picture_at(const Placed& placed) const {
+  check_fit(placed.slot < kSlots && std::min(placed.width, placed.height) >= 16 &&
+            std::max(placed.width, placed.height) <= 2048);
+  h264::Picture picture{.owner = memory_};
+  for (size_t i = 0; i < picture.planes.size(); ++i) {
+    const auto [offset, stride] = placed.planes[i];
+    const int step = i == 0 ? 1 : 2;
+    const int width = placed.width / step;
+    const int height = placed.height / step;
+    check_fit(width <= int{stride} && offset + size_t{stride} * height <= h264::kPictureBytes);
+    picture.planes[i] = {slot(placed.slot) + offset, stride, width, height};
+  }
+  return picture;
+}
+
+uint8_t* Desk::slot(size_t number) const { return &memory_->slots[number * Memory::kSlotBytes]; }
+
+std::optional<Placed> Desk::place_of(const h264::Picture& picture) const {
+  const auto from_first =
+      reinterpret_cast<uintptr_t>(picture.planes[0].data) - reinterpret_cast<uintptr_t>(slot(0));
+  if (from_first >= memory_->slots.size()) return std::nullopt;
+  Placed placed{static_cast<uint16_t>(from_first / Memory::kSlotBytes),
+                static_cast<uint16_t>(picture.width()), static_cast<uint16_t>(picture.height())};
+  for (size_t i = 0; i < placed.planes.size(); ++i) {
+    placed.planes[i] = {static_cast<uint32_t>(picture.planes[i].data - slot(placed.slot)),
+                        static_cast<uint16_t>(picture.planes[i].stride)};
+  }
+  return placed;
 }
 
 }  // namespace duelcast::decoding

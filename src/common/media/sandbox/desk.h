@@ -1,6 +1,9 @@
 // What a node and one of its decoders share. Both run the same program, so none of it is a format.
 #pragma once
 
+#include <bitset>
+#include <optional>
+
 #include "base/descriptor.h"
 #include "common/media/h264/picture.h"
 #include "contracts/model/media.h"
@@ -10,20 +13,40 @@ namespace duelcast::decoding {
 // The program's command that runs a decoder.
 inline constexpr const char* kCommand = "decode";
 
+// A decoder decodes each frame into a *slot* of the shared memory, and the node reads it there.
+inline constexpr size_t kSlots = 512;
+using Slots = std::bitset<kSlots>;
+
 struct Job {
-  enum class Kind : uint8_t { pictures, held_picture, sound };
+  // The last two are for a stream's chunks: one that starts afresh, and one that goes on from the last.
+  enum class Kind : uint8_t { pictures, held_picture, sound, first_of_stream, next_of_stream };
 
   Kind kind = Kind::pictures;
   Media media;
+  // The most pictures to give. A stream's chunk gives all that it shows, unless this is 0.
   uint64_t shown = 0;
   std::string_view input;
+  // The slots that the node still reads.
+  std::vector<uint16_t> lent{};
+};
+
+// Where a picture lies.
+struct Placed {
+  struct Plane {
+    uint32_t offset = 0;
+    uint16_t stride = 0;
+  };
+
+  uint16_t slot = 0;
+  uint16_t width = 0;
+  uint16_t height = 0;
+  std::array<Plane, 3> planes{};
 };
 
 struct Outcome {
   // Empty unless the input is damaged.
   std::string damage;
-  // The widths and heights of the pictures on the desk.
-  std::vector<std::pair<uint16_t, uint16_t>> pictures;
+  std::vector<Placed> pictures;
   std::string sound;
 };
 
@@ -35,13 +58,13 @@ enum class Word : uint8_t {
   // From the decoder.
   done,
   crashed,
-  // Or out of memory, which says nothing about the input either.
+  // Or stopped, or out of memory, which says nothing about the input either.
   killed,
   // The other end has closed.
   gone,
 };
 
-// Memory that holds one message and its pictures, and a socket that says whose turn it is.
+// Memory that holds one message and the slots, and a socket that says whose turn it is.
 class Desk {
  public:
   // Both throw std::system_error.
@@ -51,15 +74,20 @@ class Desk {
   void say(Word word) const;
   Word hear() const;
   bool has_word_within(Duration time) const;
-  // Waits until the far end of its own socket or of that one closes, and gives whether its own is still open.
-  bool outlasts(const Descriptor& socket) const;
+  // Waits until the far end of its own socket closes or that descriptor has input, and gives whether its own
+  // is still open.
+  bool outlasts(const Descriptor& other) const;
 
   // Those that follow throw Refusal for what does not fit.
   void put_message(std::string_view message) const;
   // A copy, since the other side can write at any time.
   std::string message() const;
-  // It moves `offset` on to the next picture.
-  h264::Picture picture_at(size_t& offset, int width, int height) const;
+  // The other side can write its pixels at any time too, so nothing but pixels may depend on them.
+  h264::Picture picture_at(const Placed& placed) const;
+
+  uint8_t* slot(size_t number) const;
+  // Nothing if it lies in no slot.
+  std::optional<Placed> place_of(const h264::Picture& picture) const;
 
  private:
   struct Memory;

@@ -84,7 +84,7 @@ void enter_sandbox(std::optional<int> udp_socket) {
     allow(call);
   for (const char* call : {"rt_sigaction", "rt_sigprocmask", "rt_sigreturn", "sigaltstack"}) allow(call);
   for (const char* call : {"clock_gettime", "clock_nanosleep", "nanosleep", "restart_syscall"}) allow(call);
-  for (const char* call : {"getpid", "gettid", "getrandom"}) allow(call);
+  for (const char* call : {"getpid", "gettid", "getrandom", "setitimer"}) allow(call);
   allow("clone", scmp_arg_cmp{0, SCMP_CMP_MASKED_EQ, CLONE_THREAD, CLONE_THREAD});
   allow("tgkill", scmp_arg_cmp{0, SCMP_CMP_EQ, static_cast<scmp_datum_t>(getpid())});
   if (udp_socket) {

@@ -139,7 +139,7 @@ class SyntheticScene final : public Scene {
 
 class SyntheticCodec final : public Codec {
  public:
-  std::shared_ptr<Scene> open(CutPtr cut) const override {
+  std::shared_ptr<Scene> open_with(std::shared_ptr<Backstage> /*backstage*/, CutPtr cut) const override {
     return std::make_shared<SyntheticScene>(std::move(cut));
   }
   Bytes init_segment(const Media& /*media*/, Size /*size*/) const override { return {}; }
