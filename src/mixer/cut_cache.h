@@ -22,7 +22,8 @@ class CutCache : private CutSource::Listener {
   // A battle is followed while it is held or waited for, and a moment longer. Its chunks come unasked only
   // while they are held.
   void change_hold(const BattleId& battle, Hold from, Hold to);
-  void wish(const stage::Wishes& wishes) { source_.wish(wishes); }
+  // It adds the seats whose video is damaged.
+  void wish(stage::Wishes wishes);
   // Null until the first has come.
   const MixInput* newest(const BattleId& battle) const;
   // Calls back once, at once if the cut is here. A bridge's may lack its chunks.

@@ -1,5 +1,7 @@
 #include "stage/cuts/cut_server.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <ranges>
 
 #include "contracts/model/deadlines.h"
@@ -15,6 +17,17 @@ constexpr uint8_t kReels = 128;
 constexpr Duration kLookAtClocks = 500ms;
 // For so long a new battle's audience may still be on its way from the last.
 constexpr Duration kGathering = 5s;
+
+using Path = absl::InlinedVector<ChunkNumber, 1>;
+
+// The chunks that it takes to show that one, which comes last.
+Path path_to(const Timeline& timeline, ChunkNumber shown) {
+  if (shown == 0) return {};
+  const std::vector<ChunkNumber> earlier = timeline.earlier(shown);
+  Path path(earlier.begin(), earlier.end());
+  path.push_back(shown);
+  return path;
+}
 
 }  // namespace
 
@@ -129,6 +142,7 @@ void CutServer::answer(NodeId from, const Fetch& fetch, Time came) {
     if (node_.now() >= came + deadline::kFetchLapse)
       return uses_.mixers.send(from, CutRefused{fetch.battle, fetch.index, Code::timeout});
   } else if (!fetch.chunks || add_chunks(fetch.battle, *cut)) {
+    follower->sent.leave_out_known(*cut);
     return send(from, fetch.battle, 0, std::move(*cut));
   }
   follower->early.emplace_back(fetch, came);
@@ -150,6 +164,21 @@ uint8_t CutServer::useful_rung(const BattleId& id, Seat seat) const {
     }
   }
   return highest.value_or(kRungs - 1);
+}
+
+bool CutServer::damaged(const BattleId& id, Seat seat) const {
+  const auto found = followers_.find(id);
+  return found != followers_.end() && std::ranges::any_of(found->second, [seat](const auto& entry) {
+           const Follower& follower = entry.second;
+           return follower.chunks && follower.wishes && (follower.wishes->damaged >> seat & 1) != 0;
+         });
+}
+
+size_t CutServer::mixers_of(const BattleId& id) const {
+  const auto found = followers_.find(id);
+  if (found == followers_.end()) return 0;
+  return std::ranges::count_if(
+      found->second, [this](const auto& entry) { return entry.second.chunks && node_.healthy(entry.first); });
 }
 
 Efforts CutServer::efforts_for(const Staged& staged) const {
@@ -248,15 +277,13 @@ bool CutServer::add_chunks(const BattleId& id, Cut& cut) {
   const Staged& staged = *state_.find(id);
   const KeptCut& kept = staged.timeline.cuts.at(cut.header.index);
   auto worst = here;
-  for (const ChunkNumber chunk : kept.chunks) {
-    if (chunk != 0) worst = std::max(worst, uses_.chunks.seek(log_, staged, chunk));
+  for (const ChunkNumber shown : kept.chunks) {
+    for (const ChunkNumber chunk : path_to(staged.timeline, shown))
+      worst = std::max(worst, uses_.chunks.seek(log_, staged, chunk));
   }
   if (worst == here) {
     cut.chunks = Chunks::included;
-    for (Seat seat = 0; seat < kSeats; ++seat) {
-      if (const Digest* digest = staged.timeline.digest(kept.chunks[seat]))
-        cut.tiles[seat].chunk = *uses_.chunks.find(*digest);
-    }
+    for (Seat seat = 0; seat < kSeats; ++seat) fill(cut.tiles[seat], staged, kept.chunks[seat]);
     return true;
   }
   if (worst == lost) {
@@ -268,6 +295,15 @@ bool CutServer::add_chunks(const BattleId& id, Cut& cut) {
   }
   stalled_.insert(id);
   return false;
+}
+
+void CutServer::fill(Tile& tile, const Staged& staged, ChunkNumber shown) const {
+  const Path path = path_to(staged.timeline, shown);
+  for (const ChunkNumber chunk : path) {
+    if (const Digest* digest = staged.timeline.digest(chunk))
+      (chunk == shown ? tile.chunk : tile.earlier.emplace_back()) = *uses_.chunks.find(*digest);
+  }
+  if (staged.timeline.streamed.contains(shown)) tile.numbers.assign(path.begin(), path.end());
 }
 
 Time CutServer::time_of(const BattleId& id, Index index) const {
@@ -283,10 +319,20 @@ Index CutServer::kept_from(const BattleId& id) const {
   // Only playlists need to know, so the many synthetic battles are spared the search.
   const bool has_playlists = staged->battle.spec.media.codec == CodecKind::h264;
   if (!has_playlists && first.drawable && !uses_.chunks.lost_any()) return oldest;
-  const auto missing = [&](ChunkNumber chunk) {
+  const auto lacks = [&](ChunkNumber chunk) {
     const Digest* digest = timeline.digest(chunk);
-    return chunk != 0 &&
-           (digest == nullptr || (uses_.chunks.find(*digest) == nullptr && !uses_.chunks.sought(*digest)));
+    return digest == nullptr || (uses_.chunks.find(*digest) == nullptr && !uses_.chunks.sought(*digest));
+  };
+  // The cuts are looked at from the newest back, and an older one's path mostly lies within that.
+  std::array<Path, kSeats> whole;
+  const auto misses_any = [&](const KeptCut& kept) {
+    for (Seat seat = 0; seat < kSeats; ++seat) {
+      const bool anchor = !whole[seat].empty() && whole[seat][0] == kept.chunks[seat];
+      if (!anchor && std::ranges::binary_search(whole[seat], kept.chunks[seat])) continue;
+      whole[seat] = path_to(timeline, kept.chunks[seat]);
+      if (std::ranges::any_of(whole[seat], lacks)) return true;
+    }
+    return false;
   };
   // Cuts are kept by their count and chunks by their age, and a stall parts the two.
   Time cut_at = node_.now() + staged->period();
@@ -295,7 +341,7 @@ Index CutServer::kept_from(const BattleId& id) const {
     const Time dated = time_of(id, index);
     cut_at = dated != kLongAgo ? dated : cut_at - staged->period();
     const bool outdated = cut_at + staged->period() + staged->battle.window() < node_.now();
-    if (!kept.drawable || outdated || std::ranges::any_of(kept.chunks, missing)) return index + 1;
+    if (!kept.drawable || outdated || misses_any(kept)) return index + 1;
   }
   return oldest;
 }
@@ -317,8 +363,10 @@ void CutServer::send_cuts(const BattleId& id, NodeId to, Follower& follower) {
   for (; index <= reel.newest; ++index) {
     Cut cut = find(id, reel, index).value();
     if (follower.chunks && !add_chunks(id, cut)) return;
+    follower.sent.leave_out_known(cut);
     for (Tile& tile : cut.tiles) {
-      if (follower.primed && follower.next == index && tile.state == TileState::held) tile.chunk = {};
+      const bool repeats = tile.state == TileState::held && tile.numbers.empty();
+      if (follower.primed && follower.next == index && repeats) tile.chunk = {};
     }
     follower.primed = cut.chunks == Chunks::included;
     send(to, id, follower.subscription, std::move(cut));

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/battles/known_chunks.h"
 #include "stage/state/reel.h"
 #include "stage/term.h"
 
@@ -33,6 +34,10 @@ class CutServer : public Observer {
   void forget(NodeId peer);
   // The highest that a mixer has named, or else the top.
   uint8_t useful_rung(const BattleId& id, Seat seat) const;
+  // Whether a mixer could not decode the seat's video in the newest cut that it has mixed.
+  bool damaged(const BattleId& id, Seat seat) const;
+  // Those that decode its hosts.
+  size_t mixers_of(const BattleId& id) const;
   // By the settings and the mixers' wishes.
   Efforts efforts_for(const Staged& staged) const;
   // Goes on with the cuts that waited for chunks.
@@ -71,6 +76,7 @@ class CutServer : public Observer {
     // Each has the time at which it came.
     std::vector<std::pair<Fetch, Time>> early;
     std::optional<Wishes> wishes;
+    SentChunks sent;
   };
 
   Follower* follower_of(const BattleId& id, NodeId mixer);
@@ -82,6 +88,8 @@ class CutServer : public Observer {
   std::optional<Cut> find(const BattleId& id, const Reel& reel, Index index) const;
   // Makes chunks that were left out included or gone. False if the cut must wait.
   bool add_chunks(const BattleId& id, Cut& cut);
+  // Its chunks must be here.
+  void fill(Tile& tile, const Staged& staged, ChunkNumber shown) const;
   Time time_of(const BattleId& id, Index index) const;
   Index kept_from(const BattleId& id) const;
   void send(NodeId to, const BattleId& id, uint64_t subscription, Cut cut);

@@ -6,7 +6,7 @@ from rig import main, wait
 
 
 def case(fleet):
-    viewers, counts = hang(fleet)
+    viewers, counts = hang(fleet, with_parent=True)
     if max(counts) < 8:
         return False, f"in the hang, the battles got {counts} of 16 pictures"
     if not wait(lambda: min(pictures_within(1, viewers)) >= 2, 10):

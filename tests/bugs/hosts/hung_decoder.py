@@ -35,17 +35,19 @@ def pictures_within(seconds, viewers):
     return [pictures(viewer) - had for viewer, had in zip(viewers, before)]
 
 
-def hang(fleet):
-    """Gives each battle's viewer, and how many of 16 pictures it got in the hang."""
+def hang(fleet, with_parent=False):
+    """Gives each battle's viewer, and how many of 16 pictures it got in the hang. A stopped parent replaces no decoder."""
     air.start(fleet, ingests=0)
     (mixer,) = (each for each in fleet.nodes.values() if each.role == "mixer")
     viewers = [watched_battle(fleet, number) for number in range(2)]
     need(lambda: min(pictures_within(2, viewers)) >= 4, "both battles have pictures")
     busy = max(air.sandboxed_below(mixer.process.pid), key=cpu_ticks)
-    if not CONTROL:
-        os.kill(busy, signal.SIGSTOP)
+    stopped = [int(Path(f"/proc/{busy}/stat").read_text().split()[3])] * with_parent + [busy]
+    for process in [] if CONTROL else stopped:
+        os.kill(process, signal.SIGSTOP)
     time.sleep(2)
     counts = pictures_within(HANG_S - 2, viewers)
-    with contextlib.suppress(ProcessLookupError):
-        os.kill(busy, signal.SIGCONT)
+    for process in reversed(stopped):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process, signal.SIGCONT)
     return viewers, counts

@@ -15,7 +15,7 @@ inline constexpr size_t kPictureBytes = 1700 << 10;
 using PictureRoom = std::function<std::shared_ptr<uint8_t[]>()>;
 
 inline std::shared_ptr<uint8_t[]> room_on_the_heap() {
-  const auto bytes = std::make_shared_for_overwrite<uint8_t[]>(kPictureBytes + kPictureAlignment);
+  auto bytes = std::make_shared_for_overwrite<uint8_t[]>(kPictureBytes + kPictureAlignment);
   return {bytes, bytes.get() + -reinterpret_cast<uintptr_t>(bytes.get()) % kPictureAlignment};
 }
 
