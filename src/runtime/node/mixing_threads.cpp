@@ -1,0 +1,20 @@
+#include "runtime/node/mixing_threads.h"
+
+#include "contracts/placement/homes.h"
+
+namespace duelcast {
+
+size_t mixing_threads(Node& node) {
+  constexpr uint32_t kShareOfCores = 256;
+  if (node.settings().mixer_threads != kShareOfCores) return node.settings().mixer_threads;
+  const size_t cores = node.world().cores();
+  if (cores == SIZE_MAX || node.fleet().find(node.id()) == nullptr) return 1;
+  const Homes& homes = node.fleet().homes();
+  const Homes::Site& machine = homes.machines()[homes.machine_of(node.id())];
+  size_t others = 0;
+  for (const Role role : kAllRoles) others += role == Role::mixer ? 0 : machine.with_role(role).size();
+  const size_t mixers = std::max<size_t>(machine.with_role(Role::mixer).size(), 1);
+  return std::max<size_t>((cores - std::min(cores, others)) / mixers, 1);
+}
+
+}  // namespace duelcast
