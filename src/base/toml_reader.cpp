@@ -26,11 +26,11 @@ bool within(std::optional<double> value, double low, double high) {
   return value && *value >= low && *value <= high;
 }
 
-toml::table parse(const std::filesystem::path& path) {
+toml::table parse(std::string_view text, const std::string& name) {
   try {
-    return toml::parse(read_whole_file(path));
+    return toml::parse(text);
   } catch (const toml::parse_error& error) {
-    throw Refusal(Code::malformed, fmt::format("{}:{}: {}", path.string(), error.source().begin.line,
+    throw Refusal(Code::malformed, fmt::format("{}:{}: {}", name, error.source().begin.line,
                                                without_long_quotes(error.description())));
   }
 }
@@ -38,8 +38,12 @@ toml::table parse(const std::filesystem::path& path) {
 }  // namespace
 
 void TomlReader::read_file(const std::filesystem::path& path, const Visit& visit) {
-  const toml::table table = parse(path);
-  TomlReader(table, path, "").read(visit);
+  read_text(read_whole_file(path), path, visit);
+}
+
+void TomlReader::read_text(std::string_view text, const std::string& name, const Visit& visit) {
+  const toml::table table = parse(text, name);
+  TomlReader(table, name, "").read(visit);
 }
 
 std::string TomlReader::canonical_text() const {

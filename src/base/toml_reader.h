@@ -15,6 +15,8 @@ class TomlReader {
 
   // A key that `visit` does not ask for is an error, here and in the tables below.
   static void read_file(const std::filesystem::path& path, const Visit& visit);
+  // Complaints call the text `name`.
+  static void read_text(std::string_view text, const std::string& name, const Visit& visit);
 
   // The same for every way to lay out and save the same keys and values.
   std::string canonical_text() const;

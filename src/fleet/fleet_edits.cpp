@@ -94,7 +94,7 @@ std::vector<std::string> idle_roles(const FleetFile& file, const std::optional<s
   std::set<Role> idle{Role::edge, Role::mixer, Role::stage, Role::tally};
   for (const NodeEntry& node : file.nodes) {
     const Member& member = node.member;
-    const bool serves = member.cell == 0 ? !member.draining : !draining.contains(member.cell);
+    const bool serves = member.cell == 0 ? !file.drains(node) : !draining.contains(member.cell);
     if (serves && (!region || region == member.region)) idle.erase(member.role);
   }
   std::vector<std::string> roles;
@@ -161,7 +161,7 @@ void remove_drained(FleetFile& file, const std::string& name) {
   for (const NodeEntry& node : file.nodes) {
     if (!target.has(node)) continue;
     if (node.member.cell != 0) refuse_member(node.member);
-    check_drained(node.member.draining, node.member.name);
+    check_drained(file.drains(node), node.member.name);
   }
   std::erase_if(file.nodes, [&](const NodeEntry& node) { return target.has(node); });
 }
@@ -182,6 +182,12 @@ std::string replace_machine(FleetFile& file, const std::string& old, const Fleet
                       node.member.cell, old, fresh.address));
     }
   }
+  for (NodeEntry& node : file.nodes) node.member.draining &= node.machine != old;
+  file.machines.erase(old);
+  return move_machine(file, old, fresh);
+}
+
+std::string move_machine(FleetFile& file, const std::string& old, const FleetMachine& fresh) {
   const bool tls = file.client_tls.has_value();
   std::string notes;
   for (NodeEntry& node : file.nodes) {
@@ -204,7 +210,6 @@ std::string replace_machine(FleetFile& file, const std::string& old, const Fleet
     node.machine = fresh.name;
     node.address = fresh.address;
     node.member.zone = fresh.zone;
-    node.member.draining = false;
     node.carry.clear();
     if (default_url) node.member.url = node.default_client_url(tls);
   }

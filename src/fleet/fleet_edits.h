@@ -14,6 +14,8 @@ void remove_drained(FleetFile& file, const std::string& name);
 // The nodes keep their names and ports, which is how an empty node takes a dead member's place. None drains.
 // Gives what the operator must know of its edges' public addresses.
 std::string replace_machine(FleetFile& file, const std::string& old, const FleetMachine& fresh);
+// The same without its checks, and drained nodes stay so.
+std::string move_machine(FleetFile& file, const std::string& old, const FleetMachine& fresh);
 // The members that have another machine or address, by cell.
 std::map<CellNumber, std::set<std::string>> moved_members(const FleetFile& before, const FleetFile& after);
 // Cells of which most members are elsewhere in `after`. Empty newcomers would have no majority to copy from.

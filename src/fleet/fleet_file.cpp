@@ -68,8 +68,15 @@ FleetPtr FleetFile::fleet() const {
     Member& member = members.emplace_back(node.member);
     member.machine = node.machine_or_address();
     member.address = node.address;
+    member.draining = drains(node);
   }
   return std::make_shared<Fleet>(members, cells, settings, removed.highest);
+}
+
+bool FleetFile::drains(const NodeEntry& node) const {
+  const auto machine = machines.find(node.machine);
+  return node.member.draining ||
+         (machine != machines.end() && machine->second.state != MachineState::serving);
 }
 
 const NodeEntry* FleetFile::find(std::string_view name) const {

@@ -88,6 +88,27 @@ struct RemovedCells {
   std::vector<std::string> members;
 };
 
+// Lets machines join and leave by themselves. See joining/README.md.
+struct Joining {
+  // Of a new machine's cores. The rest mix.
+  uint32_t edge_percent = 50;
+};
+
+// Only a machine that is serving takes new work.
+enum class MachineState : uint8_t { serving, joining, leaving, silent };
+inline constexpr std::array<std::string_view, 4> kMachineStates = {"serving", "joining", "leaving", "silent"};
+
+// What the fleet's writer knows of a machine that has reported to it.
+struct MachineEntry {
+  // From 1. It stands for the machine in reports, and goes to another once the machine is forgotten.
+  uint16_t number = 0;
+  MachineState state = MachineState::serving;
+  // Only such a machine has members of cells.
+  bool lasting = false;
+
+  bool operator==(const MachineEntry&) const = default;
+};
+
 // Throws Refusal if running nodes cannot go from the one to the other.
 void check_change(const Fleet& before, const Fleet& after);
 
@@ -105,6 +126,11 @@ struct FleetFile {
   Secrets secrets;
   std::optional<TlsFiles> client_tls;
   std::optional<TlsFiles> link_tls;
+  // In place of `link_tls`: both ends of a link derive their key from the node secret.
+  bool link_tls_from_secret = false;
+  std::optional<Joining> join;
+  // By name. Only with `join`.
+  std::map<std::string, MachineEntry> machines;
   std::optional<Webhook> webhook;
   // Where the hypervisor shows a VM's generation ID. With it, a member that is reverted with its memory gives
   // up its vote. It is unset by default, as no path serves all hypervisors. Set it wherever a VM with a
@@ -119,6 +145,11 @@ struct FleetFile {
   // Throws Refusal(malformed) that names the file, the line and the cause, and never a secret. Relative
   // paths in the file count from its folder. Logs a warning for each zone that the fleet cannot do without.
   static FleetFile load(const std::filesystem::path& path);
+  // Reads what a file at `path` might hold. It checks each table, but not that they make a fleet.
+  static FleetFile parse(const std::string& text, const std::filesystem::path& path);
+  // The text of a file in that folder which has `join`: what comes first, and then each machine's part.
+  std::string head_text(const std::filesystem::path& folder) const;
+  std::map<std::string, std::string> machine_texts() const;
   // Replaces the file atomically and durably. A new file is readable by its owner only.
   void save(const std::filesystem::path& path) const;
 
@@ -127,7 +158,8 @@ struct FleetFile {
   static bool raise_version(const std::filesystem::path& path);
 
   // Equal for files that say the same, within one release. It leaves out the version and paths, which depend
-  // on where a copy lies, and gives no secret away.
+  // on where a copy lies, and gives no secret away. With `join`, it also leaves out the nodes that are in no
+  // cell, since some are always coming or going.
   std::string digest() const;
 
   // Throws Refusal as Fleet's constructor does.
@@ -136,6 +168,8 @@ struct FleetFile {
   const NodeEntry& node(std::string_view name) const;
   // Null for an unknown name.
   const NodeEntry* find(std::string_view name) const;
+  // By the operator's word, or because its machine is not serving.
+  bool drains(const NodeEntry& node) const;
   std::vector<std::string> edge_urls() const;
   // A fleet without any has the one with an empty name.
   std::set<std::string> regions() const;

@@ -311,6 +311,10 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
   }
   for (NodeEntry& node : file.nodes) {
     if (placed(node)) continue;
+    const auto is_barred = [&](const FleetMachine& machine) {
+      return node.member.cell != 0 &&
+             (!machine.lasting || by_address[machine.address].cells.contains(node.member.cell));
+    };
     const auto best = std::ranges::min_element(machines, {}, [&](const FleetMachine& machine) {
       Use& use = by_address[machine.address];
       const Role role = node.member.role;
@@ -319,17 +323,18 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
       // A stage cell's members are neighbours, so that few other machines have links to it.
       const bool leads_a_home = role == Role::stage && edges > 0 && use.serving[role] == 0;
       const double alike = in_zone[{machine.zone, role, node.member.cell}];
-      return std::tuple(use.cells.contains(node.member.cell), completes_a_home ? -edges : 0,
+      return std::tuple(is_barred(machine), completes_a_home ? -edges : 0,
                         node.member.cell == 0 ? (alike + 0.5) / zone_cores.at(machine.zone) : alike,
                         leads_a_home ? circle.at(machine.address) : SIZE_MAX,
                         node.member.cell == 0 ? (use.serving[role] + 0.5) / machine.cores : 0,
                         (use.nodes + 0.5) / machine.cores);
     });
     if (best == machines.end()) throw Refusal(Code::malformed, "the fleet has no machines");
-    if (by_address[best->address].cells.contains(node.member.cell)) {
-      throw Refusal(Code::malformed, fmt::format("too few machines: each member of cell {} needs one of its "
-                                                 "own, so name more or give a smaller --cell-size",
-                                                 node.member.cell));
+    if (is_barred(*best)) {
+      throw Refusal(Code::malformed,
+                    fmt::format("too few {}machines: each member of cell {} needs one of its "
+                                "own, so name more or give a smaller --cell-size",
+                                file.join ? "lasting " : "", node.member.cell));
     }
     node.machine = best->name;
     node.address = best->address;

@@ -54,6 +54,8 @@ struct FleetMachine {
   uint32_t cores = 1;
   std::string zone;
   std::string region{};
+  // Only such a machine gets members of cells.
+  bool lasting = true;
 };
 
 // An estimate, with a spare of each role that has no cells, and with room on its neighbours for the viewers

@@ -87,12 +87,26 @@ void check_machine_names(std::span<const FleetMachine> machines, const FleetFile
   }
 }
 
+std::vector<std::string> addresses_of(const std::string& host) {
+  boost::asio::io_context io;
+  boost::system::error_code unknown;
+  std::vector<std::string> addresses;
+  if (host.empty()) return addresses;
+  for (const auto& entry : ip::tcp::resolver(io).resolve(host, "0", {}, unknown))
+    addresses.push_back(entry.endpoint().address().to_string());
+  return addresses;
+}
+
 bool is_loopback(const std::string& address) { return ip::make_address(address).is_loopback(); }
+
+bool can_link(const std::string& address, const std::string& other) {
+  return kind_of(ip::make_address(address)) == kind_of(ip::make_address(other));
+}
 
 std::string unlinkable_nodes(const FleetFile& file) {
   for (const NodeEntry& node : file.nodes) {
     const NodeEntry& first = file.nodes[0];
-    if (kind_of(ip::make_address(node.address)) == kind_of(ip::make_address(first.address))) continue;
+    if (can_link(node.address, first.address)) continue;
     return fmt::format("{} at {} and {} at {}", first.member.name, first.address, node.member.name,
                        node.address);
   }

@@ -26,8 +26,10 @@ UpgradeView::UpgradeView(const FleetFile& file, const boost::json::array& report
   for (size_t i = 0; i < reports.size(); ++i) {
     const NodeEntry& node = file.nodes[i];
     const std::string& machine = node.machine_or_address();
-    machines_[machine].insert(node.member.name);
     const boost::json::value* version = reports[i].as_object().if_contains("version");
+    // Some machine is always coming or going. One that returns with an earlier release is refused.
+    if (version == nullptr && file.join && file.drains(node) && node.member.cell == 0) continue;
+    machines_[machine].insert(node.member.name);
     if (version == nullptr) {
       silent_.insert(machine);
       continue;

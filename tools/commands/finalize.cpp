@@ -2,6 +2,7 @@
 
 #include "commands/options.h"
 #include "fleet/admin_client.h"
+#include "fleet/joining/visit.h"
 
 namespace duelcast {
 namespace {
@@ -33,7 +34,7 @@ void add_finalize(CLI::App& app) {
   add_wait_option(command, options->wait_s);
   command.callback([options] {
     fmt::print("the fleet has format {}\n",
-               finalize_fleet(FleetFile::load(options->fleet), from_seconds(options->wait_s)));
+               finalize_fleet(joining::load_current(options->fleet), from_seconds(options->wait_s)));
     raise_file_version(options->fleet);
   });
 }

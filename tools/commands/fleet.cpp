@@ -15,6 +15,7 @@
 #include "fleet/edit_checks.h"
 #include "fleet/fleet_edits.h"
 #include "fleet/handshake_cost.h"
+#include "fleet/joining/visit.h"
 #include "fleet/machine_list.h"
 #include "fleet/zone_loss.h"
 
@@ -41,13 +42,17 @@ struct FleetOptions {
   bool carry_folders = false;
   bool unchecked = false;
   bool plain = false;
+  bool joinable = false;
+  bool edit = false;
+  bool renew = false;
+  bool without_writer = false;
 };
 
 // Those of the region that have a node which is not draining. The file has no sizes, so they count as alike.
 std::vector<FleetMachine> machines_in(const FleetFile& file, const std::string& region) {
   std::vector<FleetMachine> machines;
   for (const NodeEntry& node : file.nodes) {
-    if (node.machine.empty() || node.member.draining || node.member.region != region) continue;
+    if (node.machine.empty() || file.drains(node) || node.member.region != region) continue;
     if (std::ranges::count(machines, node.machine, &FleetMachine::name) == 0)
       machines.push_back({node.machine, node.address, 1, node.member.zone, region});
   }
@@ -93,6 +98,14 @@ std::string agree_on_region(const CLI::App& command, const FleetOptions& options
   }
   for (NodeEntry& node : file.nodes) node.member.region = options.region;
   return options.region;
+}
+
+// Of a machine that has joined, only its own word counts.
+void agree_on_lasting(const FleetFile& file, std::vector<FleetMachine>& machines) {
+  for (FleetMachine& machine : machines) {
+    const auto entry = file.machines.find(machine.name);
+    machine.lasting = entry == file.machines.end() || entry->second.lasting;
+  }
 }
 
 // A machine that the file has already takes the zone that is named, or else keeps its own.
@@ -221,8 +234,7 @@ std::string replace_machines(FleetFile& file, const FleetOptions& options) {
 }
 
 // Gives what is left for the operator to do.
-std::string stop_carried_cells(const FleetFile& before, const FleetFile& after, bool unchecked) {
-  const std::vector<std::string> failures = stop_for_carrying(before, after);
+std::string steps_for_unreleased(const std::vector<std::string>& failures, bool unchecked) {
   if (failures.empty()) return "";
   const std::string steps = fmt::format(
       "{}\nStop the service on each old machine that has one of these, and run `duelcast inspect --release "
@@ -250,6 +262,12 @@ std::string add_tls(FleetFile& file, const std::vector<FleetMachine>& machines,
                     const std::filesystem::path& folder) {
   if (std::ranges::all_of(machines, is_loopback, &FleetMachine::address)) return "";
   file.client_tls = {folder / "edge.crt", folder / "edge.key"};
+  file.link_tls_from_secret = file.join.has_value();
+  if (file.join) {
+    return "It asks for TLS, so put the edges' edge.crt and edge.key beside it. To send keys, tokens and "
+           "votes in "
+           "the clear instead, remove it and run this with --plain.\n";
+  }
   file.link_tls = {folder / "node.crt", folder / "node.key", folder / "fleet-ca.crt"};
   return "It asks for TLS, so no node starts until edge.crt, edge.key, node.crt, node.key and fleet-ca.crt "
          "lie "
@@ -310,11 +328,52 @@ class EditLock {
   std::optional<OpenFile> file_;
 };
 
+// By the operator's editor. The draft lies beside the file, so that relative paths mean the same.
+FleetFile edited_by_hand(const FleetFile& file, const std::filesystem::path& path) {
+  const std::filesystem::path draft = path.string() + ".edit";
+  const absl::Cleanup remove_draft = [&] { std::filesystem::remove(draft); };
+  file.save(draft);
+  setenv("DUELCAST_DRAFT", draft.c_str(), 1);
+  // NOLINTNEXTLINE(bugprone-command-processor): the variable holds a command for the shell, as it does for
+  // git.
+  if (std::system(R"(eval "${EDITOR:-vi}" '"$DUELCAST_DRAFT"')") != 0)
+    throw std::runtime_error("the editor has failed, so nothing was done");
+  FleetFile edited = FleetFile::load(draft);
+  file.check_change(edited);
+  return edited;
+}
+
+// None for a plain file, and for one that the operator says has never run.
+std::unique_ptr<joining::Visit> visit_fleet(const FleetFile& copy, const FleetOptions& options) {
+  try {
+    return copy.join ? std::make_unique<joining::Visit>(copy, options.path) : nullptr;
+  } catch (const Refusal& refusal) {
+    if (options.unchecked) return nullptr;
+    throw std::runtime_error(fmt::format(
+        "{}. For a fleet that has never run, give --unchecked, which edits only this copy", refusal.what()));
+  }
+}
+
+std::string next_steps(const FleetFile& file, bool is_live, const std::string& new_cells) {
+  const std::string founding = "run `duelcast found" + new_cells + "`";
+  if (is_live) return new_cells.empty() ? "The fleet has it." : "The fleet has it. Now " + founding + ".";
+  return fmt::format(
+      "{}{}.",
+      file.join ? "Start one machine on it, and have the others join that one" : "Copy it to every machine",
+      new_cells.empty() ? "" : (file.join ? ", then " : ", start the nodes, then ") + founding);
+}
+
 void write_fleet(const CLI::App& command, FleetOptions options) {
   const EditLock lock(options.path);
   FleetFile file =
       exists(options.path) ? FleetFile::load(options.path) : FleetFile{.secrets = Secrets::generate()};
+  const std::unique_ptr<joining::Visit> visit = visit_fleet(file, options);
+  if (visit) file = visit->file();
+  if (!visit && (options.renew || options.without_writer))
+    throw Refusal(Code::malformed, "--renew and --without-writer are for a running fleet that has [join]");
   const FleetFile before = file;
+  if (options.edit) file = edited_by_hand(file, options.path);
+  if (options.joinable && !file.join) file.join.emplace();
   options.region = agree_on_region(command, options, file);
   if (options.no_battles && file.cells.empty())
     throw Refusal(Code::malformed, "the first region needs battles of its own");
@@ -330,6 +389,7 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
                                    ? add_tls(file, machines, absolute(options.path).parent_path())
                                    : "";
   agree_on_zones(file, machines);
+  agree_on_lasting(file, machines);
   const double threads = std::ceil(mixing_threads(options.load, file.settings));
   if (file.nodes.empty() && options.load.codec == CodecKind::h264 && !machines.empty()) {
     file.settings.mixer_threads = static_cast<uint32_t>(
@@ -353,8 +413,11 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
     check_cores(file, named, threads + std::ceil(options.load.senders / kSendersPerCore), options.region);
   check_links(before, file);
   if (!options.unchecked) check_with_nodes(before, file);
-  save_if_readable(file, options.path);
-  const std::string stops = stop_carried_cells(before, file, options.unchecked);
+  if (!visit) save_if_readable(file, options.path);
+  // Members that have the edit are no longer there to release their folders.
+  const std::vector<std::string> unreleased = stop_for_carrying(before, file);
+  if (visit) visit->submit(file, options.renew, options.without_writer).save(options.path);
+  const std::string stops = steps_for_unreleased(unreleased, options.unchecked);
 
   print_summary(file, options.path);
   print_needs(file, load_on(file, options), options.region);
@@ -372,8 +435,8 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
     if (std::ranges::count(file.nodes, machine.address, &NodeEntry::address) > 0) continue;
     fmt::print("No node is needed on {}\n", machine.name);
   }
-  fmt::print("{}{}{}Copy it to every machine{}.\n", tls_note, stops + notes, notes_on_removals(before, file),
-             new_cells.empty() ? "" : ", start the nodes, then run `duelcast found" + new_cells + "`");
+  fmt::print("{}{}{}{}\n", tls_note, stops + notes, notes_on_removals(before, file),
+             next_steps(file, visit != nullptr, new_cells));
 }
 
 }  // namespace
@@ -399,6 +462,8 @@ void add_fleet(CLI::App& app) {
                 "That region gets only edges and relays, for other regions' battles")
       ->needs(region);
   command.add_flag("--plain", options->plain, "Gives a new fleet beyond loopback no TLS");
+  command.add_flag("--joinable", options->joinable,
+                   "Lets machines join and leave by themselves. Later edits then go to the running fleet");
   command.add_option("--proxy", options->proxy,
                      "The public address under which each edge has its name as a path");
   const auto add_load = [&](const std::string& name, double& value, const std::string& help) {
@@ -441,6 +506,13 @@ void add_fleet(CLI::App& app) {
       .add_flag("--unchecked", options->unchecked,
                 "Makes a --remove or --replace even if it could lose data, as for a cell that is dead")
       ->group("Changes");
+  const auto add_switch = [&](const std::string& name, bool& value, const std::string& help) {
+    command.add_flag(name, value, help)->group("Changes");
+  };
+  add_switch("--edit", options->edit, "Opens the file in $EDITOR, and takes what you save");
+  add_switch("--renew", options->renew, "Sends the certificates beside the file to a fleet that has [join]");
+  add_switch("--without-writer", options->without_writer,
+             "Edits a fleet that has [join] though most machines of its first stage cell are gone for good");
   command.callback([&command, options] {
     if (options->codec.empty() ? command.count("--mix-cpu-ms") > 0 : options->codec == "synthetic")
       options->load.codec = CodecKind::synthetic;

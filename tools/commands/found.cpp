@@ -2,6 +2,7 @@
 
 #include "commands/options.h"
 #include "fleet/admin_client.h"
+#include "fleet/joining/visit.h"
 
 namespace duelcast {
 namespace {
@@ -13,7 +14,7 @@ struct FoundOptions {
 };
 
 void found(FoundOptions options) {
-  const FleetFile file = FleetFile::load(options.fleet);
+  const FleetFile file = joining::load_current(options.fleet);
   if (options.cells.empty()) {
     for (const Cell& cell : file.cells) options.cells.push_back(cell.number);
   }

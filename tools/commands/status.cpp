@@ -9,6 +9,7 @@
 #include "fleet/cell_view.h"
 #include "fleet/edit_checks.h"
 #include "fleet/fleet_edits.h"
+#include "fleet/joining/visit.h"
 #include "fleet/upgrade_view.h"
 
 namespace duelcast {
@@ -68,10 +69,14 @@ void print_nodes(const FleetFile& file, const json::array& reports, bool with_ba
   const std::string places =
       fmt::format("{}{}MACHINE", any.region.empty() ? "" : "REGION/", any.zone.empty() ? "" : "ZONE/");
   size_t width = places.size();
-  for (const NodeEntry& node : file.nodes) width = std::max(width, place_of(node).size());
-  const auto row = [width](const std::string& name, const std::string& place, const auto&... cells) {
-    const std::string line =
-        fmt::format("{:<12} {:<{}}  {:<15} {:<8} {:<8} {:>5} {:>7} {:>6}  {}", name, place, width, cells...);
+  size_t name_width = 12;
+  for (const NodeEntry& node : file.nodes) {
+    width = std::max(width, place_of(node).size());
+    name_width = std::max(name_width, node.member.name.size());
+  }
+  const auto row = [=](const std::string& name, const std::string& place, const auto&... cells) {
+    const std::string line = fmt::format("{:<{}} {:<{}}  {:<15} {:<8} {:<8} {:>5} {:>7} {:>6}  {}", name,
+                                         name_width, place, width, cells...);
     fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
   };
   const std::string digest = file.digest();
@@ -112,6 +117,15 @@ void print_short_machines(const FleetFile& file, const json::array& reports) {
                fmt::join(nodes, ", "));
 }
 
+void print_machines_away(const FleetFile& file) {
+  std::map<std::string_view, std::vector<std::string>> names;
+  for (const auto& [name, machine] : file.machines) {
+    if (machine.state != MachineState::serving)
+      names[kMachineStates[static_cast<size_t>(machine.state)]].push_back(name);
+  }
+  for (const auto& [state, machines] : names) fmt::print("{}: {}\n", state, fmt::join(machines, ", "));
+}
+
 void print_regions(const FleetFile& file, const json::array& reports) {
   struct View {
     size_t nodes = 0;
@@ -150,8 +164,8 @@ void print_regions(const FleetFile& file, const json::array& reports) {
 // Each as the names of a node and of one that it cannot reach, though both are needed.
 std::set<std::pair<std::string, std::string>> broken_links(const FleetFile& file,
                                                            const json::array& reports) {
-  const auto needed = [](const NodeEntry* node) {
-    return node != nullptr && (!node->member.draining || node->member.cell != 0);
+  const auto needed = [&](const NodeEntry* node) {
+    return node != nullptr && (!file.drains(*node) || node->member.cell != 0);
   };
   std::set<std::pair<std::string, std::string>> links;
   for (size_t i = 0; i < reports.size(); ++i) {
@@ -192,14 +206,13 @@ bool all_nodes_are_well(const FleetFile& file, const json::array& reports) {
     const bool well = is_ready_or_full(reports[i], reports) && !faulty(reports[i]) &&
                       reports[i].at("fleet_file_error") == "";
     // A cell counts on a member that drains, too.
-    const Member& member = file.nodes[i].member;
-    if (!well && (!member.draining || member.cell != 0)) return false;
+    if (!well && (!file.drains(file.nodes[i]) || file.nodes[i].member.cell != 0)) return false;
   }
   return true;
 }
 
 void status(const StatusOptions& options) {
-  const FleetFile file = FleetFile::load(options.fleet);
+  const FleetFile file = joining::load_current(options.fleet);
   const std::string query =
       options.battle.empty() ? "" : "?battle=" + to_string(parse_battle_id(options.battle));
   const json::array reports = ask_statuses(file, query);
@@ -211,6 +224,7 @@ void status(const StatusOptions& options) {
   } else {
     print_nodes(file, reports, !query.empty());
     fmt::print("\n");
+    print_machines_away(file);
     print_regions(file, reports);
     std::set<std::string> needed;
     for (const CellView& cell : view_cells(file, reports)) {

@@ -1,12 +1,14 @@
 #include "runtime/net/core_use.h"
 
 #include <fcntl.h>
-#include <sched.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <utility>
+
+#include "runtime/net/usable_cores.h"
 
 namespace duelcast::net {
 namespace {
@@ -16,12 +18,6 @@ constexpr Duration kLookEvery = 25ms;
 constexpr Duration kTimerSlack = 2ms;
 // Anything longer is a pause of the process.
 constexpr Duration kLongestOversleep = 100ms;
-
-size_t usable_cores() {
-  cpu_set_t allowed{};
-  ::sched_getaffinity(0, sizeof allowed, &allowed);
-  return std::max(CPU_COUNT(&allowed), 1);
-}
 
 }  // namespace
 

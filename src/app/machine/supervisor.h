@@ -1,6 +1,6 @@
 #pragma once
 
-#include <filesystem>
+#include "app/machine/membership.h"
 
 namespace duelcast {
 
@@ -9,5 +9,8 @@ namespace duelcast {
 // SIGTERM or SIGINT, and at once after a second signal.
 void run_machine(const std::filesystem::path& fleet, const std::string& machine,
                  const std::filesystem::path& data);
+// The same in a fleet that has [join], which keeps the file current and hears of the first signal. Throws
+// Refusal if the fleet cannot take the machine.
+void run_machine(const JoinOptions& options, const std::filesystem::path& data);
 
 }  // namespace duelcast

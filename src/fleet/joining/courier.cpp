@@ -1,0 +1,169 @@
+#include "fleet/joining/courier.h"
+
+#include <fmt/format.h>
+
+#include "fleet/joining/tree.h"
+
+namespace duelcast::joining {
+namespace {
+
+// More than the way up the tallest tree has.
+constexpr uint8_t kMostHops = 6;
+// For a parent's answer. A first call to another region takes most of it.
+constexpr Duration kPatience = 2 * kPeriod;
+// Between tries of the first parent, while another stands in.
+constexpr Duration kRareCallGap = 10s;
+// It leaves time for the nodes to drain within the service's limit.
+constexpr Duration kLongestLeave = 20s;
+
+}  // namespace
+
+Courier::Courier(Surroundings& world, Wish self, Life life, Edition edition, Vote vote)
+    : world_(world),
+      wish_(std::move(self)),
+      exchange_(world, {wish_.name, wish_.address}, life, std::move(edition)),
+      vote_(std::move(vote)) {
+  exchange_.on_edition = [this](const Edition& before) { take_edition(before); };
+  if (own_page() != nullptr) known_at_ = kLongAgo;
+  if (exchange_.edition().exists()) take_edition({});
+}
+
+void Courier::take_edition(const Edition& before) {
+  const Time spread = world_.now() + spreading_time(edition());
+  const Page* page = own_page();
+  if (page != nullptr) known_at_ = std::min(known_at_, spread);
+  const bool is_leaving = page == nullptr || page->entry.state == MachineState::leaving;
+  known_as_leaving_at_ = is_leaving ? std::min(known_as_leaving_at_, spread) : kNever;
+  if (std::string why = why_refused(edition(), wish_); !why.empty()) refusal_ = std::move(why);
+  keeper_.on_edition(before);
+
+  std::vector<Peer> parents = parents_of(edition(), wish_.name);
+  const bool has_same_first = !parents_.empty() && parents.front() == parents_.front();
+  const auto kept = parent_ < parents_.size() ? std::ranges::find(parents, parents_[parent_]) : parents.end();
+  parent_ = has_same_first && kept != parents.end() ? kept - parents.begin() : 0;
+  parents_ = std::move(parents);
+  parent_until_ = world_.now() + kPatience;
+  on_edition();
+}
+
+const Page* Courier::own_page() const {
+  const Page* page = edition().find(wish_.name);
+  return page != nullptr && page->address == wish_.address ? page : nullptr;
+}
+
+void Courier::set_running(const Load& load) {
+  load_ = load;
+  if (wish_.state != MachineState::joining) return;
+  wish_.state = MachineState::serving;
+  next_wish_ = kLongAgo;
+}
+
+void Courier::leave() {
+  wish_.state = MachineState::leaving;
+  next_wish_ = kLongAgo;
+  leaves_by_ = std::min(leaves_by_, world_.now() + kLongestLeave);
+}
+
+bool Courier::has_left() const {
+  const Time now = world_.now();
+  if (known_as_leaving_at_ != kNever) return now >= known_as_leaving_at_ || !may_run();
+  return !has_writer() || now >= leaves_by_;
+}
+
+std::map<std::string, double> Courier::use() const {
+  if (!has_writer()) return {};
+  return keeper_.has_seat() ? keeper_.use() : use_;
+}
+
+void Courier::tick() {
+  if (keeper_.has_seat()) {
+    keeper_.tick(take_report());
+    trouble_ = "too few machines of the first stage cell answer";
+  } else {
+    call_parent();
+  }
+  check_name();
+}
+
+Answer Courier::answer(const Call& call) {
+  Answer answer = exchange_.answer(call);
+  if (!call.to.empty() && call.to != wish_.name) return answer;
+  if (call.proposal) answer.vote = cast_vote(exchange_, vote_, call);
+  answer.use = use();
+  if (keeper_.meet(call.from, call.report)) return answer;
+  from_below_.heard.add(call.report.heard);
+  for (const auto& [region, load] : call.report.loads) from_below_.loads[region].add(load);
+  for (const Wish& wish : call.report.wishes) {
+    if (wish.hops < kMostHops) ++from_below_.wishes.emplace_back(wish).hops;
+  }
+  return answer;
+}
+
+// One that is lost on its way is made up for by the next.
+Report Courier::take_report() {
+  Report report = std::exchange(from_below_, {});
+  if (const Page* page = own_page()) {
+    report.heard.add(page->entry.number);
+    if (page->entry.state == MachineState::serving) report.loads[page->region].add(load_);
+  }
+  if (edition().exists() && refusal_.empty() && world_.now() >= next_wish_ &&
+      !wish_.is_met_by(edition().find(wish_.name))) {
+    report.wishes.push_back(wish_);
+    next_wish_ = world_.now() + wish_gap(edition());
+  }
+  return report;
+}
+
+// It stays with a parent that has word of a writer, and otherwise tries the next in each period.
+void Courier::call_parent() {
+  const Time now = world_.now();
+  std::vector<Peer> peers = parents_;
+  for (std::string& seed : world_.seeds()) {
+    if (seed != wish_.address) peers.push_back({"", std::move(seed)});
+  }
+  if (peers.empty() || fetching_ > 0) return;
+  if (now > parent_until_) ++parent_;
+  parent_ %= peers.size();
+  const bool tries_first = now >= next_try_of_first_ && has_writer();
+  if (tries_first) next_try_of_first_ = now + kRareCallGap;
+  const Peer peer = peers[tries_first ? 0 : parent_];
+  const size_t fetches = edition().exists() ? 0 : 1;
+  fetching_ += fetches;
+  exchange_.call(peer, {.report = take_report()}, [=, this](const Result<Answer>& answer) {
+    fetching_ -= fetches;
+    hear_from(peer, now, answer);
+  });
+}
+
+void Courier::hear_from(const Peer& peer, Time asked, const Result<Answer>& answer) {
+  if (!answer) {
+    trouble_ = fmt::format("{}: {}", peer.address, answer.error().message);
+    const Code code = answer.error().code;
+    // A machine that has been in the fleet goes on, since another fleet's may have got that address.
+    if (!edition().exists() && (code == Code::unauthorized || code == Code::unsupported)) refusal_ = trouble_;
+    return;
+  }
+  if (!answer->from.has_writer()) {
+    trouble_ = fmt::format("{} has no word of a writer", peer.address);
+    return;
+  }
+  // From when it asked, so that word which goes round in a circle grows old.
+  exchange_.note_writer(asked - 1ms * answer->from.writer_age_ms);
+  use_ = answer->use;
+  const size_t place = std::ranges::find(parents_, peer) - parents_.begin();
+  if (place == parents_.size() && !peer.name.empty()) return;
+  if (place < parents_.size() && (place <= parent_ || world_.now() > parent_until_)) parent_ = place;
+  if (place == parent_ || parent_ >= parents_.size()) parent_until_ = world_.now() + kPatience;
+}
+
+void Courier::check_name() {
+  const Page* page = edition().find(wish_.name);
+  if (page == nullptr || page->address == wish_.address) return;
+  const Peer listed{page->name, page->address};
+  exchange_.call(listed, {}, [this, listed](const Result<Answer>& answer) {
+    if (answer && own_page() == nullptr && answer->from.life != exchange_.life())
+      refusal_ = fmt::format("the name {} is in use by the machine at {}", listed.name, listed.address);
+  });
+}
+
+}  // namespace duelcast::joining

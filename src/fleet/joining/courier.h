@@ -1,0 +1,72 @@
+#pragma once
+
+#include "fleet/joining/keeper.h"
+
+namespace duelcast::joining {
+
+// One machine's part in a fleet that machines join: it keeps the machine's edition current, says what the
+// machine wants, and passes both on for the machines below it. It does no I/O and reads no clock.
+class Courier {
+ public:
+  // The edition and the vote are from its disk, if it has them.
+  Courier(Surroundings& world, Wish self, Life life, Edition edition = {}, Vote vote = {});
+  Courier(const Courier&) = delete;
+  Courier& operator=(const Courier&) = delete;
+
+  // Call it in each kPeriod.
+  void tick();
+  Answer answer(const Call& call);
+  // The machine's nodes all run, under that load.
+  void set_running(const Load& load);
+  // Has the fleet drain the machine.
+  void leave();
+
+  const Edition& edition() const { return exchange_.edition(); }
+  Life life() const { return exchange_.life(); }
+  // Null unless the machine is listed at its address.
+  const Page* own_page() const;
+  // Whether the others have had time to learn of this machine's nodes.
+  bool may_run() const { return world_.now() >= known_at_; }
+  // After `leave`: whether the others know of it, or there is no use in waiting for that.
+  bool has_left() const;
+  bool has_writer() const { return exchange_.card().has_writer(); }
+  // See Answer::use. Empty without a writer.
+  std::map<std::string, double> use() const;
+  // Why the machine must give up, or empty.
+  const std::string& refusal() const { return refusal_; }
+  // Why it has no writer, if it has none.
+  const std::string& trouble() const { return trouble_; }
+
+  std::function<void()> on_edition = [] {};
+
+ private:
+  void take_edition(const Edition& before);
+  Report take_report();
+  void call_parent();
+  void hear_from(const Peer& peer, Time asked, const Result<Answer>& answer);
+  void check_name();
+
+  Surroundings& world_;
+  Wish wish_;
+  Exchange exchange_;
+  Keeper keeper_{exchange_};
+  Vote vote_;
+  Load load_;
+  Report from_below_;
+  std::vector<Peer> parents_;
+  // Among those and then the seeds.
+  size_t parent_ = 0;
+  Time parent_until_ = kLongAgo;
+  Time next_try_of_first_;
+  Time next_wish_;
+  // Calls that may bring a whole edition.
+  size_t fetching_ = 0;
+  Time known_at_ = kNever;
+  Time known_as_leaving_at_ = kNever;
+  Time leaves_by_ = kNever;
+  std::map<std::string, double> use_;
+  std::string refusal_;
+  std::string trouble_;
+};
+
+}  // namespace duelcast::joining

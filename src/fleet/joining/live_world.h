@@ -1,0 +1,39 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+
+#include "fleet/joining/post.h"
+
+namespace duelcast::joining {
+
+Life new_life();
+
+// Surroundings with real time, sockets and threads, but no disk. The io_context must not run once it is gone.
+class LiveWorld : public Surroundings {
+ public:
+  LiveWorld(boost::asio::io_context& io, std::string_view secret) : post(io, secret), io_(io) {}
+
+  Time now() override { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
+  void call(const std::string& address, Call call, Reply<Answer> reply) override {
+    post.call(address, call, std::move(reply));
+  }
+  void work(std::function<void()> job, std::function<void()> done) override;
+  CellHealth inspect(const FleetFile& file, CellNumber cell) override;
+
+  Post post;
+
+ protected:
+  // Jobs call back, so a derived class must end them before it goes.
+  void stop_work() {
+    workers_.stop();
+    workers_.join();
+  }
+
+  boost::asio::io_context& io_;
+
+ private:
+  // A draft that waits for a dead member holds up no other job.
+  boost::asio::thread_pool workers_{2};
+};
+
+}  // namespace duelcast::joining
