@@ -9,5 +9,6 @@
 - **Not chosen:** fewer blind attempts, which would slow down every valid token that meets two dead edges. An edge that asks for a token when it lapses would not reach a viewer that is between edges.
 - **Test:** `tests/web/dead-tokens.test.js`, on mocked sockets and timers.
 - **Cost:** up to six more HTTP requests from a viewer between two connections, each after a refused socket. Dials that hang, as at a full proxy, bring none.
-- **What is left:** such a change of edges takes about ten round trips and the app's renewal, where the promise allows for five. On round trips of 0.35 to 0.55 s the answers took 3.5 to 5.2 s.
-  No vote was missed in those runs, in which every voter's path was as slow, but a few voters counted as unheard. A test that is expected to fail shows the delay. Hosts still make six blind attempts.
+- **On slow paths** that took about ten round trips and the app's renewal, where the promise allows for five: 3.5 to 5.2 s on round trips of 0.35 to 0.55 s. So a voter whose handshakes take over 0.6 s asks beside its first dial,
+  and a new token replaces the attempts that show the old one. At 0.55 s the vote is then answered within 3.5 s. Asking at once on every path would double the handshakes when an edge dies.
+- **What is left:** hosts still make six blind attempts.

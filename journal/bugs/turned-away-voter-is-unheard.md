@@ -1,12 +1,12 @@
 # A voter whom full edges turn away counts as unheard
 
-**Open.** The count is too high, and no vote is missing.
+**Fixed by [the waiting line](../waiting-line.md),** in which the viewer keeps a socket for its Leave. One who gets no place in it is still unheard, but has had no picture, so no app offers it a vote.
 
 - **Found by** a model-made test of full edges.
 - **Showed:** with no fault, viewers joined at edges that were at their limit of connections, voted and left. Every vote counted, but 99 of 102 voters were unheard, and 108 of 111 in a second run. Of clients that only voted, none was.
 - **Cause:** the vote enters the visit in the roster. The Join is refused as `overloaded`, so the client drops the socket once its votes are answered, as the protocol says. It sends no Leave, since it still wants to watch.
   When the viewer goes, the client is resting between dials, and has no socket for its Leave. An edge that has its most viewers has the same effect.
-- **Tests:** `TurnedAway.AVoterWhoThenLeavesIsHeard` is expected to fail. `TurnedAway.AVoterWhoseNextVoteReachesNoEdgeIsUnheard` is its twin.
+- **Tests:** `TurnedAway.AVoterWhoThenLeavesIsHeard` failed. `TurnedAway.AVoterWhoseNextVoteReachesNoEdgeIsUnheard` is its twin.
 
 ## Why no edge can mend it
 

@@ -279,6 +279,31 @@ TEST(Tls, AHealthCheckIsNoClientThatWasTurnedAway) {
   EXPECT_EQ(turned_away_after(600ms), 1);
 }
 
+// More are ready than one look of the poller finds, and each takes the loop a while.
+TEST(Requests, CountAsUnreadUntilTheLastIsHandled) {
+  constexpr int kPeers = 300;
+  Loop loop;
+  int handled = 0;
+  HttpServer server(loop.io, {}, [&](const HttpRequest&, const Respond& respond) {
+    ++handled;
+    std::this_thread::sleep_for(200us);
+    respond(HttpResponse::text("ok"));
+  });
+  std::deque<Peer> peers;
+  for (int count = 0; count < kPeers; ++count)
+    peers.emplace_back(loop, server.endpoint(), false).call(request_text("GET", "/"));
+  handled = 0;
+  const auto began = std::chrono::steady_clock::now();
+  for (Peer& peer : peers) ASSERT_GT(peer.offer(request_text("GET", "/")), 0);
+  const auto sent = std::chrono::steady_clock::now();
+  std::this_thread::sleep_for(sent - began + 10ms);
+  for (; handled < kPeers; loop.io.poll_one()) {
+    const auto now = std::chrono::steady_clock::now();
+    ASSERT_GE(server.unread_for(), now - sent) << handled;
+  }
+  loop.until([&] { return server.unread_for() < 1ms; });
+}
+
 TEST(Requests, WaitForSpareTimeOnceTheyHaveHadTheirShareUnlessTheirCallerIsTrusted) {
   Loop loop;
   bool wanted = false;

@@ -204,6 +204,21 @@ TEST(Close, IsNotHeldUpByFullDoorsWithoutALoss) {
   EXPECT_NEAR(contest.judge() / 1ms, kClose / 1ms, 300);
 }
 
+// Its links are read sooner than its thousands of sockets.
+TEST(Close, WaitsForAnEdgeToReadWhatHadReachedIt) {
+  Contest contest(1, 0s, kSixEdges);
+  Cluster& cluster = contest.cluster;
+  contest.run_to(kVoting - 1s);
+  const Time stuck_since = cluster.now();
+  cluster.edge(node_id("edge0"))->edge.unread_for = [&cluster, stuck_since] {
+    return cluster.now() < stuck_since + 13s ? cluster.now() - stuck_since : 0us;
+  };
+  contest.run_to(kVoting + 11s);
+  EXPECT_EQ((*cluster.command(contest.battle, command::Read{}))->outcome, Outcome::pending);
+  contest.run_to(kVoting + 12500ms);
+  EXPECT_EQ((*cluster.command(contest.battle, command::Read{}))->outcome, Outcome::exact);
+}
+
 // These doors leave their clients unread, as in a flood.
 TEST(Close, HasAFirstVoteThatMeetsFullDoorsWithoutALoss) {
   Contest contest(1, 0s, kSixEdges);

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/cluster.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -31,13 +30,13 @@ Duration time_to_answer(uint64_t seed, bool they_still_hear) {
   return cluster.now() - last_picture;
 }
 
-// An edge that has yet to notice says Ready, and then costs the voter a further silence.
+// An edge that has yet to notice says Ready, and takes the Join.
 TEST(CutEdges, AVoterFindsTheOneThatWorksWhileACloseWouldWait) {
   spdlog::set_level(spdlog::level::critical);
   Duration longest{};
   for (uint64_t seed = 1; seed <= 20; ++seed)
     longest = std::max({longest, time_to_answer(seed, false), time_to_answer(seed, true)});
-  EXPECT_KNOWN_BUG(EXPECT_LT(longest / 1ms, deadline::kQuietAfterLoss / 1ms), "kQuietAfterLoss");
+  EXPECT_LT(longest / 1ms, deadline::kQuietAfterLoss / 1ms);
 }
 
 // Whether the last edge is deaf, and so says no Ready, 5 s after the other two edges' machines went silent.
@@ -58,12 +57,12 @@ bool survivor_is_deaf(uint64_t seed) {
   return cluster.sim().node(node_id("edge2")).hearing().deaf();
 }
 
-// It awaits only those two machines, and dials no other.
+// It has links only to those two machines.
 TEST(CutEdges, AnIdleOneDoesNotStayDeafWhenItsNeighboursDie) {
   spdlog::set_level(spdlog::level::critical);
   int deaf_survivors = 0;
   for (uint64_t seed = 1; seed <= 3; ++seed) deaf_survivors += survivor_is_deaf(seed) ? 1 : 0;
-  EXPECT_KNOWN_BUG(EXPECT_EQ(deaf_survivors, 0), "deaf_survivors");
+  EXPECT_EQ(deaf_survivors, 0);
 }
 
 }  // namespace

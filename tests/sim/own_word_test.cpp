@@ -100,7 +100,7 @@ class TurnedAway : public OwnWord {
 TEST_F(TurnedAway, AVoterWhoThenLeavesIsHeard) {
   voter.close();
   EXPECT_EQ(final()->points.at(0).total(), 1);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(final()->voter_count.value().unheard, 0), "unheard");
+  EXPECT_EQ(final()->voter_count.value().unheard, 0);
 }
 
 // Its edge sees the same as above.

@@ -84,6 +84,7 @@ const BROKEN_RULES = [
   ["closes a second connection that it needs", "viewer", "if (first.fails)", "if (false)"],
   ["leaves its votes behind", "viewer", "this.#sendVotes([...this.#votes]);", ""],
   ["leaves a full edge before its answers", "viewer", '"overloaded" && this.#votes.size > 0', '"never"'],
+  ["trusts a new edge with its votes", "viewer", "TRIAL_OF_EDGE_MS = 600", "TRIAL_OF_EDGE_MS = 6000"],
   ["does not wait in line", "viewer", "if (message.inLine) return this.#lineUp();", ""],
   ["joins before it is called", "viewer", "if (hasTicket) return this.#lineUp();", ""],
   ["waits in line for good", "viewer", "LONGEST_IN_LINE_MS = 100_000", "LONGEST_IN_LINE_MS = 1e6"],

@@ -104,9 +104,7 @@ test("a voter whose token has died unseen changes edges within the grace", async
 });
 
 test("a voter whose token has died unseen changes edges within the grace on a slow path too", async (t) => {
-  const verdict = await moveWithDeadToken(play(t, { roundTripMs: 550 }));
-  if (verdict === "counted") return t.skip("KNOWN BUG DID NOT SHOW");
-  assert.equal(verdict, undefined);
+  assert.equal(await moveWithDeadToken(play(t, { roundTripMs: 550 })), "counted");
 });
 
 test("a refused socket costs a valid token neither a renewal nor time", async (t) => {

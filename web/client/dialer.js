@@ -117,6 +117,11 @@ export class Dialer {
     return this.#tried < this.#caller.edges().length;
   }
 
+  /** The least that an attempt has taken to get through, or 0. */
+  get handshakeMs() {
+    return this.#handshakeMs < Infinity ? this.#handshakeMs : 0;
+  }
+
   get #pace() {
     return this.#caller.pace?.(this.#dialledAt) ?? "usual";
   }
@@ -236,7 +241,7 @@ export class Dialer {
   /** @param {boolean} whole The attempt has its whole life, even if the client backs off. */
   #startTurn(whole = true) {
     const turnMs = Math.max(FIRST_TURN_MS, jittered(Math.min(this.#turnMs, LONGEST_TURN_MS)));
-    const handshakeMs = this.#handshakeMs < Infinity ? this.#handshakeMs : 0;
+    const { handshakeMs } = this;
     this.#wait(Math.max(turnMs + handshakeMs, this.#restMs), FIRST_TURN_MS + handshakeMs);
     this.#restAt(performance.now() + (whole ? ATTEMPT_LIFE_MS : Math.max(SHORT_LIFE_MS, FIRST_TURN_MS + handshakeMs)));
     this.resume();

@@ -27,6 +27,7 @@ HttpOptions for_clients(HttpOptions options, Metrics& metrics, Timer& spare_time
 struct FrontDoor::Parts : Part {
   Parts(boost::asio::io_context& io, Node& node, Edge& edge, FrontDoorOptions options)
       : Part(node),
+        edge(edge),
         keys(node, std::move(options.keys)),
         limits(node),
         playlists(node, [&edge](const BattleId& id) { return edge.cut_off(id); }),
@@ -58,6 +59,7 @@ struct FrontDoor::Parts : Part {
           server.press_resends(node.hearing().deaf_for(node.now()));
           press.set_in(net::kPressEvery);
         }) {
+    edge.unread_for = [this] { return server.unread_for(); };
     count.set_in(kCountPeriod);
     ration.set_soon();
     press.set_soon();
@@ -65,12 +67,15 @@ struct FrontDoor::Parts : Part {
                          [this] { return files.open_files(); });
   }
 
+  ~Parts() override { edge.unread_for = {}; }
+
   void on_drain() override {
     server.stop_listening();
     playlists.drain();
   }
   bool drained() const override { return !server.owes_responses(); }
 
+  Edge& edge;
   api::Keyring keys;
   http::FrameFiles files;
   api::TokenLimits limits;

@@ -27,7 +27,7 @@ calls::Mark Marks::mark_for(const calls::Call& call) {
       .battle = call.battle,
       .leader = call.leader,
       .echo = call.stamp,
-      .settled = call.stamp_of(std::min(votes.oldest, now), now),
+      .settled = call.stamp_of(std::min(votes.oldest, now - uses_.unread_for()), now),
       .lost = call.stamp_of(std::max(votes.returned, jammed), now),
       .blame = {jammed > votes.returned ? calls::Blame::Cause::jam : calls::Blame::Cause::returned,
                 node_.id()},

@@ -16,6 +16,8 @@ class Marks {
     Voters& voters;
     const Overload& overload;
     std::function<bool()> draining;
+    // See Edge::unread_for.
+    std::function<Duration()> unread_for;
   };
 
   Marks(Node& node, Uses uses);

@@ -290,7 +290,9 @@ void EdgeLoads::judge_footing(Hearing::Footing footing) {
   absl::erase_if(firm_, [now](const auto& entry) { return entry.second <= now - kFootingKept; });
   absl::erase_if(sound_, [now](const auto& entry) { return entry.second <= now - kSoundKept; });
   losses_.look();
-  if (losses_.suspected() && !sound_.empty()) try_links();
+  // An idle edge has links only to its neighbours. If those have died, only a new link ends its deafness.
+  if ((losses_.suspected() && !sound_.empty()) || node_.hearing().deaf_for(now) > Hearing::kSilence)
+    try_links();
   // A silent edge can be sound only while this one's links go on failing.
   const bool failing = now < node_.hearing().last_return() + 2 * World::kLinkReset;
   const auto is_there = [&](const auto& entry) { return failing || node_.healthy(entry.first); };

@@ -86,7 +86,7 @@ void HttpConnection::on_readable() {
   set_progress(Progress::under_way);
   if (!handshaking() && try_turn()) return;
   pause_reading(true);
-  wait_for_turn();
+  wait_for_turn(poller_.read_until());
 }
 
 void HttpConnection::take_turn(bool late) {

@@ -141,6 +141,12 @@ uint64_t HttpServer::turned_away() const {
   return parts_->listener->ignored() + parts_->lobby->refusals() + parts_->refused;
 }
 
+Duration HttpServer::unread_for() const {
+  parts_->poller.look_for_input();
+  const auto read_until = std::min(parts_->poller.read_until(), parts_->lobby->read_until());
+  return std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - read_until);
+}
+
 void HttpServer::press_resends(std::optional<Duration> outage) {
   if (parts_->listener->resends_often() || (!std::exchange(parts_->pressing, outage.has_value()) && !outage))
     return;

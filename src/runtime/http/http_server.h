@@ -122,6 +122,8 @@ class HttpServer {
   void ration(std::optional<size_t> clients);
   // Rises when clients are ignored or refused for lack of room.
   uint64_t turned_away() const;
+  // How long input on an accepted connection may have lain unread.
+  Duration unread_for() const;
   // For how long the network has been out, if it is. See net::press_resends.
   void press_resends(std::optional<Duration> outage);
   // Takes no further connection, and ends each HTTP one after its next response.

@@ -1,5 +1,6 @@
 #include "runtime/http/lobby.h"
 
+#include <ranges>
 #include <utility>
 
 #include "runtime/http/poller.h"
@@ -23,10 +24,16 @@ bool Lobby::Guest::try_turn() {
   return true;
 }
 
-void Lobby::Guest::wait_for_turn() {
+void Lobby::Guest::wait_for_turn(std::chrono::steady_clock::time_point read_until) {
   if (idle_) set_idle(false);
   if (waiting_.is_linked()) return;
   since_ = std::chrono::steady_clock::now();
+  read_until_ = read_until;
+  // The first in line speaks for all.
+  for (Guest& ahead : std::views::reverse(lobby_.line_)) {
+    if (ahead.read_until_ <= read_until) break;
+    ahead.read_until_ = read_until;
+  }
   if (lobby_.line_.empty()) lobby_.want_turn_();
   lobby_.line_.push_back(*this);
 }
@@ -83,6 +90,10 @@ void Lobby::serve() {
     next.take_turn(start - next.since_ > kLongestWait);
     if (std::chrono::steady_clock::now() - start >= Poller::kTurn) return want_turn_();
   }
+}
+
+std::chrono::steady_clock::time_point Lobby::read_until() const {
+  return line_.empty() ? std::chrono::steady_clock::time_point::max() : line_.front().read_until_;
 }
 
 bool Lobby::make_room() {

@@ -32,8 +32,8 @@ class Lobby {
 
     // Calls `take_turn` at once, unless such calls have had their share of the loop since the last `serve`.
     bool try_turn();
-    // Has `take_turn` called later.
-    void wait_for_turn();
+    // Has `take_turn` called later. Its input from before `read_until` has been handled.
+    void wait_for_turn(std::chrono::steady_clock::time_point read_until = std::chrono::steady_clock::now());
     // It keeps this much for a handshake, a request or a response that is unfinished. Any guest may be turned
     // away before this returns.
     void hold(size_t bytes);
@@ -55,6 +55,7 @@ class Lobby {
     Hook holding_;
     Hook yielding_;
     std::chrono::steady_clock::time_point since_;
+    std::chrono::steady_clock::time_point read_until_;
     size_t bytes_ = 0;
     bool idle_ = false;
     bool extra_;
@@ -77,6 +78,8 @@ class Lobby {
   size_t extras() const { return extras_; }
   // Somebody waits for a turn.
   bool has_line() const { return !line_.empty(); }
+  // None of them has input from before that.
+  std::chrono::steady_clock::time_point read_until() const;
   size_t idle() const { return idle_count_; }
   // A guest holds one while its request is being handled.
   std::shared_ptr<void> request_mark() const { return requests_; }

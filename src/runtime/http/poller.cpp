@@ -1,5 +1,7 @@
 #include "runtime/http/poller.h"
 
+#include <poll.h>
+
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <csignal>
@@ -83,11 +85,28 @@ void Poller::revisit(Pollable& pollable) {
   unsettled_.push_back(pollable);
 }
 
+void Poller::look_for_input() {
+  const auto now = Clock::now();
+  pollfd set{epoll_.native_handle(), POLLIN, 0};
+  if (unhandled_.empty() && ::poll(&set, 1, 0) == 0) read_until_ = fetched_until_ = now;
+}
+
+// Epoll takes turns, so each socket that was ready has had one once there have been more events than sockets.
+void Poller::fetch() {
+  const auto now = Clock::now();
+  const int count = ::epoll_wait(epoll_.native_handle(), events_.data(), std::ssize(events_), 0);
+  if (count < 0) return;
+  unhandled_ = std::span(events_).first(count);
+  if (pass_events_ == 0) pass_began_ = now;
+  pass_events_ += count;
+  const bool full = unhandled_.size() == events_.size();
+  if (full && pass_events_ <= traffic_.connections) return;
+  fetched_until_ = std::max(fetched_until_, full ? pass_began_ : now);
+  pass_events_ = 0;
+}
+
 void Poller::poll() {
-  if (unhandled_.empty()) {
-    const int count = ::epoll_wait(epoll_.native_handle(), events_.data(), std::ssize(events_), 0);
-    unhandled_ = std::span(events_).first(std::max(count, 0));
-  }
+  if (unhandled_.empty()) fetch();
   const auto end = Clock::now() + kTurn;
   for (size_t handled = 0; !unhandled_.empty(); ++handled) {
     if (handled % kGroup == 0) load_ahead(unhandled_.first(std::min(kGroup, unhandled_.size())));
@@ -97,6 +116,7 @@ void Poller::poll() {
     if (Clock::now() >= end) break;
   }
   if (unhandled_.empty()) {
+    read_until_ = fetched_until_;
     epoll_.async_wait(boost::asio::posix::descriptor_base::wait_read, callback(&Poller::poll));
   } else {
     boost::asio::post(epoll_.get_executor(), callback(&Poller::poll));

@@ -79,6 +79,11 @@ class Poller {
     }
   }
 
+  // Whatever came before that has been handled, on all sockets that are watched.
+  std::chrono::steady_clock::time_point read_until() const { return read_until_; }
+  // Brings that up to now if nothing is ready.
+  void look_for_input();
+
   // All reads share it.
   std::span<char> read_buffer() { return read_buffer_; }
   Traffic& traffic() { return traffic_; }
@@ -90,6 +95,7 @@ class Poller {
                              boost::intrusive::constant_time_size<false>>;
 
   auto callback(void (Poller::*step)());
+  void fetch();
   void poll();
   void sweep();
   void sweep_later();
@@ -105,6 +111,12 @@ class Poller {
   std::array<epoll_event, 256> events_{};
   // The events that have been fetched and not yet handled.
   std::span<epoll_event> unhandled_;
+  // The last fetch that leaves nothing older unread once its events are handled, and the last that has.
+  std::chrono::steady_clock::time_point fetched_until_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point read_until_ = fetched_until_;
+  // While every fetch is full: when the present pass over the sockets began, and its events so far.
+  std::chrono::steady_clock::time_point pass_began_;
+  size_t pass_events_ = 0;
   std::array<char, 64 * 1024> read_buffer_{};
   // Tells queued handlers whether the poller is still there.
   std::shared_ptr<Poller*> self_ = std::make_shared<Poller*>(this);
