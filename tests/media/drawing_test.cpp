@@ -72,23 +72,21 @@ TEST(Scaler, AnyRatioGivesTheSamePixelsWithAndWithoutSimd) {
   };
   for (int width = 16; width < 1000; width += 74) {
     for (const int height : {18, 300, 402, 604}) {
-      const std::string with_simd = scaled(width, height);
-      const NoSimd plain;
-      EXPECT_TRUE(scaled(width, height) == with_simd) << width << "x" << height;
+      EXPECT_TRUE(is_alike_on_every_cpu([&] { return scaled(width, height); })) << width << "x" << height;
     }
   }
 }
 
 TEST(Scaler, EveryWidthNearItsVectorsLimitsGivesTheSamePixels) {
-  for (const int from : {30, 32, 62, 64, 66, 130}) {
+  for (const int from : {30, 32, 62, 64, 66, 126, 128, 130, 258}) {
     const Picture source = noise(from, 22, from);
     for (int to = 2; to < 3 * from; to += 2) {
       const Picture target = Picture::allocate(to, 2 + to % 30);
-      stretch(source, target);
-      const std::string with_simd = pixels_of(target);
-      const NoSimd plain;
-      stretch(source, target);
-      EXPECT_TRUE(pixels_of(target) == with_simd) << from << " to " << to;
+      const auto scaled = [&] {
+        stretch(source, target);
+        return pixels_of(target) + (to >= 4 && target.height() >= 4 ? pixels_of(halved(target)) : "");
+      };
+      EXPECT_TRUE(is_alike_on_every_cpu(scaled)) << from << " to " << to;
     }
   }
 }

@@ -55,6 +55,14 @@ NoSimd::~NoSimd() {
   libyuv::MaskCpuFlags(-1);
 }
 
+bool is_alike_on_every_cpu(const std::function<std::string()>& make) {
+  const std::string own = make();
+  av_force_cpu_flags(av_get_cpu_flags() & ~(AV_CPU_FLAG_AVX512 | AV_CPU_FLAG_AVX512ICL));
+  const std::string narrower = make();
+  const NoSimd plain;
+  return narrower == own && make() == own;
+}
+
 std::string run_on_file(std::string_view bytes, const std::string& command) {
   const TempFolder folder;
   std::ofstream(folder / "video.mp4") << bytes;

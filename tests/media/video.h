@@ -21,6 +21,9 @@ struct NoSimd {
   ~NoSimd();
 };
 
+// Whether it gives the same with this CPU's SIMD, without AVX-512, and with none.
+bool is_alike_on_every_cpu(const std::function<std::string()>& make);
+
 // The output of a shell command, in which $FILE is a file with these bytes. The command must succeed.
 std::string run_on_file(std::string_view bytes, const std::string& command);
 

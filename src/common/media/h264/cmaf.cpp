@@ -24,7 +24,8 @@ class Muxer {
  public:
   // Without an encoding, the stream is sound.
   Muxer(const Encoding* encoding, std::string_view setup, Index index) {
-    av::check(avformat_alloc_output_context2(&format_, nullptr, "mp4", nullptr), "start a muxer");
+    static const AVOutputFormat* const mp4 = av_guess_format("mp4", nullptr, nullptr);
+    av::check(avformat_alloc_output_context2(&format_, mp4, nullptr, nullptr), "start a muxer");
     av::check(avio_open_dyn_buf(&format_->pb), "open a buffer");
     AVStream* stream = avformat_new_stream(format_, nullptr);
     AVCodecParameters& track = *stream->codecpar;

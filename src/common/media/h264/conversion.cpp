@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/media/h264/scaler.h"
+#include "common/media/h264/vectorised.h"
 
 namespace duelcast::h264 {
 namespace {
@@ -17,12 +18,7 @@ constexpr Matrix kFromBt601 = {{{-1893, -3407}, {16'689, 1878}, {1230, 16'799}}}
 
 uint8_t level(int scaled) { return std::clamp((scaled + kHalf) >> kShift, 0, 255); }
 
-// At -O2, g++ would leave these loops without SIMD, and they would take three times as long.
-#ifndef __clang__
-[[gnu::optimize("vect-cost-model=dynamic")]]
-#endif
-Picture
-recoloured(const Picture& source, const Form& form) {
+VECTORISED Picture recoloured(const Picture& source, const Form& form) {
   Matrix matrix = form.bt601 ? kFromBt601 : kSame;
   if (form.full_range) {
     for (auto& row : matrix)

@@ -1,7 +1,12 @@
 #include "common/media/h264/paint.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cstdlib>
+
+#include "common/media/h264/mask_cache.h"
+#include "common/media/h264/vectorised.h"
 
 namespace duelcast::h264 {
 namespace {
@@ -19,27 +24,59 @@ Mask sampled(int width, int height, const auto& inside) {
   return mask;
 }
 
+VECTORISED void cover_row(uint8_t* pixels, const uint8_t* covers, int count, uint8_t colour) {
+  for (int x = 0; x < count; ++x) pixels[x] = covered(pixels[x], colour, covers[x]);
+}
+
+VECTORISED void halve_covers(const uint8_t* upper, const uint8_t* lower, int count, uint8_t* means) {
+  for (int x = 0; x < count; ++x)
+    means[x] = (upper[2 * x] + upper[2 * x + 1] + lower[2 * x] + lower[2 * x + 1]) / 4;
+}
+
+Mask corner_of(int radius, int right, int bottom) {
+  return sampled(radius, radius, [&](int x, int y) {
+    x -= 8 * radius * (1 - right);
+    y -= 8 * radius * (1 - bottom);
+    return x * x + y * y > 64 * radius * radius;
+  });
+}
+
+// Three points on a band, drawn on a grid of 120 by 100.
+Mask drawn_crown(int height) {
+  const int width = height * 6 / 5;
+  return sampled(width, height, [&](int x, int y) {
+    const int across = std::abs(x * 15 / width - 60);
+    const int down = y * 25 / (2 * height);
+    const int top = across < 28 ? across * 48 / 28 : 48 - (across - 28);
+    return down >= top && across <= 62 - down / 6 && (down < 76 || down >= 84);
+  });
+}
+
 }  // namespace
 
 void paint(const Picture& box, int x, const Mask& mask, Colour colour) {
   const int y = (box.height() - mask.height) / 2;
-  const auto cover_at = [&](int column, int row) {
-    const bool inside = column >= x && column < x + mask.width && row >= y && row < y + mask.height;
-    return inside ? mask.row(row - y)[column - x] : 0;
-  };
+  const int first = std::max(x, 0);
+  const int end = std::min(x + mask.width, box.width());
+  if (first >= end) return;
+  // A colour's pixel takes the mean of four covers, so the mask is padded to whole squares.
+  const int left = even(first);
+  const int width = even(end + 1) - left;
+  Mask rows(width, 3);
   const auto& [luma, blue, red] = box.planes;
-  for (int row = even(std::max(y, 0)); row < std::min(y + mask.height, box.height()); row += 2) {
-    for (int column = even(std::max(x, 0)); column < std::min(x + mask.width, box.width()); column += 2) {
-      int sum = 0;
-      for (int at = 0; at < 4; ++at) {
-        const int cover = cover_at(column + at % 2, row + at / 2);
-        uint8_t& pixel = luma.row(row + at / 2)[column + at % 2];
-        pixel = covered(pixel, colour[0], cover);
-        sum += cover;
+  for (int top = even(std::max(y, 0)); top < std::min(y + mask.height, box.height()); top += 2) {
+    for (const int row : {top, top + 1}) {
+      uint8_t* covers = rows.row(row - top);
+      if (row >= y && row < y + mask.height) {
+        std::copy_n(mask.row(row - y) + first - x, end - first, covers + first - left);
+      } else {
+        std::fill_n(covers, width, 0);
       }
-      blue.row(row / 2)[column / 2] = covered(blue.row(row / 2)[column / 2], colour[1], sum / 4);
-      red.row(row / 2)[column / 2] = covered(red.row(row / 2)[column / 2], colour[2], sum / 4);
+      cover_row(luma.row(row) + left, covers, width, colour[0]);
     }
+    halve_covers(rows.row(0), rows.row(1), width / 2, rows.row(2));
+    cover_row(blue.row(top / 2) + left / 2, rows.row(2), width / 2, colour[1]);
+    cover_row(red.row(top / 2) + left / 2, rows.row(2), width / 2, colour[2]);
   }
 }
 
@@ -48,25 +85,15 @@ void round_corners(const Picture& box, int radius, Colour outside) {
   for (int corner = 0; corner < 4; ++corner) {
     const int right = corner % 2;
     const int bottom = corner / 2;
-    const Mask mask = sampled(radius, radius, [&](int x, int y) {
-      x -= 8 * radius * (1 - right);
-      y -= 8 * radius * (1 - bottom);
-      return x * x + y * y > 64 * radius * radius;
-    });
+    const Mask mask = cached_mask(fmt::format("corner {} {}", radius, corner),
+                                  [&] { return corner_of(radius, right, bottom); });
     paint(box.part({right * (box.width() - radius), bottom * (box.height() - radius), radius, radius}), 0,
           mask, outside);
   }
 }
 
-// Three points on a band, drawn on a grid of 120 by 100.
 Mask crown(int height) {
-  const int width = height * 6 / 5;
-  return sampled(width, height, [&](int x, int y) {
-    const int across = std::abs(x * 15 / width - 60);
-    const int down = y * 25 / (2 * height);
-    const int top = across < 28 ? across * 48 / 28 : 48 - (across - 28);
-    return down >= top && across <= 62 - down / 6 && (down < 76 || down >= 84);
-  });
+  return cached_mask(fmt::format("crown {}", height), [&] { return drawn_crown(height); });
 }
 
 }  // namespace duelcast::h264

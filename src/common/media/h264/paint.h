@@ -20,7 +20,7 @@ struct Mask {
 };
 
 constexpr uint8_t covered(int below, int above, int cover) {
-  return (below * (255 - cover) + above * cover + 127) / 255;
+  return static_cast<uint16_t>(below * (255 - cover) + above * cover + 127) / 255;
 }
 
 // At `x`, and across the middle of `box`. What lies outside is cut off.

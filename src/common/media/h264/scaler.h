@@ -10,6 +10,20 @@ namespace duelcast::h264 {
 // Half as wide and high, rounded down to even numbers.
 Picture halved(const Picture& source);
 
+class VectorStretcher;
+
+// Stretches pictures of one size to another, with a plan that it makes once.
+class Stretcher {
+ public:
+  Stretcher(const Picture& like, Rect to);
+
+  void stretch(const Picture& source, const Picture& target) const;
+
+ private:
+  // For luma and for chroma. Either may be null.
+  std::array<std::shared_ptr<const VectorStretcher>, 2> vectors_;
+};
+
 // Fills `target` with all of `source`, whatever their shapes.
 void stretch(const Picture& source, const Picture& target);
 

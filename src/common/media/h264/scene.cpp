@@ -6,12 +6,11 @@
 #include "common/media/h264/bridge_fragment.h"
 #include "common/media/h264/cards.h"
 #include "common/media/h264/cmaf.h"
+#include "common/media/h264/collage.h"
 #include "common/media/h264/costs.h"
 #include "common/media/h264/lean/encoder.h"
-#include "common/media/h264/palette.h"
 #include "common/media/h264/rate_control.h"
 #include "common/media/h264/scaler.h"
-#include "common/media/h264/tile_store.h"
 #include "common/media/tracks.h"
 
 namespace duelcast::h264 {
@@ -136,7 +135,7 @@ class VideoScene final : public Scene {
   // What the layouts of one size share.
   struct Panel {
     std::once_flag drawn;
-    Picture backdrop;
+    Picture top;
     lean::SharedPanel coded;
   };
 
@@ -188,15 +187,15 @@ class VideoScene final : public Scene {
   // Nothing if its keyframe alone is too large, which is soon found out.
   std::optional<std::string> make_still(Layout layout, const StillStep& step, size_t bytes) {
     const std::vector<PlacedTile> tiles = drawn_tiles(*cut_, layout);
-    Picture canvas = step.plain ? draw_plain_backdrop(*cut_, layout.size, tiles, *step.plain)
-                                : draw_backdrop(*cut_, layout.size, tiles);
-    draw_pictures(canvas, tiles, under_inset(canvas, tiles), 0);
+    const Picture canvas = step.plain ? draw_plain_backdrop(*cut_, layout.size, tiles, *step.plain)
+                                      : backdrop_for(layout.size, tiles);
+    Collage(*cut_, store_, tiles, canvas).frame(0);
     for (const PlacedTile& tile : tiles) {
       if (step.mosaic > 0) make_mosaic(canvas, tile.picture, step.mosaic);
     }
     Encoding encoding = encoding_for(layout.size);
     if (step.plain) encoding.coarsest_text = step.has_figures() ? kLegiblePlainQuantiser : kCoarsestQuantiser;
-    const auto still = [&](size_t /*k*/) { return canvas; };
+    const auto still = [&](size_t /*k*/) { return Picture(canvas); };
     encoding.finest = kCoarsestQuantiser;
     if (open_encoder(encoding)->encode(1, bytes, still)[0].size() + fragment_overhead(frames_) > bytes)
       return std::nullopt;
@@ -230,24 +229,19 @@ class VideoScene final : public Scene {
     const Layout layout = named.plain();
     const Detail detail = step.detail;
     const std::vector<PlacedTile> tiles = drawn_tiles(*cut_, layout);
-    Picture canvas = bare_backdrop(layout.size).copy();
-    draw_tiles(canvas, *cut_, tiles);
-    const Picture under = under_inset(canvas, tiles);
+    Collage collage(*cut_, store_, tiles, backdrop_for(layout.size, tiles));
     Encoding encoding = encoding_for(layout.size);
     encoding.finest = step.finest_quantiser;
     encoding.effort = chain.effort;
     encoding.chained = named.chained();
     const bool goes_on = chain.has_begun();
     const size_t bytes = goes_on ? chained_aim(named, chain.effort, room) : room * step.percent / 100;
-    const FrameSource source = [&](size_t k) {
-      draw_pictures(canvas, tiles, under, k);
-      return with_detail(canvas, tiles, detail);
-    };
+    const FrameSource source = [&](size_t k) { return with_detail(collage.frame(k), tiles, detail); };
     std::string fragment;
     if (chain.effort == Effort::lean) {
       if (!goes_on) chain.lean_encoder = std::make_unique<lean::Encoder>(encoding);
       const lean::Segment segment{frames_, for_frames(bytes), for_frames(room),
-                                  source,  windows_of(tiles), &panels_[layout.size].coded};
+                                  source,  collage.windows(), &panels_[layout.size].coded};
       fragment =
           cmaf_fragment(cut_->media, cut_->header.index, encoding, chain.lean_encoder->encode(segment));
     } else {
@@ -273,60 +267,10 @@ class VideoScene final : public Scene {
            100;
   }
 
-  const Picture& bare_backdrop(Size size) {
+  Picture backdrop_for(Size size, const std::vector<PlacedTile>& tiles) {
     Panel& panel = panels_[size];
-    std::call_once(panel.drawn, [&] { panel.backdrop = draw_backdrop(*cut_, size, {}); });
-    return panel.backdrop;
-  }
-
-  std::vector<lean::Window> windows_of(const std::vector<PlacedTile>& tiles) {
-    std::vector<lean::Window> windows;
-    for (const PlacedTile& tile : tiles) {
-      if (const auto place = place_of(tile)) windows.push_back({*place, &store_.motion(tile.seat)});
-    }
-    return windows;
-  }
-
-  // Where the host's picture goes, if it has one.
-  std::optional<Rect> place_of(const PlacedTile& tile) {
-    const Clip& whole = store_.source_for(tile.seat, {0, 0, INT_MAX, INT_MAX});
-    return whole.empty() ? std::nullopt : std::optional(fitted_in(tile.picture, whole[0].bounds()));
-  }
-
-  static Picture under_inset(const Picture& backdrop, const std::vector<PlacedTile>& tiles) {
-    return !tiles.empty() && tiles.back().inset ? backdrop.part(tiles.back().picture).copy() : Picture();
-  }
-
-  void draw_pictures(const Picture& canvas, const std::vector<PlacedTile>& tiles, const Picture& under,
-                     size_t k) {
-    for (const PlacedTile& tile : tiles) {
-      if (tile.inset) canvas.part(tile.picture).copy_from(under);
-      draw_picture(canvas, tile, k);
-      if (tile.inset) draw_border(canvas, tile);
-    }
-  }
-
-  void draw_picture(const Picture& canvas, const PlacedTile& tile, size_t k) {
-    const auto fitted = place_of(tile);
-    if (!fitted) return;
-    const Rect place = *fitted;
-    const Clip& clip = tile.shared ? store_.scaled(tile.seat, place) : store_.source_for(tile.seat, place);
-    const auto shown = [&](size_t frame) { return frame * clip.size() / frames_; };
-    if (k > 0 && shown(k) == shown(k - 1) && !tile.inset) return;
-    if (place != tile.picture && (k == 0 || tile.inset))
-      canvas.part(tile.picture).fill(dimmed(seat_paint(*cut_, tile.seat).colour));
-    if (tile.shared) {
-      canvas.part(place).copy_from(clip[shown(k)]);
-    } else {
-      scale_to_fill(clip[shown(k)], canvas.part(place));
-    }
-  }
-
-  void draw_border(const Picture& canvas, const PlacedTile& tile) const {
-    const auto [x, y, width, height] = tile.picture;
-    const int thickness = even(tile.strip.height / 8);
-    for (const Rect side : {Rect{x, y, width, thickness}, Rect{x, y, thickness, height}})
-      canvas.part(side).fill(seat_paint(*cut_, tile.seat).colour);
+    std::call_once(panel.drawn, [&] { panel.top = draw_top(*cut_, size); });
+    return draw_backdrop_below(panel.top, *cut_, size, tiles, Collage::covered_seats(store_, tiles));
   }
 
   CutPtr cut_;

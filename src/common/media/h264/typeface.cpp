@@ -1,5 +1,6 @@
 #include "common/media/h264/typeface.h"
 
+#include <fmt/format.h>
 #include <fribidi.h>
 #include <ft2build.h>
 #include <hb.h>
@@ -12,6 +13,7 @@
 
 #include "common/media/h264/ensure.h"
 #include "common/media/h264/font_files.h"
+#include "common/media/h264/mask_cache.h"
 
 namespace duelcast::h264 {
 namespace {
@@ -207,9 +209,7 @@ class Typesetter {
   std::map<std::tuple<size_t, uint32_t, int, FT_Pos>, GlyphImage> images_;
 };
 
-}  // namespace
-
-Mask set_line(std::string_view text, int size, int room) {
+Mask typeset(std::string_view text, int size, int room) {
   thread_local Typesetter typesetter;
   const Characters whole = composed(text);
   const ShapedLine line = typesetter.shape(whole, size);
@@ -230,6 +230,18 @@ Mask set_line(std::string_view text, int size, int room) {
     }
   }
   return typesetter.draw(longest, size);
+}
+
+}  // namespace
+
+Mask set_line(std::string_view text, int size, int room) {
+  const auto within = [&](int width) {
+    return cached_mask(fmt::format("line {} {} {}", size, width, text),
+                       [&] { return typeset(text, size, width); });
+  };
+  // The room changes with the figures beside it, and most lines fit anyway.
+  Mask whole = within(INT_MAX);
+  return room >= 0 && whole.width <= room ? whole : within(room);
 }
 
 }  // namespace duelcast::h264

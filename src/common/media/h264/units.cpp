@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 #include <optional>
@@ -39,6 +40,23 @@ uint64_t sps_id(std::string_view unit) {
 // Its first macroblock is number 0.
 bool begins_picture(std::string_view slice) { return slice.size() > 1 && (slice[1] & 0x80) != 0; }
 
+// Or npos. It tries 16 places at once, and takes as long whatever the bytes are.
+size_t next_start_code(std::string_view bytes) {
+  using Sixteen = char __attribute__((vector_size(16)));
+  const auto from = [&](size_t at) {
+    Sixteen sixteen;
+    std::memcpy(&sixteen, &bytes[at], sizeof sixteen);
+    return sixteen;
+  };
+  size_t at = 0;
+  for (; at + sizeof(Sixteen) + 2 <= bytes.size(); at += sizeof(Sixteen)) {
+    const auto found =
+        std::bit_cast<std::array<uint64_t, 2>>((from(at) | from(at + 1) | (from(at + 2) ^ 1)) == 0);
+    if ((found[0] | found[1]) != 0) break;
+  }
+  return bytes.find(kStartCode, at);
+}
+
 }  // namespace
 
 void require(bool holds, const char* problem) {
@@ -53,9 +71,7 @@ Units units_of(std::string_view frame) {
   for (frame.remove_prefix(frame.find(kStartCode)); !frame.empty();) {
     require(units.size() < kMaxUnits, "a frame may have 64 NAL units at most");
     frame.remove_prefix(kStartCode.size());
-    // string_view::find is slow on a run of zeros.
-    const void* next = memmem(frame.data(), frame.size(), kStartCode.data(), kStartCode.size());
-    units.push_back(frame.substr(0, next ? static_cast<const char*>(next) - frame.data() : frame.size()));
+    units.push_back(frame.substr(0, next_start_code(frame)));
     frame.remove_prefix(units.back().size());
   }
   return units;
