@@ -6,7 +6,6 @@
 #include "common/media/h264/backdrop.h"
 #include "common/media/h264/chunk.h"
 #include "common/media/h264/scaler.h"
-#include "support/known_bug.h"
 #include "video.h"
 
 namespace duelcast::h264 {
@@ -41,7 +40,9 @@ double decibels_of(std::string_view seen, const Cut& cut, Size size) {
   for (const Picture& drawn :
        {draw_backdrop(cut, size, {}), draw_plain_backdrop(cut, size, {}, {.points = true}),
         draw_plain_backdrop(cut, size, {}, {.points = true, .small = true}),
-        draw_plain_backdrop(cut, size, {}, {.points = true, .status = false, .small = true})}) {
+        draw_plain_backdrop(cut, size, {}, {.points = true, .status = false, .small = true}),
+        draw_plain_backdrop(cut, size, {},
+                            {.points = true, .status = false, .in_blocks = size % kRungs >= 2})}) {
     const std::string due = pixels_of(drawn.part(panel_bounds(size, cut.style)));
     double squares = 1;
     for (size_t at = 0; at < seen.size(); ++at)
@@ -100,10 +101,12 @@ TEST(ThinRungs, KeepTheFiguresAtTheLargestSizeOfTheThinnest) {
   cut.media.rung_bits_per_s.fill(100'000);
   cut.bars.assign(kSeats, 128);
   cut.header.counts.assign(kSeats, 987'654'321'000);
-  const Bytes before = video_of(mix_afresh(cut, {kGridFocus, 7}));
-  for (uint64_t& count : cut.header.counts) ++count;
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(video_of(mix_afresh(cut, {kGridFocus, 7})) != before) << "no figures",
-                   "no figures");
+  for (const Size size : {2, 3, 6, 7}) {
+    const Bytes before = video_of(mix_afresh(cut, {kGridFocus, size}));
+    for (uint64_t& count : cut.header.counts) ++count;
+    EXPECT_TRUE(video_of(mix_afresh(cut, {kGridFocus, size})) != before) << +size;
+    EXPECT_GE(worst_decibels(cut, {kGridFocus, size}), kLegibleDecibels) << +size;
+  }
 }
 
 TEST(ThinRungs, NeverShowPartOfANumber) {

@@ -59,6 +59,27 @@ void draw_caption(const Picture& line, const Cut& cut, const Card& card, BridgeT
   draw_text(line.part({0, 0, name_width, text}), typeset(card.name), {.height = text, .colour = ink});
 }
 
+// Each digit has 3x5 dots of 4x4 pixels. On the picture's grid of blocks, a dot takes the encoder one level.
+void draw_in_blocks(const Picture& picture, Rect bar, std::string_view number) {
+  constexpr int kDot = 4;
+  // In octal, a row of dots for each place.
+  constexpr std::array kDigits = {075557, 022222, 071747, 071717, 055711,
+                                  074717, 074757, 071111, 075757, 075717};
+  const auto width_of = [](char digit) { return digit == ',' ? kDot : 4 * kDot; };
+  int left = (bar.x + bar.width) / kDot * kDot;
+  for (const char digit : number) left -= width_of(digit);
+  if (left < bar.x) return;
+  for (const char digit : number) {
+    for (int dot = 0; dot < 15 && digit != ','; ++dot) {
+      if ((kDigits.at(digit - '0') >> (14 - dot) & 1) == 0) continue;
+      const Plane luma =
+          picture.part({left + dot % 3 * kDot, bar.y + (1 + dot / 3) * kDot, kDot, kDot}).planes[0];
+      for (int y = 0; y < kDot; ++y) std::fill_n(luma.row(y), kDot, kWhite[0]);
+    }
+    left += width_of(digit);
+  }
+}
+
 // Fills the picture, and gives what lies below the room for the app's header.
 Picture lay_ground(const Picture& whole, const Cut& cut, Size size) {
   whole.fill(plain_ground(cut).colour);
@@ -119,7 +140,11 @@ void draw_plain_panel(const Picture& whole, const Cut& cut, Size size, BridgeTex
     if (!cards[place].hosts) continue;
     const Picture bar = picture.part(plain_bar(size, place));
     draw_length(bar, cut, cards[place]);
-    if (shown.points) draw_caption(bar, cut, cards[place], shown, kWhite);
+    if (shown.in_blocks) {
+      draw_in_blocks(picture, plain_bar(size, place), number_of(cut.header, *cards[place].hosts));
+    } else if (shown.points) {
+      draw_caption(bar, cut, cards[place], shown, kWhite);
+    }
   }
 }
 

@@ -13,6 +13,8 @@ struct BridgeText {
   bool status = true;
   // The plain panel's text is as low as at the smallest size.
   bool small = false;
+  // Its figures are made of the encoder's smallest blocks, which needs one of the two largest rungs.
+  bool in_blocks = false;
 };
 Picture draw_bridge(const Cut& cut, Size size, BridgeText shown);
 // Short grey bars of whole macroblocks on black, whose bytes no style adds to.

@@ -43,9 +43,13 @@ struct StillStep {
   int mosaic = 0;
 
   bool has_figures() const { return !plain || plain->points; }
+  bool is_for(const Media& media, Layout layout) const {
+    return !plain || !plain->in_blocks || (media.codec_version >= 7 && layout.rung() >= 2);
+  }
 };
 
 constexpr BridgeText kFigures{.points = true};
+constexpr BridgeText kBlockFigures{.points = true, .status = false, .in_blocks = true};
 constexpr StillStep kBarsAlone{BridgeText{.status = false}, 1280};
 constexpr StillStep kStillLadder[] = {{},
                                       {kFigures},
@@ -53,6 +57,8 @@ constexpr StillStep kStillLadder[] = {{},
                                       {kFigures, 64},
                                       {BridgeText{.points = true, .small = true}, 128},
                                       {BridgeText{.points = true, .status = false, .small = true}, 128},
+                                      {kBlockFigures, 128},
+                                      {kBlockFigures, 1280},
                                       {BridgeText(), 128},
                                       kBarsAlone};
 constexpr int kStillQuantiser = 30;
@@ -175,6 +181,7 @@ class VideoScene final : public Scene {
 
   std::string make_any_still(Layout named, size_t room) {
     for (const StillStep& step : kStillLadder) {
+      if (!step.is_for(cut_->media, named)) continue;
       // The plain segment has more room than a keyframe's neighbours.
       if (named.chained() && !step.has_figures())
         throw Refusal(Code::too_large, "the chain has no room for the figures");
