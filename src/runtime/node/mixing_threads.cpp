@@ -5,7 +5,6 @@
 namespace duelcast {
 
 size_t mixing_threads(Node& node) {
-  constexpr uint32_t kShareOfCores = 256;
   if (node.settings().mixer_threads != kShareOfCores) return node.settings().mixer_threads;
   const size_t cores = node.world().cores();
   if (cores == SIZE_MAX || node.fleet().find(node.id()) == nullptr) return 1;
