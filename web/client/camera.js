@@ -1,6 +1,7 @@
 // Turns a camera and a microphone into a host's chunks, with WebCodecs. The sound's samples are the one clock, which
 // keeps picture and sound together and runs on where a page's timers are throttled.
 import { Framing } from "./framing.js";
+import { Keyframes } from "./keyframes.js";
 import { Stepping } from "./stepping.js";
 
 /**
@@ -82,6 +83,7 @@ export class Camera {
   constructor(stream, media, give, failed) {
     this.media = media;
     this.#framing = new Framing(media);
+    this.keyframes = new Keyframes(media);
     this.#give = give;
     this.failed = failed;
     this.#pictures = this.#newPictureEncoder();
@@ -138,7 +140,7 @@ export class Camera {
       output: (frame) => {
         const number = Math.round((frame.timestamp * this.media.fps) / 1e6);
         // An encoder that was replaced may give its last frames after its successor's first.
-        if (number < this.#framing.firstFrame(this.#nextChunk)) return;
+        if (number < this.#framing.firstFrame(this.#nextChunk)) return this.keyframes.noteLoss();
         this.#frames.push({ number, key: frame.type === "key", bytes: bytesOf(frame) });
         this.#frames.sort((a, b) => a.number - b.number);
         this.#giveWhatIsWhole();
@@ -183,14 +185,15 @@ export class Camera {
 
   /** @param {number} number */
   #shoot(number) {
-    const keyFrame = number >= this.#framing.firstFrame(this.#filming + 1);
-    if (keyFrame) {
+    const beginsChunk = number >= this.#framing.firstFrame(this.#filming + 1);
+    if (beginsChunk) {
       this.#filming++;
       this.#configure();
     }
     if (this.#pictures.state !== "configured") return;
     // A slow encoder gets fewer frames.
-    if (this.#pictures.encodeQueueSize <= (keyFrame ? 8 : 2)) this.#encode(number, keyFrame);
+    if (this.#pictures.encodeQueueSize <= (beginsChunk ? 8 : 2))
+      this.#encode(number, beginsChunk && this.keyframes.take(this.#filming));
     // Firefox's encoder holds over a second of frames back, unless it is told that no more are coming.
     const last = number + 1 === this.#framing.firstFrame(this.#filming + 1);
     if (last && (this.#frames.at(-1)?.number ?? -1) < this.#framing.firstFrame(this.#filming))
@@ -232,6 +235,7 @@ export class Camera {
       this.#pictures = this.#newPictureEncoder();
     }
     this.#settings = `${[width, height, bitrate]}`;
+    this.keyframes.ask();
     Object.assign(this.#canvas, { width, height });
     const form = { width, height, bitrate, framerate: this.media.fps };
     this.#pictures.configure({ codec: "avc1.420020", avc: { format: "annexb" }, latencyMode: "realtime", ...form });
@@ -254,6 +258,7 @@ export class Camera {
     this.#packets.splice(0, spent);
     this.#firstPacket += spent;
     this.#framing.forget(this.#nextChunk++);
-    if (own[0]?.key) this.#give(chunk);
+    const keys = own.map(({ key }) => key);
+    if (this.keyframes.admits(keys)) this.#give({ ...chunk, link: this.keyframes.linkOf(keys) });
   }
 }

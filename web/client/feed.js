@@ -8,6 +8,7 @@ import { encodeChunk, encodeStartFeed, encodeStopFeed } from "./messages.js";
  * @property {(answer: {number: number, code: string, message: string, spareMs: number, nextIndex?: number}) => void} answered
  * `nextIndex` is that of the segment which should show the next chunk.
  * @property {(size: {shortSide: number, longSide: number, bitsPerS: number}) => void} [sized] Until the next `started`.
+ * @property {() => void} [keyWanted] A chunk that follows none should come soon.
  * @property {(code: string) => void} stopped The battle ended, or the host was displaced, unseated or refused.
  */
 
@@ -158,6 +159,8 @@ export class Feed {
       this.moderation = message;
     } else if (message.type === "feedSize") {
       this.#listener.sized?.(message);
+    } else if (message.type === "wantKey") {
+      this.#listener.keyWanted?.();
     }
     this.#sendWaiting();
   }

@@ -68,15 +68,19 @@ export class Host {
       started: (media) => {
         this.#refusedAt = Infinity;
         this.#film(media);
+        this.#camera?.keyframes.noteLoss();
         listener.started?.(this.battle, media);
       },
       answered: ({ code, message, spareMs, nextIndex }) => {
         this.#camera?.stepping.advise(spareMs);
         if (nextIndex !== undefined) this.#camera?.align(nextIndex);
         if (code === "ok") this.#takenAt = performance.now();
-        listener.answered?.(code, message);
+        else this.#camera?.keyframes.ask();
+        // The next keyframe mends that.
+        listener.answered?.(code === "needs_key" ? "superseded" : code, message);
       },
       sized: (size) => this.#camera?.limit(size),
+      keyWanted: () => this.#camera?.keyframes.ask(),
       stopped: (code) => (code === "ended" ? this.#follow(this.battle, false, true) : this.#end(code)),
     });
     for (const track of stream.getTracks()) track.addEventListener("ended", () => this.#end("no_camera"));
@@ -229,9 +233,14 @@ export class Host {
   #send(chunk) {
     if (this.#feed.feeding) this.#camera?.adapt(this.#feed.heldUp > 0);
     const tracks = encodeTracks(chunk);
-    const fullness = tracks.length / this.#feed.maxChunkBytes;
+    // A stream's keyframe may borrow from the chunks that follow it.
+    const fullness = tracks.length / this.#feed.maxChunkBytes / (chunk.link?.hasKey ? 2 : 1);
     this.#camera?.fit(fullness);
+    // The next chunk may well be lost, and should then take no later one with it.
+    if (!this.#feed.feeding || this.#feed.heldUp >= MOST_HELD_UP - 1 || this.moderation?.blanked)
+      this.#camera?.keyframes.ask();
     if (fullness > 1) this.#listener.answered?.("too_large", "it has too much detail, and is being made smaller");
-    else if (this.#feed.heldUp < MOST_HELD_UP) this.#feed.send(tracks);
+    if (fullness <= 1 && this.#feed.heldUp < MOST_HELD_UP) this.#feed.send(tracks);
+    else this.#camera?.keyframes.noteLoss();
   }
 }

@@ -4,8 +4,9 @@ import { id, joined, Reader, u16, u32, varint } from "./wire.js";
 
 /**
  * @typedef {{focus: number, size: number}} Layout
- * @typedef {{codec: "synthetic" | "h264" | "unknown", segmentMs: number, fps: number, topBitsPerS: number}} Media
- * @typedef {{frames: Uint8Array[], packets: Uint8Array[], start: number}} Chunk H.264 and Opus.
+ * @typedef {{codec: "synthetic" | "h264" | "unknown", segmentMs: number, fps: number, topBitsPerS: number, takesStreams: boolean}} Media
+ * @typedef {{follows: boolean, hasKey: boolean}} Link How a stream's chunk hangs together with its neighbours.
+ * @typedef {{frames: Uint8Array[], packets: Uint8Array[], start: number, link?: Link}} Chunk H.264 and Opus.
  * @typedef {object} Segment
  * @property {Layout} layout
  * @property {boolean} bridge It stands in for a picture that came too late. A player passes over it.
@@ -28,7 +29,7 @@ import { id, joined, Reader, u16, u32, varint } from "./wire.js";
 
 export const CODES = `ok malformed unauthorized forbidden unknown_battle unknown_layout unknown_host conflict too_large
   rate_limited overloaded unavailable timeout superseded out_of_window ended bad_chunk displaced not_watching
-  unsupported not_found taken_down draining`.split(/\s+/);
+  unsupported not_found taken_down draining precondition_failed precondition_required needs_key`.split(/\s+/);
 export const VERDICTS = `counted already_counted closed expired retry unknown_host unknown_battle forbidden
   rate_limited full`.split(/\s+/);
 export const STANCES = { votes: 0, standsBy: 1, returns: 2 };
@@ -137,9 +138,12 @@ export const encodeStartFeed = (battle, since, waitedS = 0) =>
 const sized = (bytes) => joined([varint(bytes.length), bytes]);
 
 /** @param {Chunk} chunk */
-export function encodeTracks({ frames, packets, start }) {
+export function encodeTracks({ frames, packets, start, link }) {
   const list = (/** @type {Uint8Array[]} */ items) => joined([varint(items.length), ...items.map(sized)]);
-  return joined([[2, 0], sized(list(frames)), [1], sized(joined([varint(start), list(packets)]))]);
+  const tracks = [list(frames), joined([varint(start), list(packets)])];
+  const shown = frames.map((_, k) => varint(frames.length - 1 - k));
+  if (link) tracks.push(joined([[Number(link.follows), Number(link.hasKey)], varint(shown.length), ...shown]));
+  return joined([[tracks.length], ...tracks.flatMap((track, kind) => [[kind], sized(track)])]);
 }
 
 /**
@@ -194,12 +198,12 @@ const readLayout = (reader) => ({ focus: reader.uint(1), size: reader.uint(1) })
  */
 function readMedia(reader) {
   const codec = CODECS[reader.uint(1)] ?? "unknown";
-  reader.uint(2);
+  const takesStreams = reader.uint(2) >= 7;
   const [segmentMs, fps] = [reader.uint(2), reader.uint(1)];
   reader.take(12);
   const topBitsPerS = reader.uint(4);
   reader.uint(4);
-  return { codec, segmentMs, fps, topBitsPerS };
+  return { codec, segmentMs, fps, topBitsPerS, takesStreams };
 }
 
 /** @param {ArrayBuffer} message */
@@ -296,6 +300,8 @@ function read(reader) {
       });
     case 37:
       return /** @type {const} */ ({ type: "moderation", blanked: !!reader.uint(1), muted: !!reader.uint(1) });
+    case 39:
+      return /** @type {const} */ ({ type: "wantKey" });
     default:
       return /** @type {const} */ ({ type: "other" });
   }

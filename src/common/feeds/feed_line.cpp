@@ -173,7 +173,10 @@ class FeedLine::Sequel final : Listener {
 
  private:
   void on_opened() override {}
-  void on_chunk_answered(uint32_t /*number*/, const Error& /*answer*/, const Advice& /*advice*/) override {}
+  void on_chunk_answered(uint32_t /*number*/, const Error& answer, const Advice& /*advice*/) override {
+    if (answer.code == Code::needs_key && line.original_->open())
+      line.original_->listener_.on_sequel_needs_key();
+  }
   void on_rung(size_t /*rung*/) override {}
   void on_ended(const Error& /*why*/) override {}
 };

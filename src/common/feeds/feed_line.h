@@ -81,6 +81,8 @@ class FeedLine {
     virtual void on_ended(const Error& why) = 0;
     // Whether the battle that follows is to get a copy of the feed.
     virtual bool wants_sequel() const { return false; }
+    // That battle cannot use the copies until a chunk follows none.
+    virtual void on_sequel_needs_key() {}
     // For a line that makes no offer: whether it is to open though another device of hers is sending.
     virtual bool may_displace() { return true; }
     // For an encoder's line: what the shard has made of its offer. Says whether the line is to open.

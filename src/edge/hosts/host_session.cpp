@@ -111,6 +111,12 @@ void HostSession::on_moderation(bool blanked, bool muted) {
   told_moderation_ = moderation;
 }
 
+void HostSession::on_mixing(const FeedMixing& mixing) {
+  if (mixing.damaged) say(protocol::WantKey{});
+}
+
+void HostSession::on_sequel_needs_key() { say(protocol::WantKey{}); }
+
 void HostSession::on_ended(const Error& why) {
   protocol::Goodbye goodbye{why.code, why.message};
   if (is_transient(why.code)) goodbye.edges = hub_.elsewhere(battle());

@@ -43,6 +43,8 @@ class HostSession : public Session, FeedLine::Listener {
   void on_chunk_answered(uint32_t number, const Error& answer, const FeedLine::Advice& advice) override;
   void on_rung(size_t rung) override;
   void on_moderation(bool blanked, bool muted) override;
+  void on_mixing(const FeedMixing& mixing) override;
+  void on_sequel_needs_key() override;
   void on_ended(const Error& why) override;
   bool wants_sequel() const override { return true; }
 
