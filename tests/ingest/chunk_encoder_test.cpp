@@ -2,12 +2,14 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <random>
 
 #include "common/media/codec.h"
 #include "common/media/feed_size.h"
 #include "common/media/h264/chunk.h"
 #include "common/media/h264/test_picture.h"
+#include "common/media/tracks.h"
 
 namespace duelcast::ingest {
 namespace {
@@ -45,6 +47,26 @@ TEST(ChunkEncoder, EachChunkStandsAloneAndThePictureIsFineAgainSoonAfterNoise) {
       EXPECT_TRUE((index >= 4 && index < 8) || error < 1) << index << " " << error;
     });
     EXPECT_EQ(k, 15);
+  }
+}
+
+TEST(ChunkEncoder, GivesEachSpanItsSoundWhetherOrNotItGoesOnFromTheLast) {
+  ChunkEncoder encoder(kMedia);
+  Take take = take_of(0, 16, false);
+  for (const Index index : {0, 1, 2, 3, 4, 9, 10, 10}) {
+    const int64_t first = sound::first_sample(kMedia, index);
+    for (int64_t k = 0; k < std::ssize(take.sound); ++k) {
+      const auto time = static_cast<double>(first + k) / sound::kSampleRate;
+      take.sound[k] = static_cast<int16_t>(8000 * std::sin(time * (2000 + 100 * time)));
+    }
+    const Bytes chunk = encoder.encode(take, feed_size_for(kMedia));
+    const sound::Samples heard =
+        sound::decode_host_track(kMedia, *find_track(chunk.view(), TrackKind::sound));
+    int worst = 0;
+    // A fresh decoder has settled by then, and the last samples lead into silence.
+    for (size_t k = sound::kLeadIn * 3 / 4; k < heard.size() - 2 * sound::kSamplesPerMs; ++k)
+      worst = std::max(worst, std::abs(heard[k] - take.sound[k]));
+    EXPECT_LT(worst, 800) << index;
   }
 }
 

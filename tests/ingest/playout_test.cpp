@@ -6,6 +6,9 @@
 #include <random>
 
 #include "base/files.h"
+#include "common/media/feed_size.h"
+#include "common/media/h264/stream_decoder.h"
+#include "ingest/media/chunk_encoder.h"
 #include "support/system.h"
 #include "tone.h"
 
@@ -269,7 +272,7 @@ TEST_F(PlayoutTest, ATakeIsAsOldAsSoundThatLagsItsPicture) {
   for (Order order{.beat = beat}; !take || std::ranges::max(take->sound) < 100;
        order.beat += order.media.segment())
     take = playout.take(order, {}).value();
-  EXPECT_LT(playout.oldest_taken(), take->beat - 2500ms);
+  EXPECT_LT(playout.taken().oldest, take->beat - 2500ms);
 }
 
 TEST(Playout, KeepsASecondSoundTrackPrivateThatOutlastsTheFirstAndAChangeOfCodec) {
@@ -311,6 +314,58 @@ TEST_F(PlayoutTest, FramesMayComeBeforeTheirSettings) {
   play(2s, 3500ms);
   EXPECT_EQ(holes(), 0);
   EXPECT_GT(frames.back(), 60);
+}
+
+TEST_F(PlayoutTest, DecodesOnlyOnTheWayInAndBackAndSkipsNoFrameThere) {
+  make_film();
+  const LiveStream::Options options{true};
+  const auto stream = std::make_shared<LiveStream>(
+      std::make_unique<Demuxer>(std::make_shared<FilmPipe>(film), "flv"), options);
+  const auto decoded = [&] { return options.troubles->frames_decoded.exchange(0); };
+  stream->start();
+  std::this_thread::sleep_for(2500ms);
+  EXPECT_LT(decoded(), 10) << "with no battle";
+
+  Playout playout(stream);
+  Order order{{.codec = CodecKind::h264}};
+  ChunkEncoder encoder(order.media);
+  h264::StreamDecoder mixer;
+  Index index = 0;
+  // Gives how many were passed.
+  const auto play_takes = [&](int count) {
+    int passed = 0;
+    for (; count > 0; --count) {
+      order.frames = order.media.frames_in(index++);
+      Take take = playout.take(order, {}).value();
+      order.beat = take.beat + order.media.segment();
+      sound.insert(sound.end(), take.sound.begin() + sound::kLeadIn, take.sound.end() - sound::kLeadOut);
+      if (take.passed) {
+        const Bytes chunk = encoder.encode(take, feed_size_for(order.media));
+        take.pictures.clear();
+        for (const auto& shown : mixer.decode(order.media, chunk.view()))
+          take.pictures.push_back(shown.picture);
+        ++passed;
+      }
+      for (const h264::Picture& picture : take.pictures) frames.push_back(picture.planes[0].row(8)[8] - 20);
+    }
+    return passed;
+  };
+  play_takes(3);
+  EXPECT_GE(frames[0], 73) << "from before the battle";
+  frames.clear();
+  sound.clear();
+  playout.allow({1, 2200});
+  EXPECT_GT(play_takes(7), 0);
+  decoded();
+  EXPECT_EQ(play_takes(5), 5);
+  EXPECT_EQ(decoded(), 0);
+  playout.allow({1, 0});
+  play_takes(3);
+  EXPECT_EQ(play_takes(2), 0);
+  // The lean encoder may be a step of brightness off.
+  for (size_t k = 1; k < frames.size(); ++k)
+    EXPECT_NEAR((frames[k] - frames[k - 1] + 300) % 200, 101, 1) << k;
+  EXPECT_EQ(holes(), 0);
 }
 
 class Channels : public PlayoutTest, public testing::WithParamInterface<std::string> {};

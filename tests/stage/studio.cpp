@@ -1,6 +1,7 @@
 #include "stage/studio.h"
 
 #include "common/feeds/devices.h"
+#include "common/media/tracks.h"
 
 namespace duelcast::test {
 namespace {
@@ -8,11 +9,16 @@ namespace {
 constexpr Duration kSegment = 250ms;
 constexpr const char* kCaller = "rtmp 192.0.2.1";
 
-Bytes chunk_of(const std::string& device, Time now) {
-  return Bytes(wire::encode(Frame{device, static_cast<uint64_t>(now.time_since_epoch().count())}));
+Bytes chunk_of(const std::string& device, Time now, uint64_t beat = 0, ChunkLink link = {}) {
+  const Frame frame{device, static_cast<uint64_t>(now.time_since_epoch().count()), beat};
+  std::vector<Track> tracks{{TrackKind::video, Bytes(wire::encode(frame))}};
+  if (link.in_stream()) tracks.push_back({TrackKind::showing, Bytes(wire::encode(Showing{link, {0}}))});
+  return Bytes(wire::encode(tracks));
 }
 
 }  // namespace
+
+Frame frame_in(const Bytes& chunk) { return wire::decode<Frame>(video_track(chunk.view())); }
 
 // One connection, in its ingest node.
 class SimEncoder::Source final : public ingest::ChunkSource {
@@ -25,8 +31,11 @@ class SimEncoder::Source final : public ingest::ChunkSource {
     encoder_->link_ = this;
     beat_.set_in(encoder_->studio_.sim.between(300ms, 900ms));
   }
-  void start(uint64_t output, const Media& /*media*/) override { outputs_.insert(output); }
-  void advise(uint64_t /*output*/, const Advice& /*advice*/) override {}
+  void start(uint64_t output, const Media& /*media*/) override { outputs_[output]; }
+  void advise(uint64_t output, const Advice& advice) override {
+    Run& run = outputs_.at(output);
+    run.running &= std::exchange(run.permit, advice.permit).number == advice.permit.number;
+  }
   void stop(uint64_t output) override { outputs_.erase(output); }
   void ask_to_move() override {}
   std::string caller() const override { return kCaller; }
@@ -43,6 +52,26 @@ class SimEncoder::Source final : public ingest::ChunkSource {
   }
 
  private:
+  struct Run {
+    ingest::Permit permit;
+    bool running = false;
+  };
+
+  // As ingest::Passage does. Keyframes lie in the middle of chunks.
+  Chunk next_chunk(Run& run) const {
+    using ingest::Hindrance;
+    const uint32_t group = encoder_->group;
+    const bool may_pass =
+        run.permit.number != 0 && group > 0 && kSegment * group <= run.permit.longest_group_ms * 1ms;
+    const ChunkLink link = may_pass ? ChunkLink{run.running, number_ % group == 0} : ChunkLink();
+    run.running = link.in_stream();
+    return {number_, now(), chunk_of(encoder_->name, encoder_->studio_.sim.now(), number_, link),
+            run.running ? Hindrance::none
+            : may_pass  ? Hindrance::keyframe
+                        : Hindrance::no_permit,
+            run.permit.number};
+  }
+
   void hang_up() {
     SimEncoder* encoder = std::exchange(encoder_, nullptr);
     if (encoder == nullptr || encoder->link_ != this) return;
@@ -56,15 +85,17 @@ class SimEncoder::Source final : public ingest::ChunkSource {
     if (encoder_ == nullptr || encoder_->stalled) return;
     heard_ = now();
     if (!encoder_->has_camera) return;
-    const Chunk chunk{++number_, now(), chunk_of(encoder_->name, encoder_->studio_.sim.now())};
-    for (const uint64_t output : std::set(outputs_)) listener_->on_chunk(output, chunk);
+    ++number_;
+    std::map<uint64_t, Chunk> chunks;
+    for (auto& [output, run] : outputs_) chunks[output] = next_chunk(run);
+    for (const auto& [output, chunk] : chunks) listener_->on_chunk(output, chunk);
     if (number_ == 1) listener_->on_first_picture();
   }
 
   SimEncoder* encoder_;
   Node& node_;
   Listener* listener_ = nullptr;
-  std::set<uint64_t> outputs_;
+  std::map<uint64_t, Run> outputs_;
   uint32_t number_ = 0;
   Time heard_ = kLongAgo;
   Time ends_at_ = kNever;
@@ -216,14 +247,14 @@ Code Studio::pick(const BattleId& id, const SimEncoder* encoder, std::optional<R
 
 std::vector<Frame> Studio::frames(const BattleId& id) {
   std::vector<Frame> all;
-  for (const Bytes& chunk : live_chunks(id, 0)) all.push_back(wire::decode<Frame>(chunk));
+  for (const Bytes& chunk : live_chunks(id, 0)) all.push_back(frame_in(chunk));
   return all;
 }
 
 std::string Studio::showing(const BattleId& id) {
   if (cuts(id).empty() || newest(id).tiles[0].state == TileState::placeholder) return "";
   const Bytes& chunk = newest(id).tiles[0].chunk;
-  return chunk.empty() ? "" : wire::decode<Frame>(chunk).device;
+  return chunk.empty() ? "" : frame_in(chunk).device;
 }
 
 std::string Studio::shown_since(const BattleId& id, Time then) {

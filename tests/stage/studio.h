@@ -12,9 +12,13 @@ class Studio;
 struct Frame {
   std::string device;
   uint64_t made_us = 0;
+  // Counts the chunks of an encoder's connection.
+  uint64_t beat = 0;
 
   Time made() const { return Time(Duration(made_us)); }
 };
+
+Frame frame_in(const Bytes& chunk);
 
 // As OBS does, it dials again 2 s after its connection has ended, at any node that is ready.
 class SimEncoder {
@@ -31,6 +35,8 @@ class SimEncoder {
 
   const std::string name;
   bool has_camera = true;
+  // The chunks from one keyframe to the next, or 0 if its stream cannot be passed.
+  uint32_t group = 0;
   // It sends nothing meanwhile.
   bool stalled = false;
   int dials = 0;

@@ -75,8 +75,8 @@ Time FrameAges::oldest_in(AVPacket& packet, const Arrivals::Arrival& arrival, st
   const bool paused = !lost && last_step_ > 0us && step > 2 * last_step_ + kLongestSkip;
   last_step_ = step;
   if (lost.value_or(false)) packet.flags |= AV_PKT_FLAG_CORRUPT;
-  const bool damaged = recovery_.damaged(packet, std::exchange(dropped_, false) || paused);
-  const Time oldest = damaged ? last_whole_.value_or(arrival.sent) : arrival.sent;
+  damaged_ = recovery_.damaged(packet, std::exchange(dropped_, false) || paused);
+  const Time oldest = damaged_ ? last_whole_.value_or(arrival.sent) : arrival.sent;
   if (!recovery_.recovering() || !last_whole_) last_whole_ = oldest;
   return oldest;
 }

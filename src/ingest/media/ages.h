@@ -91,6 +91,9 @@ class FrameAges {
   Time oldest_in(AVPacket& packet, const Arrivals::Arrival& arrival, std::optional<bool> lost);
   // The decoder never gets the last packets, so its picture may be of any age.
   void note_drop();
+  // Of the last packet.
+  bool damaged() const { return damaged_; }
+  bool can_start_at(const AVPacket& last) const { return !damaged_ && recovery_.can_start_at(last); }
 
  private:
   Recovery recovery_;
@@ -98,6 +101,7 @@ class FrameAges {
   std::optional<Duration> last_place_;
   Duration last_step_{};
   bool dropped_ = false;
+  bool damaged_ = false;
 };
 
 }  // namespace duelcast::ingest

@@ -1,24 +1,30 @@
 #pragma once
 
 #include "common/media/h264/encoder.h"
+#include "common/media/sound/host_track.h"
 #include "contracts/protocol/messages.h"
 #include "ingest/media/source.h"
 
 namespace duelcast::ingest {
 
-// Encodes one feed's takes. Nobody else has to make the same bytes, so unlike a mixer it keeps its encoder
-// from chunk to chunk. That saves the opening, and the search for a keyframe's quantiser.
+// Makes chunks of one feed's takes. Decoded pictures go through the lean encoder.
 class ChunkEncoder {
  public:
   explicit ChunkEncoder(const Media& media) : media_(media) {}
 
-  // The pictures are within the size already.
+  // The pictures are within the size already, unless they lead into her own frames.
   Bytes encode(const Take& take, protocol::FeedSize size);
 
  private:
+  // In Annex B, from a keyframe with its parameter sets on.
+  std::vector<std::string> frames_of(const h264::Clip& pictures, size_t bytes);
+  Bytes stream_chunk(const Take& take, const Bytes& sound);
+
   Media media_;
-  std::unique_ptr<h264::Encoder> encoder_;
+  sound::HostTrackEncoder sound_;
+  // Of pictures with those bounds.
   h264::Rect bounds_;
+  std::string parameter_sets_;
 };
 
 }  // namespace duelcast::ingest

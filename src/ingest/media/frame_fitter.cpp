@@ -83,6 +83,14 @@ void Posture::learn(const AVFrame& first) {
     pixel_shape = is_stated(first_frames_pixel) ? first_frames_pixel : AVRational{1, 1};
 }
 
+// Mixers know BT.601 and BT.709, and take the second unless a stream states the first.
+bool Posture::may_pass(const AVFrame& frame) const {
+  const auto is_square = [](AVRational shape) { return !is_stated(shape) || shape.num == shape.den; };
+  const bool is_bt601 = frame.colorspace == AVCOL_SPC_BT470BG || frame.colorspace == AVCOL_SPC_SMPTE170M;
+  return degrees == 0 && !mirrored && is_square(pixel_shape) && is_square(frame.sample_aspect_ratio) &&
+         !is_hdr(frame) && frame.interlaced_frame == 0 && (is_bt601 || matrix_of(frame) == SWS_CS_ITU709);
+}
+
 const Picture& FrameFitter::fit(const std::shared_ptr<const AVFrame>& frame, Bounds bounds) {
   if (frame == frame_ && bounds == bounds_) return picture_;
   const AVRational pixel = frame->sample_aspect_ratio;

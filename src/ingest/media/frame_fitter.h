@@ -9,6 +9,8 @@ namespace duelcast::ingest {
 struct Posture {
   explicit Posture(const AVStream& track);
   void learn(const AVFrame& first);
+  // Whether a mixer that decodes such a frame shows it as it is meant.
+  bool may_pass(const AVFrame& frame) const;
 
   AVRational pixel_shape;
   AVRational first_frames_pixel{};

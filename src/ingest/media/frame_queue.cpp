@@ -15,9 +15,11 @@ constexpr int64_t kMostQueuedFrames = 256;
 
 bool overflows(const FrameQueue& queue) {
   int64_t bytes = 0;
-  for (const auto& [place, frame] : queue)
+  for (const auto& [place, frame, coded] : queue) {
+    if (!frame) break;
     bytes +=
         av_image_get_buffer_size(static_cast<AVPixelFormat>(frame->format), frame->width, frame->height, 1);
+  }
   return bytes > kMostQueuedBytes || std::ssize(queue) > kMostQueuedFrames;
 }
 
@@ -35,6 +37,24 @@ void add_frame(FrameQueue& queue, TimedFrame frame) {
     }
     queue.erase(least_missed);
   }
+}
+
+std::vector<TimedFrame> pick_frames(FrameQueue& queue, TimedFrame& shown, Duration from, Duration length,
+                                    size_t count) {
+  std::vector<TimedFrame> picked;
+  const Duration step = length / count;
+  const auto advance = [&] {
+    shown = std::move(queue.front());
+    queue.pop_front();
+  };
+  for (Duration middle = from + step / 2; picked.size() < count; middle += step) {
+    // One new frame is taken more readily than two, so that jitter in even timestamps repeats and drops none.
+    if (!queue.empty() && (queue.front().place <= middle + step / 4 || (!shown.decoded && !shown.coded)))
+      advance();
+    while (!queue.empty() && queue.front().place <= middle - step / 2) advance();
+    picked.push_back(shown);
+  }
+  return picked;
 }
 
 }  // namespace duelcast::ingest

@@ -19,6 +19,8 @@ constexpr Duration kLongestHealing = 10s;
 constexpr size_t kMostWaitingBytes = 64 << 20;
 constexpr Duration kLongestDecoding = 3s;
 constexpr size_t kPacketOverhead = 512;
+// A decoder that has rested catches up on so many in under 2 s.
+constexpr int64_t kMostOwedPixels = 256 * 1280 * 720;
 
 constexpr int64_t kMostPixels = 4096 * 2304;
 constexpr double kMostPixelsPerS = 30.0 * kMostPixels;
@@ -135,6 +137,7 @@ class LiveStream::Reader {
     if (const auto header = new_header_in(*packet); !header.empty()) {
       video_codec_ = copy_of(*video_codec_);
       replace_header(*video_codec_, header);
+      coded_.set_codec(*video_codec_);
     }
     const auto place = time_of(packet->dts != AV_NOPTS_VALUE ? packet->dts : packet->pts, track.time_base);
     const Arrivals::Arrival arrival = video_arrivals_.note_frame(demuxer_, place, sound_arrivals_, now);
@@ -142,15 +145,26 @@ class LiveStream::Reader {
     const bool behind = (packet->flags & AV_PKT_FLAG_KEY) != 0 &&
                         stream_.decoding_since_ < now - kLongestDecoding && !stream_.waiting_.empty();
     if (behind || stream_.waiting_bytes_ > kMostWaitingBytes) {
-      stream_.waiting_.clear();
-      stream_.waiting_bytes_ = 0;
+      drop_waiting();
       ages_->note_drop();
     }
     const Time oldest = ages_->oldest_in(*packet, arrival, std::exchange(video_lost_, std::nullopt));
-    for (Playout* playout : stream_.playouts_) playout->expect_frame(arrival, now);
+    const CodedFrames::Read read = coded_.take(
+        *packet, {arrival.place, time_of(packet->pts, track.time_base), arrival.sent}, ages_->damaged());
+    for (Playout* playout : stream_.playouts_) playout->expect_frame(arrival, read, now);
+    const bool is_key = ages_->can_start_at(*packet);
+    if (is_key) stream_.last_group_frames_ = std::exchange(stream_.group_frames_, 0);
+    ++stream_.group_frames_;
+    const bool starts_afresh = is_key && stream_.has_rested_ && !stream_.waiting_.empty();
+    if (starts_afresh) drop_waiting();
     stream_.waiting_bytes_ += size_of(*packet);
-    stream_.waiting_.push_back({std::move(packet), video_codec_, arrival, oldest});
-    stream_.queued_.notify_one();
+    stream_.waiting_.push_back({std::move(packet), video_codec_, arrival, oldest, starts_afresh});
+    if (!stream_.has_rested_ || !stream_.may_rest()) stream_.queued_.notify_one();
+  }
+
+  void drop_waiting() {
+    stream_.waiting_.clear();
+    stream_.waiting_bytes_ = 0;
   }
 
   void begin_video(const AVStream& track) {
@@ -159,6 +173,7 @@ class LiveStream::Reader {
     if (!video_setup_) video_arrivals_ = Arrivals(sound_arrivals_.lag());
     video_setup_ = setup_of(track);
     video_codec_ = copy_of(*track.codecpar);
+    coded_.set_codec(*video_codec_);
     const std::scoped_lock lock(stream_.mutex_);
     if (!stream_.video_) stream_.video_ = {track.time_base, Posture(track)};
   }
@@ -210,6 +225,7 @@ class LiveStream::Reader {
   std::shared_ptr<AVCodecParameters> video_codec_;
   Arrivals video_arrivals_;
   std::optional<FrameAges> ages_;
+  CodedFrames coded_;
   std::optional<bool> video_lost_;
   std::optional<Setup> sound_setup_;
   Arrivals sound_arrivals_;
@@ -251,6 +267,12 @@ void LiveStream::read() {
   while (av::Ptr<AVPacket> packet = demuxer_->next()) reader.take(std::move(packet));
 }
 
+bool LiveStream::may_rest() const {
+  return options_.guarded && has_picture_ && std::ranges::none_of(playouts_, &Playout::needs_pictures) &&
+         std::max(group_frames_, last_group_frames_) * frame_pixels_ <= kMostOwedPixels &&
+         waiting_bytes_ < kMostWaitingBytes / 2;
+}
+
 std::optional<LiveStream::Waiting> LiveStream::next_due() {
   std::unique_lock lock(mutex_);
   while (!ended_) {
@@ -262,12 +284,14 @@ std::optional<LiveStream::Waiting> LiveStream::next_due() {
                     "with a keyframe every few seconds");
     }
     Time due = now + 1s;
-    if (!waiting_.empty()) {
+    const bool rests = may_rest();
+    if (!rests && !waiting_.empty()) {
       // The newest goes by its own timestamp, so a stray one holds nothing up.
       const Duration place = std::min(waiting_.front().arrival.place, waiting_.back().arrival.place);
       for (const Playout* playout : playouts_) due = std::min(due, playout->wants_frame_by(place));
       if (playouts_.empty() || due <= now) break;
     }
+    has_rested_ = rests;
     decoding_since_ = kNever;
     changed_.notify_all();
     queued_.wait_until(lock, due);
@@ -277,6 +301,9 @@ std::optional<LiveStream::Waiting> LiveStream::next_due() {
   Waiting next = std::move(waiting_.front());
   waiting_.pop_front();
   waiting_bytes_ -= size_of(*next.packet);
+  const auto has_passed = [&](const Playout* playout) { return playout->has_passed(next.arrival.place); };
+  next.is_past = has_rested_ && !waiting_.empty() && std::ranges::all_of(playouts_, has_passed);
+  has_rested_ &= next.is_past;
   return next;
 }
 
@@ -298,17 +325,21 @@ void LiveStream::decode() {
     // A decoder follows a new header by itself, unless that packet was dropped.
     const bool outdated = codec != next->codec && new_header_in(*next->packet).empty();
     codec = next->codec;
-    if (!decoder || outdated || starves_a_playout(*next, began)) {
+    if (!decoder || outdated || next->starts_afresh || starves_a_playout(*next, began)) {
       decoder = open_decoder(*codec, video_->time_base, options_.guarded ? 1 : 3,
                              options_.guarded ? kMostPixels : INT_MAX);
       began = next->arrival.sent;
     }
+    decoder->skip_frame = next->is_past ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
     // The decoder passes it on to the frame.
     next->packet->pos = std::max(next->oldest, began).time_since_epoch().count();
     // Damaged packets are skipped, as a player would. An empty one would end the decoding.
     if (next->packet->size > 0) avcodec_send_packet(decoder.get(), next->packet.get());
-    if (options_.guarded) pixels.spend(std::max(decoder->width * decoder->height, kLeastPixels));
+    if (options_.guarded && !next->is_past)
+      pixels.spend(std::max(decoder->width * decoder->height, kLeastPixels));
     for (auto frame = av::own(av_frame_alloc()); avcodec_receive_frame(decoder.get(), frame.get()) == 0;) {
+      ++options_.troubles->frames_decoded;
+      if (next->is_past) continue;
       const auto place = time_of(frame->best_effort_timestamp, video_->time_base);
       show(std::exchange(frame, av::own(av_frame_alloc())), place.value_or(next->arrival.place));
     }
@@ -322,6 +353,8 @@ void LiveStream::show(av::Ptr<AVFrame> frame, Duration place) {
   const bool first = !has_picture_.exchange(true);
   if (first) video_->posture.learn(*shared);
   frame_due_ = kNever;
+  frame_pixels_ = int64_t{shared->width} * shared->height;
+  frame_may_pass_ = video_->posture.may_pass(*shared);
   for (Playout* playout : playouts_) playout->see({place, shared}, oldest);
   changed_.notify_all();
   lock.unlock();

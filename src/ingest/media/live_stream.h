@@ -14,8 +14,10 @@ class Playout;
 // When the oldest thing that a live stream's decoded frame may show was sent.
 inline Time oldest_in(const AVFrame& frame) { return Time(Duration(frame.pkt_pos)); }
 
-// One sender's stream, read and decoded on threads of its own for as long as it lasts. So it has a picture at
-// once whenever it goes on air, and nothing that it does holds up another stream.
+// One sender's stream, read and decoded on threads of its own, so that nothing that it does holds up another.
+//
+// While no playout needs pictures, the decoder *rests*, and the packets since her last keyframe wait for it.
+// It does not rest if those would take too long to decode.
 class LiveStream {
  public:
   struct Options {
@@ -52,12 +54,18 @@ class LiveStream {
     std::shared_ptr<AVCodecParameters> codec;
     Arrivals::Arrival arrival;
     Time oldest;
+    // The packets before it were dropped, since nobody needed them.
+    bool starts_afresh = false;
+    // Nobody will show it, so it is decoded only if other frames need it.
+    bool is_past = false;
   };
   class Reader;
 
   void run(void (LiveStream::*work)());
   void read();
   void decode();
+  // With the lock held.
+  bool may_rest() const;
   // Waits until a packet is due. Nothing at the end.
   std::optional<Waiting> next_due();
   bool starves_a_playout(const Waiting& next, Time decoder_began);
@@ -83,6 +91,14 @@ class LiveStream {
   size_t waiting_bytes_ = 0;
   // kNever while the decoder has nothing to do.
   Time decoding_since_ = kNever;
+  // From the start of a rest until the decoder has caught up.
+  bool has_rested_ = false;
+  // Of the last decoded frame. See Posture::may_pass.
+  int64_t frame_pixels_ = 0;
+  bool frame_may_pass_ = false;
+  // Since her last keyframe, and from the one before up to that.
+  int64_t group_frames_ = 0;
+  int64_t last_group_frames_ = 0;
 
   std::jthread reader_;
   std::jthread decoder_;

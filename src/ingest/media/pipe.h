@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 
@@ -15,6 +16,10 @@ class Pipe {
 
   // Waits for some bytes, and gives their number, or 0 at the end. `room` holds at least a datagram.
   virtual size_t read(std::span<char> room) = 0;
+  // The same. While it waits, the thread that has new bytes may offer them to `shortcut`, which says whether
+  // it has taken them. That saves waking the reading thread.
+  using Shortcut = std::function<bool(std::string_view bytes, bool follows_loss)>;
+  virtual size_t read_past(const Shortcut& /*shortcut*/, std::span<char> room) { return read(room); }
   // On the reading thread: whether the transport has lost bytes among those read since the last call.
   virtual bool take_loss() { return false; }
   // For how long the transport keeps all bytes before it gives them out.

@@ -21,6 +21,8 @@ constexpr int64_t kBend = 500;
 constexpr Duration kLongestRest = 2s;
 // Then the sound goes on air under a black picture.
 constexpr Duration kFirstPictureWait = 500ms;
+// A frame that is so much older than the stream's usual lateness has had its turn.
+constexpr Duration kLongestTurn = 700ms;
 // If nobody takes them.
 constexpr Duration kFramesKept = 3500ms;
 // More than a tape holds.
@@ -62,9 +64,16 @@ Playout::~Playout() {
   stream_->queued_.notify_one();
 }
 
+void Playout::allow(const Permit& permit) {
+  const std::scoped_lock lock(stream_->mutex_);
+  const bool was_running = passage_.is_running();
+  passage_.allow(permit, steady_now());
+  if (was_running && !passage_.is_running()) note_end_of_run();
+}
+
 void Playout::hear(const std::vector<SoundPiece>& pieces, Time sent, Time now) {
   if (sent < since_) return;
-  first_heard_ = std::min(first_heard_, now);
+  if (black_from_ == kNever) black_from_ = now + kFirstPictureWait;
   sound_lateness_.note(now, now.time_since_epoch() - time_of(pieces[0].place));
   for (const SoundPiece& piece : pieces) tape_.write(piece);
   sound_sent_.erase(sound_sent_.upper_bound(pieces[0].place), sound_sent_.end());
@@ -72,13 +81,15 @@ void Playout::hear(const std::vector<SoundPiece>& pieces, Time sent, Time now) {
   if (sound_sent_.size() > kMostSoundPackets) sound_sent_.erase(sound_sent_.begin());
 }
 
-void Playout::expect_frame(const Arrivals::Arrival& arrival, Time now) {
-  if (arrival.sent >= since_) picture_lateness_.note(now, arrival.late);
+void Playout::expect_frame(const Arrivals::Arrival& arrival, const CodedFrames::Read& read, Time now) {
+  if (arrival.sent < since_) return;
+  picture_lateness_.note(now, arrival.late);
+  if (stream_->options_.guarded) passage_.see(read);
 }
 
 void Playout::see(TimedFrame frame, Time oldest) {
   // A frame may have been waiting already when this playout began, and so cannot be timed.
-  if (oldest < since_ || !picture_lateness_.known()) return;
+  if (oldest < since_ || !picture_lateness_.known() || !needs_pictures()) return;
   add_frame(frames_, std::move(frame));
   const Duration outdated = steady_now().time_since_epoch() - picture_lateness_.worst() - kFramesKept;
   while (frames_.size() > 1 && frames_[1].place < outdated) frames_.pop_front();
@@ -86,6 +97,10 @@ void Playout::see(TimedFrame frame, Time oldest) {
 
 Time Playout::wants_frame_by(Duration place) const {
   return picture_lateness_.known() ? Time(place + picture_lateness_.worst() - kInterleaving) : kLongAgo;
+}
+
+bool Playout::has_passed(Duration place) const {
+  return !picture_lateness_.known() || Time(place + picture_lateness_.worst() + kLongestTurn) < steady_now();
 }
 
 Playout::Timing Playout::timing() const {
@@ -107,7 +122,7 @@ bool Playout::has_run_dry(Time now) const {
 Time Playout::starts_at() const {
   if (!frames_.empty()) return kLongAgo;
   if (tape_.empty()) return kNever;
-  return shown_ ? kLongAgo : first_heard_ + kFirstPictureWait;
+  return shown_.decoded ? kLongAgo : black_from_;
 }
 
 std::optional<Time> Playout::await_beat(Lock& lock, const Order& order, const std::stop_token& stop) {
@@ -116,7 +131,11 @@ std::optional<Time> Playout::await_beat(Lock& lock, const Order& order, const st
   sleep_until(beat, stop);
   taker_ran_ = steady_now();
   lock.lock();
-  if (has_run_dry(steady_now())) playing_ = false;
+  if (has_run_dry(steady_now())) {
+    playing_ = false;
+    passage_.end_run();
+    stream_->queued_.notify_one();
+  }
   while (!playing_ && !stream_->ended_ && !stop.stop_requested()) {
     taker_ran_ = beat = steady_now();
     const Time start = starts_at();
@@ -148,21 +167,23 @@ int64_t Playout::steer(Time beat, int64_t length) {
   return length;
 }
 
-std::vector<std::shared_ptr<const AVFrame>> Playout::pick_frames(Duration from, Duration length,
-                                                                 size_t count) {
-  std::vector<std::shared_ptr<const AVFrame>> picked;
-  const Duration step = length / count;
-  const auto advance = [this] {
-    shown_ = std::move(frames_.front().decoded);
-    frames_.pop_front();
-  };
-  for (Duration middle = from + step / 2; picked.size() < count; middle += step) {
-    // One new frame is taken more readily than two, so that jitter in even timestamps repeats and drops none.
-    if (!frames_.empty() && (frames_.front().place <= middle + step / 4 || !shown_)) advance();
-    while (!frames_.empty() && frames_.front().place <= middle - step / 2) advance();
-    picked.push_back(shown_);
-  }
-  return picked;
+void Playout::note_end_of_run() {
+  if (shown_.decoded) return;
+  playing_ = false;
+  black_from_ = steady_now() + kLongestRest;
+  stream_->queued_.notify_one();
+}
+
+std::optional<Passed> Playout::pass(const Order& order, Duration from) {
+  // A run goes on while the decoder has yet to reach the take's end.
+  const bool has_pictures =
+      shown_.decoded && (!passage_.is_running() || !frames_.empty() || stream_->decoding_since_ == kNever);
+  std::optional<Passed> passed = passage_.take(order, from, {has_pictures, stream_->frame_may_pass_});
+  if (passed) shown_ = {};
+  if (!needs_pictures()) frames_.clear();
+  if (passed && !passage_.is_running()) note_end_of_run();
+  if (needs_pictures() && stream_->has_rested_) stream_->queued_.notify_one();
+  return passed;
 }
 
 std::optional<Take> Playout::take(const Order& order, const std::stop_token& stop) {
@@ -174,9 +195,15 @@ std::optional<Take> Playout::take(const Order& order, const std::stop_token& sto
   const int64_t used = steer(*beat, length);
   const Duration end = time_of(head_ + used - sound::kLeadOut) - timing().skew;
   stream_->changed_.wait_until(lock, stop, steady_now() + kGrace, [&] {
-    const bool seen = stream_->decoding_since_ == kNever || (!frames_.empty() && frames_.back().place >= end);
+    const bool seen = passage_.is_running() || stream_->decoding_since_ == kNever ||
+                      (!frames_.empty() && frames_.back().place >= end);
     return seen && (!flowing_ || tape_.reaches(head_ + used));
   });
+  // Her permit has ended meanwhile.
+  if (!playing_) {
+    lock.unlock();
+    return take(order, stop);
+  }
 
   if (std::exchange(flowing_, tape_.covers(head_ + used)) && !flowing_)
     ++stream_->options_.troubles->sound_gaps;
@@ -185,18 +212,24 @@ std::optional<Take> Playout::take(const Order& order, const std::stop_token& sto
   const int64_t span_begins = head_ - static_cast<int64_t>(sound::span_size(order.media));
   sound_sent_.erase(sound_sent_.begin(), sound_sent_.upper_bound(span_begins));
   const Duration leeway = time_of(kLongestBacklog * 3 / 4 - backlog_at(*beat));
-  const auto frames = pick_frames(end - period, period, order.frames);
-  oldest_taken_ = frames.empty() || !frames[0] ? since_ : oldest_in(*frames[0]);
-  if (!sound_sent_.empty()) oldest_taken_ = std::min(oldest_taken_, sound_sent_.begin()->second);
-  if (shown_ && !fitter_) fitter_.emplace(stream_->video_->posture);
+  std::vector<TimedFrame> frames = pick_frames(frames_, shown_, end - period, period, order.frames);
+  if (shown_.decoded && !fitter_) fitter_.emplace(stream_->video_->posture);
+  std::optional<Passed> passed = pass(order, end - period);
+  if (passed) frames.resize(passed->lead);
+  taken_ = {passed ? passed->oldest : since_, passed ? Hindrance::none : passage_.hindrance(),
+            passage_.permit()};
+  if (!frames.empty() && frames[0].decoded) taken_.oldest = oldest_in(*frames[0].decoded);
+  if (!sound_sent_.empty()) taken_.oldest = std::min(taken_.oldest, sound_sent_.begin()->second);
   lock.unlock();
 
   span_.resize(sound::span_size(order.media));
   std::shift_left(span_.begin(), span_.end(), length);
   std::ranges::copy(stretched(heard, length), span_.end() - length);
-  Take take{{}, span_, *beat, leeway};
-  for (const auto& frame : frames)
-    add_to_clip(take.pictures, frame ? fitter_->fit(frame, order.bounds) : black());
+  Take take{{}, span_, *beat, leeway, std::move(passed)};
+  // The pictures that lead into her own frames have their size.
+  const Bounds bounds = take.passed ? Bounds() : order.bounds;
+  for (const TimedFrame& frame : frames)
+    add_to_clip(take.pictures, frame.decoded ? fitter_->fit(frame.decoded, bounds) : black());
   return take;
 }
 

@@ -3,7 +3,7 @@
 #include "ingest/media/frame_queue.h"
 #include "ingest/media/lateness.h"
 #include "ingest/media/live_stream.h"
-#include "ingest/media/source.h"
+#include "ingest/media/passage.h"
 #include "ingest/media/tape.h"
 
 namespace duelcast::ingest {
@@ -23,8 +23,17 @@ class Playout final : public Source {
 
   // Waits for the beat, and for a sender that has sent nothing for a while.
   std::optional<Take> take(const Order& order, const std::stop_token& stop) override;
-  // For the taker: nothing of the last take was sent before this.
-  Time oldest_taken() const { return oldest_taken_; }
+  struct Taken {
+    // Nothing of it was sent before this.
+    Time oldest = kLongAgo;
+    // `none` if it has her own frames, under that Permit::number.
+    Hindrance hindrance = Hindrance::no_permit;
+    uint32_t permit = 0;
+  };
+  // For the taker, of the last take.
+  const Taken& taken() const { return taken_; }
+  // From any thread. Until then, every take has only decoded pictures.
+  void allow(const Permit& permit);
   // From any thread. It stays within about a segment or a second of now, unless the taker hangs.
   Time taker_ran() const { return taker_ran_; }
 
@@ -41,9 +50,12 @@ class Playout final : public Source {
   // The stream calls these with its lock held.
   Time since() const { return since_; }
   void hear(const std::vector<SoundPiece>& pieces, Time sent, Time now);
-  void expect_frame(const Arrivals::Arrival& arrival, Time now);
+  void expect_frame(const Arrivals::Arrival& arrival, const CodedFrames::Read& read, Time now);
   void see(TimedFrame frame, Time oldest);
   Time wants_frame_by(Duration place) const;
+  bool needs_pictures() const { return passage_.needs_pictures(); }
+  // Whether it is too late to show a frame of that place.
+  bool has_passed(Duration place) const;
 
   Timing timing() const;
   bool has_run_dry(Time now) const;
@@ -54,7 +66,9 @@ class Playout final : public Source {
   int64_t backlog_at(Time beat) const;
   // Gives the number of samples that the next take is to use up.
   int64_t steer(Time beat, int64_t length);
-  std::vector<std::shared_ptr<const AVFrame>> pick_frames(Duration from, Duration length, size_t count);
+  // Without a decoded picture, the next take must wait for one.
+  void note_end_of_run();
+  std::optional<Passed> pass(const Order& order, Duration from);
 
   std::shared_ptr<LiveStream> stream_;
   const Time since_;
@@ -67,16 +81,18 @@ class Playout final : public Source {
   // When the tape's packets were sent, by the place at which each ends.
   std::map<int64_t, Time> sound_sent_;
   FrameQueue frames_;
-  Time first_heard_ = kNever;
+  Passage passage_;
+  // From then on, her sound goes on air even without a picture.
+  Time black_from_ = kNever;
 
-  Time oldest_taken_ = kLongAgo;
+  Taken taken_;
   bool playing_ = false;
   // The place at which the last take's span ended.
   int64_t head_ = 0;
   // Whether there was sound up to there.
   bool flowing_ = false;
   sound::Samples span_;
-  std::shared_ptr<const AVFrame> shown_;
+  TimedFrame shown_{};
   std::optional<FrameFitter> fitter_;
 };
 

@@ -3,14 +3,12 @@
 #include <utility>
 
 #include "common/media/h264/sei.h"
+#include "ingest/media/nal_units.h"
 
 namespace duelcast::ingest {
 namespace {
 
-constexpr std::string_view kStartCode("\0\0\1", 3);
-constexpr int kSliceUnit = 1;
-constexpr int kIdrUnit = 5;
-constexpr int kSeiUnit = 6;
+using h264::kIdrUnit, h264::kSeiUnit, h264::kSliceUnit;
 
 struct Headers {
   // FFmpeg calls a recovery point a keyframe, though its picture is whole only so many reference frames
@@ -19,21 +17,11 @@ struct Headers {
   bool reference = true;
 };
 
-std::string_view take_unit(std::string_view& rest, size_t prefix_bytes) {
-  size_t size = 0;
-  if (prefix_bytes == 0) size = rest.find(kStartCode);
-  for (const char byte : rest.substr(0, prefix_bytes)) size = size << 8 | static_cast<uint8_t>(byte);
-  rest.remove_prefix(std::min(prefix_bytes, rest.size()));
-  const std::string_view unit = rest.substr(0, size);
-  rest.remove_prefix(std::min(unit.size() + (prefix_bytes == 0 ? kStartCode.size() : 0), rest.size()));
-  return unit;
-}
-
 Headers headers_of(const AVPacket& packet, size_t prefix_bytes) {
   Headers headers;
-  for (std::string_view rest(reinterpret_cast<const char*>(packet.data), packet.size); !rest.empty();) {
+  for (std::string_view rest = bytes_of(packet); !rest.empty();) {
     const std::string_view unit = take_unit(rest, prefix_bytes);
-    const int type = unit.empty() ? 0 : unit[0] & 0x1f;
+    const int type = h264::type_of(unit);
     if (type == kIdrUnit) return {};
     if (type == kSliceUnit) return {headers.refresh_frames, (unit[0] & 0x60) != 0};
     if (type == kSeiUnit)
@@ -46,7 +34,21 @@ Headers headers_of(const AVPacket& packet, size_t prefix_bytes) {
 
 Recovery::Recovery(const AVCodecParameters& video)
     : h264_(video.codec_id == AV_CODEC_ID_H264),
-      prefix_bytes_(video.extradata_size > 4 && video.extradata[0] == 1 ? (video.extradata[4] & 3) + 1 : 0) {}
+      has_header_(video.extradata_size > 0),
+      prefix_bytes_(prefix_bytes_of(video)) {}
+
+bool Recovery::can_start_at(const AVPacket& packet) const {
+  constexpr int kHevcSpsUnit = 33;
+  if ((packet.flags & AV_PKT_FLAG_KEY) == 0 ||
+      (h264_ && headers_of(packet, prefix_bytes_).refresh_frames > 0))
+    return false;
+  for (std::string_view rest = bytes_of(packet); !has_header_ && !rest.empty();) {
+    const std::string_view unit = take_unit(rest, 0);
+    if (h264_ ? h264::type_of(unit) == h264::kSpsUnit : !unit.empty() && unit[0] >> 1 == kHevcSpsUnit)
+      return true;
+  }
+  return has_header_;
+}
 
 bool Recovery::damaged(const AVPacket& packet, bool follows_loss) {
   using enum State;

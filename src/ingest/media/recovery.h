@@ -13,11 +13,14 @@ class Recovery {
   bool damaged(const AVPacket& packet, bool follows_loss);
   // Whether later frames may be damaged by an earlier loss.
   bool recovering() const { return state_ != State::whole; }
+  // Whether a fresh decoder has a whole picture of this packet, if that is not damaged.
+  bool can_start_at(const AVPacket& packet) const;
 
  private:
   enum class State : uint8_t { whole, broken, refreshing, just_whole };
 
   bool h264_;
+  bool has_header_;
   // Of the length before each NAL unit, or 0 in Annex B.
   size_t prefix_bytes_;
   State state_ = State::whole;

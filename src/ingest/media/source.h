@@ -40,8 +40,22 @@ struct Order {
   Time beat = steady_now();
 };
 
+struct CodedFrame;
+
+// The part of a take that is her own frames.
+struct Passed {
+  // So many of the take's pictures come before it.
+  size_t lead = 0;
+  // In the order of decoding.
+  std::vector<std::shared_ptr<const CodedFrame>> frames{};
+  // As in Showing.
+  std::vector<uint64_t> shown{};
+  // Nothing of it was sent sooner.
+  Time oldest;
+};
+
 struct Take {
-  // All of one size.
+  // All of one size. With `passed`, only its lead.
   h264::Clip pictures;
   // A span.
   sound::Samples sound;
@@ -49,6 +63,7 @@ struct Take {
   Time beat{};
   // The next beat may be so much more than a segment duration away, with no break in the sound.
   Duration leeway{};
+  std::optional<Passed> passed{};
 };
 
 // A picture of another size replaces those before it, since a chunk has one size.
@@ -57,7 +72,7 @@ inline void add_to_clip(h264::Clip& clip, const h264::Picture& picture) {
   if (clip.front().bounds() != clip.back().bounds()) std::ranges::fill(clip, h264::Picture(clip.back()));
 }
 
-// What has gone wrong with some streams, counted by their threads.
+// What has gone wrong with some streams and what they have cost, counted by their threads.
 struct Troubles {
   // Times that the transport has lost something.
   std::atomic<uint64_t> losses = 0;
@@ -65,6 +80,7 @@ struct Troubles {
   std::atomic<uint64_t> sound_gaps = 0;
   // For want of CPU.
   std::atomic<uint64_t> frames_left_out = 0;
+  std::atomic<uint64_t> frames_decoded = 0;
 };
 
 class Source {

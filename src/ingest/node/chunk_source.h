@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "contracts/model/media.h"
+#include "ingest/passing.h"
 
 namespace duelcast::ingest {
 
@@ -17,6 +18,7 @@ class ChunkSource {
     // As Chunker takes them. The spare time counts once.
     Duration spare{};
     Index offset = 0;
+    Permit permit{};
 
     bool operator==(const Advice&) const = default;
   };
@@ -25,6 +27,9 @@ class ChunkSource {
     // She sent nothing of it sooner. It is by `now`, and no earlier than the output's start.
     Time sent;
     Bytes bytes;
+    // `none` for a chunk of her own stream, which was made under that Permit::number.
+    Hindrance hindrance = Hindrance::no_permit;
+    uint32_t permit = 0;
   };
   // It hears nothing from within a call of the source, nor after `close`.
   class Listener {

@@ -5,7 +5,11 @@
 namespace duelcast::ingest {
 
 SeatDesk::SeatDesk(Node& node, Found found, Known known, Rival rival)
-    : node_(node), found_(std::move(found)), known_(std::move(known)), rival_(std::move(rival)), outbox_(node) {
+    : node_(node),
+      found_(std::move(found)),
+      known_(std::move(known)),
+      rival_(std::move(rival)),
+      outbox_(node) {
   node.on<seats::Notices>([this](NodeId from, const seats::Notices& notices) {
     for (const auto& item : notices.items) std::visit([&](const auto& notice) { take(from, notice); }, item);
     sweep_.set_by(node_.now() + seats::kRepeat);

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
+#include <cmath>
 
 #include "common/feeds/devices.h"
 #include "common/feeds/seats.h"
@@ -21,67 +21,6 @@ constexpr Duration kLongestHold = 2 * devices::kSilence;
 constexpr Duration kLongestMove = 12s;
 
 }  // namespace
-
-// One output of the sender's source, which has her chunks for one battle, or for several that have the same
-// media.
-class Sender::Maker {
- public:
-  // What one battle's stage asks of the chunks.
-  struct Wishes {
-    size_t rung = kRungs - 1;
-    Duration spare{};
-    // See Chunker::align.
-    Index offset = 0;
-    // It must get nothing that she sent before this.
-    Time since = kLongAgo;
-    // The chunks hold a still picture from before `since`, so the line would get none until she moves.
-    std::function<void()> on_starved{};
-  };
-
-  Maker(Sender& sender, const Media& media) : number(++sender.makers_), source_(*sender.source_) {
-    source_.start(number, media);
-  }
-  Maker(const Maker&) = delete;
-  Maker& operator=(const Maker&) = delete;
-  ~Maker() { source_.stop(number); }
-
-  // The chunks must be large and early enough for every battle.
-  void follow_wishes() {
-    const size_t rung = std::ranges::max(std::views::values(lines), {}, &Wishes::rung).rung;
-    const Duration spare = std::ranges::min(std::views::values(lines), {}, &Wishes::spare).spare;
-    // They can suit only one battle's counts of frames, and the later one is mostly a lobby.
-    const Index offset = std::ranges::min(std::views::values(lines), {}, &Wishes::since).offset;
-    const ChunkSource::Advice advice{rung, spare, offset};
-    if (advice != advised_) source_.advise(number, advice);
-    advised_ = advice;
-  }
-
-  void deliver(const ChunkSource::Chunk& chunk) {
-    constexpr Duration kStillAfter = 500ms;
-    const Time now = source_.now();
-    // A spare time counts for one chunk.
-    advised_.spare = {};
-    if (std::exchange(picture_sent_, chunk.sent) != chunk.sent) picture_changed_ = now;
-    // A starved line leaves the map.
-    for (const auto& [line, wishes] : std::map(lines)) {
-      if (chunk.sent >= wishes.since) {
-        if (chunk.bytes.size() <= line->media().max_chunk_bytes()) line->send(chunk.number, chunk.bytes);
-      } else if (now >= picture_changed_ + kStillAfter) {
-        wishes.on_starved();
-      }
-    }
-  }
-
-  const uint64_t number;
-  // All are open.
-  std::map<stage::FeedLine*, Wishes> lines;
-
- private:
-  ChunkSource& source_;
-  ChunkSource::Advice advised_;
-  Time picture_sent_ = kLongAgo;
-  Time picture_changed_ = kLongAgo;
-};
 
 // The sender's feed to one battle.
 class Sender::Airing final : stage::FeedLine::Listener {
@@ -108,29 +47,42 @@ class Sender::Airing final : stage::FeedLine::Listener {
     spdlog::info("host {} is on air in {}", sender_.grant_.host, to_string(line.battle()));
     sender_.note_dial_as_pick(line.since());
     const Time opened = sender_.source_->now();
-    maker_ = sender_.maker_for(line);
-    maker_->lines[&line] = {.since = opened, .on_starved = [this] { take_own_maker(); }};
-    maker_->follow_wishes();
+    output_ = sender_.output_for(line);
+    output_->lines.emplace(&line, Output::Wishes{.terms = StreamTerms(line.media()),
+                                                 .since = opened,
+                                                 .on_starved = [this] { take_own_output(); }});
+    output_->follow_wishes();
   }
 
   // A new one has no picture yet, so it airs her voice under a black one.
-  void take_own_maker() {
-    const auto shared = std::exchange(maker_, std::make_shared<Maker>(sender_, line.media()));
-    maker_->lines.insert(shared->lines.extract(&line));
-    maker_->follow_wishes();
+  void take_own_output() {
+    const auto shared = std::exchange(output_, sender_.new_output(line.media()));
+    output_->lines.insert(shared->lines.extract(&line));
+    output_->follow_wishes();
   }
 
-  void on_chunk_answered(uint32_t number, const Error& /*answer*/,
+  void on_chunk_answered(uint32_t number, const Error& answer,
                          const stage::FeedLine::Advice& advice) override {
-    Maker::Wishes& wishes = maker_->lines.at(&line);
+    Output::Wishes& wishes = output_->lines.at(&line);
+    if (answer.code != Code::ok) output_->note_loss(number);
     wishes.spare = advice.spare;
     if (advice.index) wishes.offset = *advice.index - number;
-    maker_->follow_wishes();
+    output_->follow_wishes();
   }
 
   void on_rung(size_t rung) override {
-    maker_->lines.at(&line).rung = rung;
-    maker_->follow_wishes();
+    output_->lines.at(&line).rung = rung;
+    output_->follow_wishes();
+  }
+
+  void on_moderation(bool blanked, bool /*muted*/) override {
+    output_->lines.at(&line).terms.note_blanked(blanked);
+    output_->follow_wishes();
+  }
+
+  // The chunk's answer comes next.
+  void on_mixing(const stage::FeedMixing& mixing) override {
+    output_->lines.at(&line).terms.note(mixing, sender_.source_->now());
   }
 
   void on_ended(const Error& why) override {
@@ -139,14 +91,14 @@ class Sender::Airing final : stage::FeedLine::Listener {
   }
 
   void stop() {
-    if (maker_) maker_->lines.erase(&line);
-    maker_.reset();
+    if (output_) output_->lines.erase(&line);
+    output_.reset();
   }
 
   friend class Sender;
 
   Sender& sender_;
-  std::shared_ptr<Maker> maker_;
+  std::shared_ptr<Output> output_;
 };
 
 Sender::Sender(Surroundings& surroundings, Grant grant, SenderProtocol protocol,
@@ -174,10 +126,13 @@ void Sender::on_first_picture() {
 }
 
 void Sender::on_chunk(uint64_t output, const ChunkSource::Chunk& chunk) {
+  constexpr double kChunksRemembered = 40;
+  transcoded_share_ =
+      std::lerp(transcoded_share_, chunk.hindrance == Hindrance::none ? 0 : 1, 1 / kChunksRemembered);
   const auto found = std::ranges::find_if(
-      airings_, [&](const auto& airing) { return airing->maker_ && airing->maker_->number == output; });
-  // The copy keeps a maker whose last line leaves it meanwhile.
-  if (found != airings_.end()) std::shared_ptr((*found)->maker_)->deliver(chunk);
+      airings_, [&](const auto& airing) { return airing->output_ && airing->output_->number == output; });
+  // The copy keeps an output whose last line leaves it meanwhile.
+  if (found != airings_.end()) std::shared_ptr((*found)->output_)->deliver(chunk);
 }
 
 void Sender::learn(const Devices& known) {
@@ -210,7 +165,8 @@ void Sender::note_left() {
 }
 
 // Before format 11 nothing remembers the encoder that she has left for an app, so no dial displaces an app.
-// What seems to be one may be this encoder's last connection, until her tile has run dry or its node has gone.
+// What seems to be one may be this encoder's last connection, until her tile has run dry or its node has
+// gone.
 bool Sender::may_displace() {
   if (since_ != 0 || has_rival_) return true;
   if (surroundings_.node.now() > connected_ + (grant_.battle ? kLongestMove : kLongestHold)) note_left();
@@ -264,17 +220,21 @@ bool Sender::is_time_to_offer(const BattleId& battle) {
 }
 
 // Any number of lobbies may wait for her, so beyond the first few battles a lobby shares the newest encoder.
-std::shared_ptr<Sender::Maker> Sender::maker_for(const stage::FeedLine& line) {
+std::shared_ptr<Output> Sender::output_for(const stage::FeedLine& line) {
   constexpr size_t kOwnEncoders = 3;
-  std::set<const Maker*> makers;
-  std::shared_ptr<Maker> newest;
+  std::set<const Output*> outputs;
+  std::shared_ptr<Output> newest;
   for (const auto& airing : airings_) {
-    if (!airing->maker_) continue;
-    makers.insert(airing->maker_.get());
-    if (airing->line.media() == line.media()) newest = airing->maker_;
+    if (!airing->output_) continue;
+    outputs.insert(airing->output_.get());
+    if (airing->line.media() == line.media()) newest = airing->output_;
   }
-  if (newest && makers.size() >= kOwnEncoders && !line.seen_voting()) return newest;
-  return std::make_shared<Maker>(*this, line.media());
+  if (newest && outputs.size() >= kOwnEncoders && !line.seen_voting()) return newest;
+  return new_output(line.media());
+}
+
+std::shared_ptr<Output> Sender::new_output(const Media& media) {
+  return std::make_shared<Output>(*source_, ++outputs_, media, grant_.host, surroundings_.counts);
 }
 
 // Otherwise she may be seated again, there or elsewhere.
@@ -338,7 +298,8 @@ void Sender::end(const Error& why) {
     airing->line.leave(How::gone);
     airing->line.end(why);
   }
-  for (const auto& [battle, next] : next_offers_) surroundings_.lines.withdraw(battle, grant_.host, dial_.connection);
+  for (const auto& [battle, next] : next_offers_)
+    surroundings_.lines.withdraw(battle, grant_.host, dial_.connection);
   surroundings_.on_change(*this);
 }
 

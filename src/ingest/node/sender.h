@@ -1,7 +1,6 @@
 #pragma once
 
-#include "common/feeds/feed_line.h"
-#include "ingest/node/chunk_source.h"
+#include "ingest/node/output.h"
 
 namespace duelcast::ingest {
 
@@ -15,6 +14,7 @@ class Sender final : ChunkSource::Listener {
     stage::FeedLines& lines;
     // A sender has its first picture, or has ended.
     std::function<void(Sender&)> on_change;
+    ChunkCounts counts{node.metrics()};
   };
 
   Sender(Surroundings& surroundings, Grant grant, SenderProtocol protocol,
@@ -40,6 +40,7 @@ class Sender final : ChunkSource::Listener {
   void end(const Error& why);
 
   const Grant& grant() const { return grant_; }
+  const ChunkSource* source() const { return source_.get(); }
   Time connected() const { return connected_; }
   // How 0.10.0 names an encoder.
   uint64_t redial_key() const { return hash64(source_->caller(), grant_.token); }
@@ -51,6 +52,8 @@ class Sender final : ChunkSource::Listener {
   bool stands_by() const { return is_spare_ || is_left(); }
   // Why it has ended, once it has.
   const std::optional<Error>& ending() const { return ending_; }
+  // Of her recent chunks. It is 1 until she has been on air.
+  double transcoded_share() const { return transcoded_share_; }
   bool on_air() const;
   bool feeds(const BattleId& battle) const;
   // Those that she feeds or is about to.
@@ -60,7 +63,6 @@ class Sender final : ChunkSource::Listener {
 
  private:
   class Airing;
-  class Maker;
 
   void on_first_picture() override;
   void on_chunk(uint64_t output, const ChunkSource::Chunk& chunk) override;
@@ -74,7 +76,8 @@ class Sender final : ChunkSource::Listener {
   void note_left();
   void give_way();
   void end_if_replaced();
-  std::shared_ptr<Maker> maker_for(const stage::FeedLine& line);
+  std::shared_ptr<Output> output_for(const stage::FeedLine& line);
+  std::shared_ptr<Output> new_output(const Media& media);
   void on_feed_ended(const stage::FeedLine& line, const Error& why);
 
   Surroundings& surroundings_;
@@ -101,7 +104,8 @@ class Sender final : ChunkSource::Listener {
   std::map<BattleId, Time> next_offers_;
   std::optional<Error> ending_;
   std::unique_ptr<ChunkSource> source_;
-  uint64_t makers_ = 0;
+  uint64_t outputs_ = 0;
+  double transcoded_share_ = 1;
   std::vector<std::shared_ptr<Airing>> airings_;
 };
 

@@ -81,6 +81,14 @@ void Senders::take(std::string_view token, SenderProtocol protocol, std::unique_
   inform_gate();
 }
 
+std::vector<BattleId> Senders::battles_of(const ChunkSource* source) const {
+  const auto found = std::ranges::find(senders_, source, &Sender::source);
+  if (found == senders_.end()) return {};
+  std::vector<BattleId> battles = (*found)->battles();
+  std::erase_if(battles, [&](const BattleId& battle) { return !(*found)->feeds(battle); });
+  return battles;
+}
+
 void Senders::note_refusal(const std::string& why) {
   ++refused_;
   if (node_.now() < refusal_logged_ + kRefusalRest) return;
@@ -115,9 +123,17 @@ void Senders::note_draining() {
   draining_since_ = draining() ? std::min(draining_since_, node_.now()) : kNever;
 }
 
+// A newcomer may have to be transcoded, so those who are passed make room for more of them.
 size_t Senders::room() const {
-  const size_t cores = std::min<size_t>(node_.world().cores(), UINT16_MAX);
-  return std::min<size_t>(node_.settings().ingest_senders, kSendersPerCore * cores);
+  std::map<seats::Key, double> shares;
+  for (const auto& sender : senders_) {
+    if (sender->ending()) continue;
+    double& share = shares.try_emplace(host_key(sender->grant()), 1).first->second;
+    if (!sender->stands_by()) share = std::min(share, sender->transcoded_share());
+  }
+  double cores = std::min<double>(static_cast<double>(node_.world().cores()), UINT16_MAX);
+  for (const auto& [host, share] : shares) cores += sender_cores(1) - sender_cores(share);
+  return std::min<size_t>(node_.settings().ingest_senders, static_cast<size_t>(cores / sender_cores(1)));
 }
 
 std::set<seats::Key> Senders::hosts() const {

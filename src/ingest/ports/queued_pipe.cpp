@@ -7,7 +7,7 @@ namespace duelcast::ingest {
 void QueuedPipe::write(std::string_view bytes, bool follows_loss) {
   constexpr size_t kMostUnreadBytes = 32 << 20;
   const std::scoped_lock lock(mutex_);
-  if (bytes.empty()) return;
+  if (bytes.empty() || (shortcut_ && parts_.empty() && !finished_ && shortcut_(bytes, follows_loss))) return;
   if (bytes_ > kMostUnreadBytes) throw Refusal(Code::too_large, "the stream comes faster than it is played");
   parts_.push_back({std::string(bytes), follows_loss});
   bytes_ += bytes.size();
@@ -22,9 +22,11 @@ void QueuedPipe::finish(std::optional<Error> fault) {
 
 void QueuedPipe::note_answer() { answered_ = steady_now(); }
 
-size_t QueuedPipe::read(std::span<char> room) {
+size_t QueuedPipe::read_past(const Shortcut& shortcut, std::span<char> room) {
   std::unique_lock lock(mutex_);
+  shortcut_ = shortcut;
   written_.wait(lock, [this] { return finished_ || !parts_.empty(); });
+  shortcut_ = nullptr;
   if (finished_) return 0;
   Written& first = parts_.front();
   lost_ |= std::exchange(first.follows_loss, false);

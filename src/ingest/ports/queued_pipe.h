@@ -23,7 +23,8 @@ class QueuedPipe final : public Pipe {
   void finish(std::optional<Error> fault = {});
   void note_answer();
 
-  size_t read(std::span<char> room) override;
+  size_t read(std::span<char> room) override { return read_past({}, room); }
+  size_t read_past(const Shortcut& shortcut, std::span<char> room) override;
   bool take_loss() override { return std::exchange(lost_, false); }
   Duration delay() const override { return delay_; }
   Time answered() const override { return answered_; }
@@ -42,6 +43,8 @@ class QueuedPipe final : public Pipe {
   const Duration delay_;
   std::mutex mutex_;
   std::condition_variable written_;
+  // Only while the reader waits.
+  Shortcut shortcut_;
   std::deque<Written> parts_;
   // Of the first part.
   size_t taken_ = 0;

@@ -31,15 +31,15 @@ class SrtPipe final : public Pipe {
   }
   ~SrtPipe() override { SrtPipe::close({}); }
 
+  // It gives all packets that are due, but those after a loss only in the next call.
   size_t read(std::span<char> room) override {
-    SRT_MSGCTRL about = srt_msgctrl_default;
-    const int count = srt_recvmsg2(socket_, room.data(), static_cast<int>(room.size()), &about);
-    if (count <= 0) return 0;
-    heard_ = steady_now();
-    // SRT gives up on a packet that is too late, and goes on with the next.
-    lost_ |= expected_ && about.pktseq != *expected_;
-    expected_ = about.pktseq == INT32_MAX ? 0 : about.pktseq + 1;
-    return count;
+    if (packet_.empty() && !receive()) return 0;
+    lost_ |= follows_loss_;
+    size_t filled = 0;
+    do {
+      filled += std::exchange(packet_, {}).copy(&room[filled], room.size() - filled);
+    } while (room.size() - filled >= packet_room_.size() && has_packet_due() && receive() && !follows_loss_);
+    return filled;
   }
   bool take_loss() override { return std::exchange(lost_, false); }
   Duration delay() const override { return latency_ms_ * 1ms; }
@@ -69,7 +69,30 @@ class SrtPipe final : public Pipe {
   }
 
  private:
+  bool has_packet_due() const {
+    int32_t events = 0;
+    int size = sizeof events;
+    return srt_getsockflag(socket_, SRTO_EVENT, &events, &size) == 0 && (events & SRT_EPOLL_IN) != 0;
+  }
+
+  bool receive() {
+    SRT_MSGCTRL about = srt_msgctrl_default;
+    const int count =
+        srt_recvmsg2(socket_, packet_room_.data(), static_cast<int>(packet_room_.size()), &about);
+    if (count <= 0) return false;
+    heard_ = steady_now();
+    packet_ = {packet_room_.data(), static_cast<size_t>(count)};
+    // SRT gives up on a packet that is too late, and goes on with the next.
+    follows_loss_ = expected_ && about.pktseq != *expected_;
+    expected_ = about.pktseq == INT32_MAX ? 0 : about.pktseq + 1;
+    return true;
+  }
+
   SRTSOCKET socket_;
+  std::array<char, SRT_LIVE_MAX_PLSIZE> packet_room_{};
+  // The last that was received, until it has been given.
+  std::string_view packet_;
+  bool follows_loss_ = false;
   std::atomic<Time> heard_ = steady_now();
   Time asked_ = kLongAgo;
   int answers_ = 0;

@@ -10,6 +10,10 @@ void set_time_limit(const Descriptor& socket, int option, Duration time) {
   setsockopt(socket.get(), SOL_SOCKET, option, &limit, sizeof limit);
 }
 
+std::string framed(const std::string& bytes) {
+  return wire::encode(static_cast<uint32_t>(bytes.size())) + bytes;
+}
+
 }  // namespace
 
 void Channel::limit_sending(Duration time) { set_time_limit(socket_, SO_SNDTIMEO, time); }
@@ -17,15 +21,24 @@ void Channel::limit_sending(Duration time) { set_time_limit(socket_, SO_SNDTIMEO
 void Channel::limit_receiving(Duration time) { set_time_limit(socket_, SO_RCVTIMEO, time); }
 
 bool Channel::send_bytes(const std::string& bytes, IfFull if_full) {
-  const std::string frame = wire::encode(static_cast<uint32_t>(bytes.size())) + bytes;
   const int flags = MSG_NOSIGNAL | (if_full == IfFull::fail ? MSG_DONTWAIT : 0);
   const std::scoped_lock lock(sending_);
+  const std::string frame = std::exchange(unsent_, {}) + framed(bytes);
   for (size_t sent = 0; sent < frame.size();) {
     const ssize_t count = TEMP_FAILURE_RETRY(::send(socket_.get(), &frame[sent], frame.size() - sent, flags));
     if (count < 0) return false;
     sent += count;
   }
   return true;
+}
+
+bool Channel::offer_bytes(const std::string& bytes) {
+  const std::scoped_lock lock(sending_);
+  if (!unsent_.empty()) return false;
+  const std::string frame = framed(bytes);
+  const ssize_t count = ::send(socket_.get(), frame.data(), frame.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  if (count > 0) unsent_ = frame.substr(count);
+  return count > 0;
 }
 
 std::optional<Bytes> Channel::receive_bytes() {

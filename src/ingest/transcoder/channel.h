@@ -19,6 +19,9 @@ class Channel {
   bool send(const auto& message, IfFull if_full = IfFull::wait) {
     return send_bytes(wire::encode(message), if_full);
   }
+  // It never waits, and takes no message while the socket is full. The end of one that it takes may leave
+  // only with the next `send`.
+  bool offer(const auto& message) { return offer_bytes(wire::encode(message)); }
   // Gives nothing at the end. Throws Refusal for bytes that are no such message.
   template <class Message>
   std::optional<Message> receive() {
@@ -34,11 +37,13 @@ class Channel {
 
  private:
   bool send_bytes(const std::string& bytes, IfFull if_full);
+  bool offer_bytes(const std::string& bytes);
   std::optional<Bytes> receive_bytes();
   std::optional<Bytes> read(size_t count);
 
   Descriptor socket_;
   std::mutex sending_;
+  std::string unsent_;
 };
 
 }  // namespace duelcast::ingest

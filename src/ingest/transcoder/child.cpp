@@ -60,6 +60,7 @@ class Encoder {
     rung_ = advice.rung;
     chunker_.advise(Duration(advice.spare_us));
     chunker_.align(advice.offset);
+    playout_.allow(advice.permit);
   }
 
   Time ran() const { return playout_.taker_ran(); }
@@ -68,8 +69,10 @@ class Encoder {
   void run(const std::stop_token& stop) {
     try {
       while (const auto chunk = chunker_.next(feed_size_for(start_.media, rung_), stop)) {
-        const auto oldest_us = static_cast<uint64_t>((playout_.oldest_taken() - began_).count());
-        node_.send(Report(Made{start_.encoder, chunker_.number(), oldest_us, *chunk}));
+        const Playout::Taken& taken = playout_.taken();
+        const auto oldest_us = static_cast<uint64_t>((taken.oldest - began_).count());
+        node_.send(Report(
+            Made{start_.encoder, chunker_.number(), oldest_us, *chunk, taken.hindrance, taken.permit}));
       }
     } catch (const Refusal& refusal) {
       stream_->end(refusal.error());
@@ -113,7 +116,7 @@ class Child {
     pipe_->set_answered(steady_now() - Duration(pulse.unanswered_us));
     if (has_a_stuck_thread()) return;
     node_.send(Report(Counts{troubles_->losses.exchange(0), troubles_->sound_gaps.exchange(0),
-                             troubles_->frames_left_out.exchange(0)}));
+                             troubles_->frames_left_out.exchange(0), troubles_->frames_decoded.exchange(0)}));
   }
 
   bool has_a_stuck_thread() const {

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "contracts/model/media.h"
+#include "ingest/passing.h"
 
 namespace duelcast::ingest::transcoding {
 
@@ -38,6 +39,7 @@ struct Advice {
   // As Chunker takes them.
   int64_t spare_us = 0;
   Index offset = 0;
+  Permit permit{};
 
   bool operator==(const Advice&) const = default;
 };
@@ -60,12 +62,16 @@ struct Made {
   // Nothing in it was sent sooner after the encoder's Start.
   uint64_t oldest_us = 0;
   Bytes chunk;
+  // As in ChunkSource.
+  Hindrance hindrance = Hindrance::no_permit;
+  uint32_t permit = 0;
 };
 // The Troubles since the last Counts.
 struct Counts {
   uint64_t losses = 0;
   uint64_t sound_gaps = 0;
   uint64_t frames_left_out = 0;
+  uint64_t frames_decoded = 0;
 };
 // An Error says why the stream has ended.
 using Report = std::variant<FirstPicture, Made, Counts, Error>;

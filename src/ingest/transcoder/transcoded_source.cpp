@@ -11,7 +11,9 @@ TranscodedSource::Surroundings::Surroundings(Node& node, Post post)
       sound_gaps_(
           node.metrics().counter("ingest_sound_gaps_total", "Times that a sender's sound broke off on air")),
       frames_left_out_(node.metrics().counter("ingest_frames_left_out_total",
-                                              "Frames that were given up for want of CPU")) {}
+                                              "Frames that were given up for want of CPU")),
+      frames_decoded_(
+          node.metrics().counter("ingest_frames_decoded_total", "Frames of senders that were decoded")) {}
 
 TranscodedSource::~TranscodedSource() {
   if (surroundings_.winding_up_) return;
@@ -42,8 +44,8 @@ void TranscodedSource::start(uint64_t output, const Media& media) {
 }
 
 void TranscodedSource::advise(uint64_t output, const Advice& advice) {
-  transcoder_->order(
-      transcoding::Advice{output, static_cast<uint8_t>(advice.rung), advice.spare.count(), advice.offset});
+  transcoder_->order(transcoding::Advice{output, static_cast<uint8_t>(advice.rung), advice.spare.count(),
+                                         advice.offset, advice.permit});
 }
 
 void TranscodedSource::stop(uint64_t output) {
@@ -75,10 +77,10 @@ void TranscodedSource::pulse() {
 
 void TranscodedSource::take(const transcoding::Made& made) {
   const auto found = began_.find(made.encoder);
-  if (found == began_.end()) return;
+  if (found == began_.end() || static_cast<size_t>(made.hindrance) >= kHindrances.size()) return;
   const Time began = found->second;
   const Time sent = began + Duration(std::min<uint64_t>(made.oldest_us, (now() - began).count()));
-  listener_->on_chunk(made.encoder, {made.number, sent, made.chunk});
+  listener_->on_chunk(made.encoder, {made.number, sent, made.chunk, made.hindrance, made.permit});
 }
 
 void TranscodedSource::take(const transcoding::Counts& counts) {
@@ -86,6 +88,7 @@ void TranscodedSource::take(const transcoding::Counts& counts) {
   surroundings_.losses_ += counts.losses;
   surroundings_.sound_gaps_ += counts.sound_gaps;
   surroundings_.frames_left_out_ += counts.frames_left_out;
+  surroundings_.frames_decoded_ += counts.frames_decoded;
 }
 
 }  // namespace duelcast::ingest

@@ -28,6 +28,7 @@ class TranscodedSource final : public ChunkSource {
     uint64_t& losses_;
     uint64_t& sound_gaps_;
     uint64_t& frames_left_out_;
+    uint64_t& frames_decoded_;
   };
 
   // `format` is the pipe's container, as FFmpeg names it.

@@ -35,9 +35,15 @@ void Transcoder::carry_stream(const char* format, const std::stop_token& stop) {
     pipe_->close({Code::unavailable, "the stream is no longer taken"});
     stream_.own.shut();
   });
-  std::string room(32 << 10, 0);
+  constexpr size_t kMostOffered = 32 << 10;
+  std::string room(kMostOffered, 0);
   stream_.own.send(transcoding::Head{format, pipe_->delay().count()});
-  while (const size_t count = pipe_->read(room)) {
+  const Pipe::Shortcut shortcut = [this](std::string_view bytes, bool follows_loss) {
+    heard_ = steady_now();
+    return bytes.size() <= kMostOffered &&
+           stream_.own.offer(transcoding::Piece{follows_loss, Bytes::copy(bytes)});
+  };
+  while (const size_t count = pipe_->read_past(shortcut, room)) {
     heard_ = steady_now();
     handing_over_ = true;
     // The supervisor tells why a transcoder has gone.
@@ -66,13 +72,16 @@ Error Transcoder::pass_reports_on() {
   // So a transcoder cannot fill the node's memory with reports. An honest one never comes near this rate.
   constexpr double kMostBytesPerS = 100e6;
   constexpr size_t kLeastBytes = 10'000;
+  constexpr Duration kBurst = 20ms;
+  Time paid_until = kLongAgo;
   try {
     while (auto report = control_.own.receive<transcoding::Report>()) {
       if (const auto* why = std::get_if<Error>(&*report)) return {why->code, made_plain(why->message)};
       const auto* made = std::get_if<transcoding::Made>(&*report);
       const auto bytes = static_cast<double>(kLeastBytes + (made != nullptr ? made->chunk.size() : 0));
       listener_(std::move(*report));
-      std::this_thread::sleep_for(from_seconds(bytes / kMostBytesPerS));
+      paid_until = std::max(paid_until, steady_now()) + from_seconds(bytes / kMostBytesPerS);
+      std::this_thread::sleep_until(paid_until - kBurst);
     }
   } catch (const Refusal& refusal) {
     return refusal.error();

@@ -104,7 +104,14 @@ void Cutter::on_chunk(const Staged& staged, Seat seat) {
       clock.slack[seat].take(now, queue.feed.id, queue.sequence, staged.period(), cut - now);
   if (spare > 0us)
     uses_.feeds.send(queue.feed.edge, FeedSpare{queue.feed.id, static_cast<uint16_t>(spare / 1ms)});
-  if (staged.battle.spec.media.frames_vary()) {
+  const Media& media = staged.battle.spec.media;
+  if (media.codec == CodecKind::h264 && media.takes_streams()) {
+    const BattleId& id = staged.battle.id;
+    const auto mixers = static_cast<uint8_t>(std::min<size_t>(server_.mixers_of(id), UINT8_MAX));
+    const bool watched = mixers > 0 || !watchers_.of(id).empty();
+    uses_.feeds.send(queue.feed.edge, FeedMixing{queue.feed.id, mixers, watched, server_.damaged(id, seat)});
+  }
+  if (media.frames_vary()) {
     uses_.feeds.send(queue.feed.edge,
                      FeedIndex{queue.feed.id, staged.battle.newest.value_or(0) + queue.waiting.size()});
   }

@@ -579,6 +579,8 @@ class ShardState::Applier {
     std::array<bool, kSeats> fed{};
     for (const Host& host : battle.hosts) {
       if (host.seat) fed[*host.seat] = battle.phase != Phase::ended;
+      // No stream goes on across a blanking, however short.
+      if (host.seat && host.blanked) staged.timeline.seats[*host.seat].anchor = 0;
       if (!host.seat && rules_.keeps_removals)
         staged.timeline.ended_tickets[&host - battle.hosts.data()] = books_.last_ticket;
     }

@@ -42,7 +42,7 @@ Code Timeline::add_chunk(const Host& host, const Media& media, uint64_t sequence
   if (sequence <= queue.sequence) return Code::ok;
   const bool is_next = std::exchange(queue.sequence, sequence) + 1 == sequence;
   const ChunkNumber anchor = std::exchange(queue.anchor, 0);
-  if (link.follows && (!is_next || anchor == 0 || host.blanked || queue.since_anchor > media.most_earlier()))
+  if (link.follows && (!is_next || anchor == 0 || queue.since_anchor > media.most_earlier()))
     return Code::needs_key;
   skip(seat);
   queue.waiting.push_back(++last_chunk);
@@ -132,7 +132,6 @@ Cut Timeline::expand(const Battle& battle, const KeptCut& kept) {
 TileState Timeline::advance(SeatQueue& queue, const Host& host, const Media& media) {
   if (host.blanked) {
     drop_waiting(queue);
-    queue.anchor = 0;
   } else if (!queue.waiting.empty()) {
     queue.shown = take_oldest(queue);
     queue.held = 0;

@@ -39,25 +39,49 @@ HostTrack<std::string_view> read_host_track(const Media& media, std::string_view
   return track;
 }
 
+OpusEncoder* encoder_in(std::vector<uint8_t>& state) { return reinterpret_cast<OpusEncoder*>(state.data()); }
+
+std::vector<uint8_t> new_state() {
+  std::vector<uint8_t> state(opus_encoder_get_size(1));
+  opus_encoder_init(encoder_in(state), kSampleRate, 1, OPUS_APPLICATION_RESTRICTED_LOWDELAY);
+  opus_encoder_ctl(encoder_in(state), OPUS_SET_BITRATE(kHostBitsPerS));
+  return state;
+}
+
+std::string packet_of(std::vector<uint8_t>& state, const int16_t* samples) {
+  uint8_t packet[1500];
+  const int size = opus_encode(encoder_in(state), samples, kPacketSamples, packet, sizeof packet);
+  invariant(size > 0, "Opus encodes a packet");
+  return {packet, packet + size};
+}
+
 }  // namespace
 
-Bytes make_host_track(const Samples& span) {
-  const std::unique_ptr<OpusEncoder, decltype(&opus_encoder_destroy)> encoder(
-      opus_encoder_create(kSampleRate, 1, OPUS_APPLICATION_RESTRICTED_LOWDELAY, nullptr),
-      opus_encoder_destroy);
-  if (!encoder) throw std::bad_alloc();
-  opus_int32 delay = 0;
-  opus_encoder_ctl(encoder.get(), OPUS_SET_BITRATE(kHostBitsPerS));
-  opus_encoder_ctl(encoder.get(), OPUS_GET_LOOKAHEAD(&delay));
-  Samples padded = span;
-  padded.resize((span.size() + delay + kPacketSamples - 1) / kPacketSamples * kPacketSamples);
-  HostTrack<std::string> track{.start = static_cast<uint64_t>(kLeadIn + delay)};
-  for (size_t at = 0; at < padded.size(); at += kPacketSamples) {
-    uint8_t packet[1500];
-    const int size = opus_encode(encoder.get(), &padded[at], kPacketSamples, packet, sizeof packet);
-    invariant(size > 0, "Opus encodes a packet");
-    track.packets.emplace_back(packet, packet + size);
+Bytes make_host_track(const Samples& span) { return HostTrackEncoder().encode(span); }
+
+Bytes HostTrackEncoder::encode(const Samples& span) {
+  constexpr size_t kOverlap = kLeadIn + kLeadOut;
+  if (span.size() == last_span_.size() && span.size() > kOverlap &&
+      std::equal(last_span_.end() - kOverlap, last_span_.end(), span.begin())) {
+    for (early_ += span.size() - kOverlap; early_ >= kPacketSamples; early_ -= kPacketSamples)
+      packets_.pop_front();
+  } else {
+    *this = {};
+    state_ = new_state();
   }
+  last_span_ = span;
+  size_t at = packets_.size() * kPacketSamples - early_;
+  for (; at + kPacketSamples <= span.size(); at += kPacketSamples)
+    packets_.push_back(packet_of(state_, &span[at]));
+
+  opus_int32 delay = 0;
+  opus_encoder_ctl(encoder_in(state_), OPUS_GET_LOOKAHEAD(&delay));
+  HostTrack<std::string> track{early_ + kLeadIn + delay, {packets_.begin(), packets_.end()}};
+  // The next span has the rest of the last packet, so a copy of the encoder pads it.
+  std::vector<uint8_t> copy = state_;
+  Samples rest(span.begin() + static_cast<ptrdiff_t>(at), span.end());
+  rest.resize((rest.size() + delay + kPacketSamples - 1) / kPacketSamples * kPacketSamples);
+  for (at = 0; at < rest.size(); at += kPacketSamples) track.packets.push_back(packet_of(copy, &rest[at]));
   return Bytes(wire::encode(track));
 }
 

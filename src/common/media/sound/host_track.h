@@ -1,11 +1,28 @@
 // A host's sound track: Opus packets, as docs/protocol.md defines it.
 #pragma once
 
+#include <deque>
+
 #include "common/media/sound/samples.h"
 
 namespace duelcast::sound {
 
 Bytes make_host_track(const Samples& span);
+
+// Makes the tracks of one host's spans in order. Where a span goes on from the last, it encodes only what is
+// new, which is half by default.
+class HostTrackEncoder {
+ public:
+  Bytes encode(const Samples& span);
+
+ private:
+  // Opus's, which may be copied as it lies in memory.
+  std::vector<uint8_t> state_;
+  Samples last_span_;
+  // Whole ones, of which the first begins so many samples before the last span.
+  std::deque<std::string> packets_;
+  size_t early_ = 0;
+};
 
 // Throws Refusal if it breaks the format's rules or limits. It decodes nothing.
 void check_host_track(const Media& media, std::string_view track);
