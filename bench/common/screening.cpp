@@ -2,64 +2,23 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
 #include <fstream>
 
 #include "base/wire.h"
+#include "common/distortion.h"
 #include "common/media/codec.h"
-#include "common/media/h264/geometry.h"
-#include "common/media/h264/scaler.h"
 #include "common/media/sound/test_sound.h"
 #include "common/media/tracks.h"
 #include "contracts/model/segment.h"
-#include "ingest/media/demuxer.h"
 
 namespace duelcast::bench {
 namespace {
-
-using h264::Picture;
-using h264::Rect;
 
 double cores_for(const auto& work) {
   const std::clock_t before = std::clock();
   work();
   return static_cast<double>(std::clock() - before) / CLOCKS_PER_SEC / to_seconds(kScreened);
 }
-
-// No frame is held back, as none is a B-frame.
-void decode_file(const std::string& file, const std::function<void(const AVFrame&)>& take) {
-  ingest::Demuxer demuxer(file);
-  const AVStream& track = *demuxer.first_track(AVMEDIA_TYPE_VIDEO);
-  const auto decoder = ingest::open_decoder(*track.codecpar, track.time_base);
-  const auto frame = av::own(av_frame_alloc());
-  while (const auto packet = demuxer.next()) {
-    av::check(avcodec_send_packet(decoder.get(), packet.get()), "decode a segment");
-    while (av::got(avcodec_receive_frame(decoder.get(), frame.get()), "decode a segment")) take(*frame);
-  }
-}
-
-struct Distortion {
-  // Leaves out what lies to the right of and below the corner of `covered`.
-  void add(const AVFrame& shown, Picture camera, Rect tile, Rect covered) {
-    const Rect place = fitted_in(tile, camera.bounds());
-    while (camera.width() >= 2 * place.width && camera.height() >= 2 * place.height) camera = halved(camera);
-    const Picture ideal = Picture::allocate(place.width, place.height);
-    scale_to_fill(camera, ideal);
-    for (int y = 0; y < place.height; ++y) {
-      const uint8_t* row = shown.data[0] + (place.y + y) * shown.linesize[0] + place.x;
-      const int width =
-          place.y + y < covered.y ? place.width : std::clamp(covered.x - place.x, 0, place.width);
-      for (int x = 0; x < width; ++x) {
-        const int64_t error = row[x] - ideal.planes[0].row(y)[x];
-        squares += error * error;
-      }
-      pixels += width;
-    }
-  }
-
-  int64_t squares = 0;
-  int64_t pixels = 0;
-};
 
 }  // namespace
 
@@ -126,20 +85,17 @@ Screening Studio::screen(const Cut& first, const std::vector<Feed>& feeds, const
 }
 
 double Studio::psnr_of(const Cut& cut, const std::vector<Feed>& feeds, Layout layout) const {
-  std::vector<h264::PlacedTile> tiles = h264::drawn_tiles(cut, layout.plain());
-  const Rect covered = tiles.back().inset ? tiles.back().picture : Rect{0, INT_MAX};
-  if (tiles.back().inset) tiles.pop_back();
+  const JudgedTiles judged = judged_tiles(cut, layout);
   Distortion distortion;
   size_t frames = 0;
   decode_file(to_string(layout) + ".mp4", [&](const AVFrame& shown) {
-    for (const h264::PlacedTile& tile : tiles)
-      distortion.add(shown, cameras_[feeds[tile.seat].camera].at(frames), tile.picture, covered);
+    for (const h264::PlacedTile& tile : judged.tiles)
+      distortion.add(shown, cameras_[feeds[tile.seat].camera].at(frames), tile.picture, judged.covered);
     ++frames;
   });
   if (frames != cameras_[0].size())
     throw std::runtime_error(fmt::format("{} has {} frames", to_string(layout), frames));
-  return 10 * std::log10(255.0 * 255 * static_cast<double>(distortion.pixels) /
-                         static_cast<double>(distortion.squares));
+  return distortion.psnr_db();
 }
 
 }  // namespace duelcast::bench
