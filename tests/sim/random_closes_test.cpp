@@ -13,7 +13,8 @@ namespace {
 class RandomClose {
  public:
   // Outages end at `back`.
-  explicit RandomClose(uint64_t seed, Duration back = 12s) : seed_(seed), back_(back), random_(seed) {}
+  explicit RandomClose(uint64_t seed, Duration back = 12s, Format format = kFormat)
+      : seed_(seed), back_(back), format_(format), random_(seed) {}
 
   // Each later group is up to 20 times as large, so that edges list only a sample. Some voters move, and some
   // use HTTP.
@@ -129,10 +130,11 @@ class RandomClose {
 
   uint64_t seed_;
   Duration back_;
+  Format format_;
   int64_t most_times_ = 1;
   bool hides_ = false;
   std::mt19937_64 random_;
-  Contest contest_{seed_, 0s, kSmallCluster, kZero, 0};
+  Contest contest_{seed_, 0s, kSmallCluster, kZero, 0, format_};
   Cluster& cluster_ = contest_.cluster;
   std::string story_;
   uint64_t taps_ = 0;
@@ -172,14 +174,31 @@ TEST_P(RandomCloses, AreNeverForcedByPhonesThatArePutAway) {
   }
 }
 
-// Their outages end 3 to 55 s after zero, evenly on a log scale. Every sixth has none.
+// It is 3 to 55 s after zero, evenly on a log scale.
+Duration end_of_outage(uint64_t seed) {
+  const double share = static_cast<double>(std::mt19937_64(~seed)() % 1000) / 1000;
+  return from_seconds(3 * std::pow(55.0 / 3, share));
+}
+
+// Each seed is played by the rules of 0.10.0, and then by today's.
+class FreshCloses : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(DISABLED_All, FreshCloses, testing::Range<uint64_t>(20'000, 21'020));
+
+TEST_P(FreshCloses, CountEveryVoterWhoLacksAVote) {
+  for (const Format format : {Format{10}, kFormat}) {
+    RandomClose battle(GetParam(), end_of_outage(GetParam()), format);
+    battle.plan_outage();
+    battle.play();
+  }
+}
+
+// Every sixth has no outage.
 class CrowdedCloses : public testing::TestWithParam<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Some, CrowdedCloses, testing::Range<uint64_t>(10'000, 10'006));
 INSTANTIATE_TEST_SUITE_P(DISABLED_TheRest, CrowdedCloses, testing::Range<uint64_t>(10'006, 10'300));
 
 TEST_P(CrowdedCloses, CountEveryVoterWhoLacksAVote) {
-  const double share = static_cast<double>(std::mt19937_64(~GetParam())() % 1000) / 1000;
-  RandomClose battle(GetParam(), from_seconds(3 * std::pow(55.0 / 3, share)));
+  RandomClose battle(GetParam(), end_of_outage(GetParam()));
   battle.plan_crowds();
   GetParam() % 6 != 0 ? battle.plan_outage() : battle.plan_drain();
   battle.play();

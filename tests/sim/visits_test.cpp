@@ -82,6 +82,34 @@ TEST_F(Visits, GoOnByTheirPassesWhenTheirEdgeDies) {
   EXPECT_EQ(final_on_time()->voter_count, (VoterCount{kBeyondTheSample, 0, 0}));
 }
 
+TEST_F(Visits, GoOnWithoutPassesWhenTheirEdgeDies) {
+  for (size_t count = 0; count < kBeyondTheSample; ++count) {
+    SimViewer& viewer = cluster.add_viewer();
+    viewer.line().shows_pass = false;
+    viewer.join(battle, {});
+  }
+  cluster.run_for(2s);
+  cluster.crash(node_id("edge0"));
+  EXPECT_EQ(final_on_time()->voter_count, (VoterCount{kBeyondTheSample, 0, 0}));
+}
+
+TEST_F(Visits, EndThoughTheyAreHiddenWhileTheirEdgeIsDead) {
+  const std::vector<SimViewer*> viewers = join(kBeyondTheSample);
+  cluster.crash(node_id("edge0"), Crash::power);
+  viewers.front()->vote(0);
+  for (SimViewer* viewer : std::span(viewers).first(20)) viewer->set_hidden(true);
+  const BattlePtr final = final_on_time();
+  EXPECT_EQ(final->points.at(0).total(), 1);
+  EXPECT_EQ(final->voter_count.value().unheard, 0);
+}
+
+TEST_F(Visits, AreHeardThoughAllEdgesAreStoppedJustBeforeTheLastPing) {
+  join(60);
+  contest.run_to(kZero + 3500ms);
+  for (const NodeId edge : cluster.with_role(Role::edge)) cluster.drain(edge);
+  EXPECT_EQ(final_at(kZero + 80s)->voter_count, (VoterCount{60, 0, 0}));
+}
+
 TEST_F(Visits, GoOnWithoutPassesWhenTheirEdgeStopsInGoodOrder) {
   for (SimViewer* viewer : join(kBeyondTheSample)) viewer->line().shows_pass = false;
   stop_in_good_order(node_id("edge0"));

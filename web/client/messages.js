@@ -37,7 +37,7 @@ const PHASES = ["voting", "counting", "result", "ended"];
 const CODECS = /** @type {const} */ (["synthetic", "h264"]);
 const NO_HOST = 255;
 const NO_LAST_SEGMENT = 65535;
-const REPORTS = 1;
+const REPORTS_AND_PASSES = 2;
 const VOTES_IN_MESSAGE = 7;
 const MOST_PASS_BYTES = 64;
 
@@ -62,7 +62,7 @@ const clock = (ms) => [...u16(Math.floor(ms) % 65536), ...u16(Math.floor(ms / 65
 export function encodeJoin(request, battle, layout, nextIndex, lastSegmentAgeMs, more = {}) {
   const { chains = false, chain, visit = 0, stance = STANCES.votes } = more;
   const resume = nextIndex === undefined ? [0] : [1, ...varint(nextIndex)];
-  const able = [REPORTS, Number(chains), ...(chains && chain ? [1, chain.focus, chain.size] : [0])];
+  const able = [REPORTS_AND_PASSES, Number(chains), ...(chains && chain ? [1, chain.focus, chain.size] : [0])];
   const run = [...id(battle), layout.focus, layout.size, ...resume, ...age(lastSegmentAgeMs)];
   return Uint8Array.of(16, ...u16(request), ...run, ...able, ...varint(visit), ...(stance ? [stance] : []));
 }

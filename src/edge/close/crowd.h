@@ -64,6 +64,8 @@ class Crowd {
   bool hears_last_words() const {
     return node_.now() >= hear_from_ && node_.now() < hear_from_ + 2 * deadline::kLastTap;
   }
+  // How long an edge that stops should keep these voters to hear them, since they may find no other edge.
+  Duration time_for_last_words() const;
   // Their next votes would come here.
   bool has_voters() const;
   // It has nothing left to tell.

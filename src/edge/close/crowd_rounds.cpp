@@ -15,6 +15,11 @@ constexpr Duration kQuietInFinale = 2s;
 // An edge that stops waits this long after its last voter for the answer to its last report.
 constexpr Duration kLastReport = 1s;
 
+// It keeps its voters for a last ping that is this near, and so long after it. If it stops sooner, all have
+// gone by then, and the close waits for them.
+constexpr Duration kNearLastPing = 2s;
+constexpr Duration kLastAnswers = 750ms;
+
 // Its visit ends once its client says that all its votes are answered.
 bool signs_out(Person& person, const Probing& socket) {
   const Visit* visit = socket.only_watches ? person.find(socket.attendee->run) : nullptr;
@@ -115,6 +120,11 @@ void Crowd::drain() {
   draining_ = true;
   used_ = node_.now();
   reporter.note(0us);
+}
+
+Duration Crowd::time_for_last_words() const {
+  const Time now = node_.now();
+  return now + kNearLastPing < hear_from_ ? 0us : std::max<Duration>(hear_from_ + kLastAnswers - now, 0us);
 }
 
 bool Crowd::drained() const {

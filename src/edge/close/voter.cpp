@@ -57,6 +57,7 @@ void Voter::arrive(const BattleId& id, const Grant& grant, const Arrival& arriva
   attendee->way = arrival.way;
   attendee->pictured = arrival.pictured;
   attendee->travelled = arrival.travelled;
+  attendee->passless = passless_;
   attendee->traceable = grant.battle || arrival.watches;
   // The first connection goes on under the number that it has.
   if (arrival.way != Attendee::Way::second) attendee->pass = pass_;
@@ -92,9 +93,25 @@ void Voter::leave(protocol::Leave::Votes votes) {
   const bool heard = has_shown_visit_ && votes < given_up;
   if (owed_ && votes == answered) owed_->forget();
   if (owed_ && !heard) owed_->give_up();
+  const auto has_entered = [](const std::shared_ptr<Attendee>& attendee) {
+    return attendee->name.has_value();
+  };
+  if (votes == answered && !pass_.empty() && std::ranges::none_of(attendees_, has_entered))
+    unended_ = std::make_unique<decltype(unended_)::element_type>(visit_, pass_);
   part([&](const Attendee& /*attendee*/) { return heard ? Parting::left : Parting::closed; });
   visit_ = 0;
   pass_.clear();
+}
+
+void Voter::end_last_visit(const BattleId& id, const Grant& grant) {
+  const auto last = std::exchange(unended_, nullptr);
+  if (last == nullptr || !voters_.takes_pass(id, last->first, last->second)) return;
+  voters_.enter(std::make_shared<Attendee>(Attendee{.battle = id,
+                                                    .visit = last->first,
+                                                    .owed = std::make_shared<OwedVotes>(),
+                                                    .parting = Parting::left,
+                                                    .pass = last->second}),
+                grant);
 }
 
 void Voter::leave_if_banned(const Grant& grant) {
@@ -118,6 +135,15 @@ void Voter::hang_up(bool in_good_order, bool watched) {
     const bool tried = attendee.way == second || (attendee.way == resume && !watched);
     return attendee.signed_out() || (in_good_order && !tried) ? Parting::closed : Parting::dropped;
   });
+}
+
+Duration Voter::time_for_last_word() const {
+  Duration longest{};
+  for (const std::shared_ptr<Attendee>& attendee : attendees_) {
+    if (const Crowd* crowd = voters_.find(attendee->battle))
+      longest = std::max(longest, crowd->time_for_last_words());
+  }
+  return longest;
 }
 
 const Attendee* Voter::unenrolled(const BattleId& id) const {

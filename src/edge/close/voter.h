@@ -23,6 +23,10 @@ class Voter {
 
   // Throws Refusal for a visit that is too large. 0 is none.
   void show_visit(protocol::Visit visit, std::string pass = {});
+  // See Attendee::passless.
+  void set_passless(bool passless) { passless_ = passless; }
+  // Ends the visit whose pass and Leave came before this edge knew its battle, if it is of this one.
+  void end_last_visit(const BattleId& id, const Grant& grant);
   // Enters the battle, unless it has done so in a way that says as much.
   void arrive(const BattleId& id, const Grant& grant, const Arrival& arrival);
   // The same for a vote. Unless it has entered by that, the result does so once the battle is here.
@@ -39,6 +43,8 @@ class Voter {
   // 0 after a Leave, or if its client has shown none.
   protocol::Visit visit() const { return visit_; }
   bool has_shown_visit() const { return has_shown_visit_; }
+  // See Crowd, for any of its battles.
+  Duration time_for_last_word() const;
   bool attends() const { return !attendees_.empty(); }
   // Null unless it has entered the battle, and the log has yet to get that.
   const Attendee* unenrolled(const BattleId& id) const;
@@ -60,6 +66,8 @@ class Voter {
   std::shared_ptr<OwedVotes> owed_;
   protocol::Visit visit_ = 0;
   std::string pass_;
+  std::unique_ptr<std::pair<protocol::Visit, std::string>> unended_;
+  bool passless_ = false;
   bool has_shown_visit_ = false;
   bool voted_ = false;
 };

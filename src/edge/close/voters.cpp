@@ -96,6 +96,11 @@ void Voters::enrol(const std::shared_ptr<Attendee>& attendee) {
         });
 }
 
+bool Voters::takes_pass(const BattleId& id, protocol::Visit visit, std::string_view pass) const {
+  const Battle* battle = battles_.find(id);
+  return battle != nullptr && check_pass(*battle, visit, pass);
+}
+
 bool Voters::bans(const BattleId& id, const Grant& grant) const {
   const Battle* battle = battles_.find(id);
   return battle != nullptr && grant.banned_in(*battle);

@@ -16,6 +16,7 @@ class Voters : public Part {
   // The attendee's socket has a new token. One that may not vote ends no visit, as a vote from before may be
   // open.
   void take_token(const std::shared_ptr<Attendee>& attendee, const Grant& grant);
+  bool takes_pass(const BattleId& id, protocol::Visit visit, std::string_view pass) const;
   bool bans(const BattleId& id, const Grant& grant) const;
   // Whether the grant may vote in a battle that needs an enrolment first, and this edge knows of none.
   bool lacks(const Battle& battle, const Grant& grant);

@@ -112,6 +112,7 @@ void Viewer::ask_stage(Layout layout, auto then) {
 
 void Viewer::join(const protocol::Join& request) {
   take_visit(request.visit);
+  voter_.set_passless(!request.takes_passes);
   leave();
   refused_.reset();
   ticket_.unlink();
@@ -177,6 +178,7 @@ bool Viewer::may_tap() {
 }
 
 void Viewer::send_away(Time when, Code why) {
+  if (why == Code::draining) when += voter_.time_for_last_word();
   leave_for_ = why;
   leave_at_ = std::min(leave_at_, when);
   wake_.set_by(when);

@@ -10,6 +10,7 @@ void Viewer::take_visit(protocol::Visit visit, std::string pass) {
 
 void Viewer::attend_run(Voter::Arrival arrival) {
   spectator_.reset();
+  voter_.end_last_visit(run_->battle_id(), grant_);
   if (stands_by_) return;
   arrival.watches = true;
   voter_.arrive(run_->battle_id(), grant_, arrival);
