@@ -59,7 +59,7 @@ void VoteLine::send_queued() {
       auto turn = queues_.upper_bound(last_turn_);
       if (turn == queues_.end()) turn = queues_.begin();
       last_turn_ = turn->first;
-      std::deque<Ticket>& queue = turn->second;
+      TicketQueue& queue = turn->second;
       for (size_t left = std::min(kVotesInTurn, queue.size()); left > 0; --left, queue.pop_front()) {
         const Ticket ticket = queue.front();
         batch.add({line_.pair.shard, last_turn_.first}, ticket, context_.held.vote(ticket),
@@ -146,9 +146,10 @@ absl::btree_map<uint64_t, std::vector<VoteLine::Ticket>> VoteLine::take_rested()
 void VoteLine::requeue(uint64_t serial, std::vector<Ticket> tickets) {
   const auto arrived = [this](Ticket ticket) { return context_.held.arrived(ticket); };
   std::ranges::stable_sort(tickets, {}, arrived);
-  std::deque<Ticket>& queue = queues_[{serial, true}];
-  const auto middle = queue.insert(queue.end(), tickets.begin(), tickets.end());
-  std::ranges::inplace_merge(queue, middle, {}, arrived);
+  TicketQueue& queue = queues_[{serial, true}];
+  for (const Ticket ticket : tickets) queue.push_back(ticket);
+  const std::span<Ticket> all = queue.tickets();
+  std::ranges::inplace_merge(all, all.end() - std::ssize(tickets), {}, arrived);
   send_queued();
 }
 
@@ -187,7 +188,7 @@ void VoteLine::stall() {
 
 void VoteLine::hand_back_queued(absl::FunctionRef<bool(uint64_t serial, Ticket)> hand_back) {
   for (auto& [turn, queue] : queues_) {
-    std::erase_if(queue, [&, serial = turn.first](Ticket ticket) { return !hand_back(serial, ticket); });
+    queue.erase_if([&, serial = turn.first](Ticket ticket) { return !hand_back(serial, ticket); });
     context_.returned({line_.pair.shard, turn.first});
   }
   absl::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });

@@ -12,7 +12,7 @@
 #include "base/window.h"
 #include "common/votes/batch_sender.h"
 #include "contracts/messages/vote_batch.h"
-#include "edge/votes/held_votes.h"
+#include "edge/votes/ticket_queue.h"
 
 namespace duelcast {
 
@@ -117,7 +117,7 @@ class VoteLine {
   size_t room_ = window_.room();
   Batch open_;
   // None is empty.
-  absl::btree_map<Turn, std::deque<Ticket>> queues_;
+  absl::btree_map<Turn, TicketQueue> queues_;
   Turn last_turn_;
   absl::btree_map<uint64_t, Paused> paused_;
   // By request, which is also by age.

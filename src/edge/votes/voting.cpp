@@ -182,8 +182,8 @@ bool Voting::is_current(const BattleId& id) {
   return copy != nullptr && copy->phase == Phase::voting;
 }
 
-// If all groups have a route they make one call to the router. Otherwise each goes by itself, or if there is
-// no room to wait for that, those without a route are told to retry.
+// The groups that have a route make one call to the router. Each other goes by itself, or is told to retry if
+// there is no room to wait for that.
 void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, VoteRouter::Answered answered) {
   renew_routes();
   // So that no route moves meanwhile.
@@ -222,11 +222,32 @@ void Voting::cast(std::span<const Group> groups, std::span<const Vote> votes, Vo
         router_.release(room, holder);
         answered(answers);
       });
+  std::vector<VoteRouter::Stretch> with_route;
+  std::vector<Vote> their_votes;
+  std::vector<size_t> their_places;
+  std::vector<std::pair<const Group*, size_t>> strays;
   place = 0;
-  for (const Group& group : groups) {
-    cast(group.battle, nullptr, votes.subspan(place, group.votes),
-         [gathering, place](std::span<const VoteAnswer> answers) { gathering->put(place, answers); });
-    place += group.votes;
+  for (size_t at = 0; at < groups.size(); place += groups[at++].votes) {
+    if (runs[at].ballot == &without_lanes) {
+      strays.emplace_back(&groups[at], place);
+      continue;
+    }
+    with_route.push_back(runs[at]);
+    for (size_t each = place; each < place + groups[at].votes; ++each) {
+      their_votes.push_back(votes[each]);
+      their_places.push_back(each);
+    }
+  }
+  if (!their_votes.empty()) {
+    router_.cast(with_route, their_votes,
+                 [gathering, places = std::move(their_places)](std::span<const VoteAnswer> answers) {
+                   for (size_t at = 0; at < places.size(); ++at)
+                     gathering->put(places[at], answers.subspan(at, 1));
+                 });
+  }
+  for (const auto& [group, first] : strays) {
+    cast(group->battle, nullptr, votes.subspan(first, group->votes),
+         [gathering, first = first](std::span<const VoteAnswer> answers) { gathering->put(first, answers); });
   }
 }
 
