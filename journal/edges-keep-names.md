@@ -38,6 +38,7 @@ These are `CrowdedCloses`: groups of up to 240, with movers and voters on HTTP, 
 | An outage alone | 1,697, 25 | 1,762, 24 | 2,153, 29 | 2,153, 29 |
 
 The 3,600 small `RandomCloses` lose 3,656 votes, against 0.10.0's 3,664. On 1,020 fresh seeds with outages of 3 to 55 s they lose 1,062, against 1,057 in format 10. The five are one battle, in which five were cut off beside five others.
+Those seeds were not kept. `FreshCloses` has 1,020 others, on which the two formats lose the same votes in every battle: 665 in outages alone, 225 where an edge dies too, and 73 where the leader does.
 No run stated too few unheard voters. Of the 600 calm battles 21 are `forced` if phones vanish without a word, as before, and none if they hide their pages first.
 
 ## What it gains
@@ -96,5 +97,5 @@ lose their signal, or leave with their edge. Every client of 0.10.0 is such a vo
 - Dropping the names that an edge's sample had lost scanned all edges' entries, and took half of the leader's time in a rush.
 - The sample first counted names that are listed anyway. A crowd of sockets that only vote was then estimated, though the log had them all.
 - With a sample, nearly every mover looks like a stranger, so strangers were no longer matched. Twelve movers with renewed tokens then forced a close beside 200 stayers. They are now matched by their visits, which is exact.
-- A mover without a pass whose old socket lingers is listed only once that edge misses it. If it moves after zero, it can be counted twice.
+- A mover without a pass whose old socket lingered was listed only once that edge missed it, and could be counted twice. Edges now [report the visits](visits-at-the-edge.md#three-false-counts-of-unheard-voters) of such clients.
 - The witnesses of a close were the battle's five named edges for as long as one had ever served it, so stopping those five forced the close. Others may now vouch once nobody whom the five served at the end is missing. One such voter then still forced it, so three quarters are now enough: the rest were told of the same edges.

@@ -50,6 +50,18 @@ No node can count a voter whose first vote reaches only an edge that is cut off.
 - Enrolling such a voter silently, as 0.10.0 does, breaks nobody. But its app then never learns that its results can state too few unheard voters.
 - A socket with neither a visit nor a Join may still vote. Only clients from before 0.10.0 do that, on their second connection, and they have joined on the first.
 
+## Three false counts of unheard voters
+
+| Story, in `Visits.*` | Cause | Fix |
+|---|---|---|
+| 300 clients of 0.10.0 move from an edge that has died | They show no pass, and that edge had listed only a sample | It reports the visit of each such number, which is about 10 bytes. The count looks these up once, at the close |
+| Pages are hidden while their edge is dead | Their Leave went there, and they came back under a new visit | A hidden viewer shows the ended visit's pass and says Leave again, once, on its next connection |
+| All edges are stopped 3.5 s after zero | Each sends its viewers away over 2 s, so the first were gone before the last ping | If that ping is under 2 s away, it begins 0.75 s after it |
+
+Listing all old clients by name would have been simpler, but brings back the load of 0.10.0 for as long as old apps live. An edge must know them from their Join. A new last byte would have changed every Join of every conformance trace and port, so `reports` is 2 in a client that shows passes. Older edges read that as 1.
+
+The first version of the repeated Leave left one of 20 unheard. That page had a vote open, whose repeat began another visit, and nothing looked again after that one's Leave.
+
 ## What is left
 
 The C++ client has no HTTP, so it cannot sign off without a socket. A token that dies unseen still costs a mover a renewal, since a pass does not stand in for a token.

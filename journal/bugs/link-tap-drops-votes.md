@@ -8,4 +8,4 @@
 - **Cost:** a request for each Leave in Firefox, and a form of `visit` that names a socket's. A voter there stays unheard if she closes the page with a vote open, or after her token has expired.
 - **Undone:** saying Leave and resuming at the next tap. A link that failed in between left that tap in no roster.
 - **Wrong guess:** half of the removed frames still sent no beacon, and we blamed a send that throws. Firefox ended their scripts while the page closed its video, so it now leaves first.
-- **Still open:** in Firefox ESR, 1 of 10 closed tabs left its voter unheard. None of 10 navigations, 10 removed frames and 10 reloads did. The cause is not known. "a viewer who closes her tab in Firefox..." is expected to fail, and plays the likeliest one: the beacon is lost too.
+- **Closed tabs:** in Firefox ESR, 1 of 10 then still left its voter unheard. None of 10 navigations, 10 removed frames and 10 reloads did. Since a page [says Leave when it is hidden](../visits-at-the-edge.md#hidden-pages), none of 60 tabs that WebDriver closed did. That this is the reason is inferred.
