@@ -58,3 +58,11 @@ Each part was then left out by itself, on 300 seeds and 19 stories:
 
 The seeds have one battle at a time and no twins. Only the stories cover lobbies beside a battle, spares and the upgrade.
 The upgrade's stories found one more bug: an encoder that had gone on air before `finalize` had no date, so its next dial passed for a new one.
+
+## Before `finalize`, and a pick just after a break
+
+| Wrong answer | Options | Built |
+|---|---|---|
+| In format 10, a left encoder's redial took the seat after its node had restarted or its connection had broken | Announcing it to the desks for 30 s covers neither a restart of both desks nor a break, which looks like her starting it anew. Distrusting dials at a young node needs the same wait and covers less | No dial displaces an app that is sending. The desks' old notice of a rival tells an encoder from an app. She can still move to an encoder by stopping the app first |
+| Of two encoders with one token, the displaced one's "left" also held for the live one after `finalize` | A mark that only the connection keeps would let it go on air as a spare | In format 10 each dial that goes on air counts as a pick, and the displaced connection pins its twin |
+| A connection that had just broken passed for a twin of its redial | Counting as twins only those whose offers overlap would miss a true twin for a second, and put it on air later | A connection that ends withdraws its offer |

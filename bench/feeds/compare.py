@@ -29,7 +29,7 @@ AUDIENCE = {
     (7, 2): 1,
 }
 # So many more viewers give that layout the high effort.
-CROWD, CROWDED = 250, (0, 2)
+CROWD, CROWDED = 250, (0, 1)
 # More than any measured slope. It is charged for more bits, and never paid for fewer.
 DB_FOR_TWICE_THE_BITS = 4
 
@@ -68,9 +68,14 @@ def costs(program, peak):
         time.sleep(6)
         tail = show.cores(20)
         judge = record(show)
+        show.dismiss()
+        show.admit([CROWDED])
+        time.sleep(5)
+        alone = show.cores(8)
         show.admit([CROWDED] * CROWD)
-        time.sleep(6)
-        crowded = show.cores(10)
+        need(lambda: show.mixers[0].metric("high_effort_mixed_total"), "the crowd gets the high effort")
+        time.sleep(2)
+        crowded = show.cores(8)
     pixels = {layout: tool("layout", *layout)["pixels"] for layout in AUDIENCE}
     run = {
         "idle_ingest": idle["ingest"] / HOSTS,
@@ -80,9 +85,12 @@ def costs(program, peak):
         "peak": peak["feeds"] * tail["ingest"] / HOSTS
         + peak["watched_feeds"] * tail["decoders"] / HOSTS
         + peak["pixels"] * tail["mixer"] / sum(pixels.values())
-        + peak["crowded_pixels"] * max(0, crowded["mixer"] - tail["mixer"]) / pixels[CROWDED],
+        + peak["crowded_pixels"] * (crowded["mixer"] - alone["mixer"]) / pixels[CROWDED],
     }
-    say(program, *({key: round(value, 4) for key, value in each.items()} for each in (run, unwatched, tail, crowded)))
+    say(
+        program,
+        *({key: round(value, 4) for key, value in each.items()} for each in (run, unwatched, tail, alone, crowded)),
+    )
     return run | {"layouts": judge()}
 
 

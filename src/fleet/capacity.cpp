@@ -28,6 +28,9 @@ constexpr double kStageChunk = 15e-6;
 constexpr double kStageGbit = 0.66;
 constexpr double kTallyBattle = 28e-6;
 constexpr double kTallyVote = 0.36e-6;
+// Cores for a sender of 720p, by journal/passing-through.md.
+constexpr double kPassedSender = 0.025;
+constexpr double kTranscodedSender = 0.2;
 // The cores of a node with next to no work.
 constexpr double kIdleEdge = 0.01;
 constexpr double kIdleRelay = 0.021;
@@ -142,6 +145,10 @@ Needs needs_of(const WantedLoad& load, const Settings& settings, const FleetShap
                                         real(shape.stage_cells) * kIdleStage);
   needs.cores[Role::tally] = members * (load.battles * kTallyBattle + load.votes_per_s * kTallyVote +
                                         real(shape.tally_cells) * kIdleTally);
+  if (load.senders > 0) {
+    needs.cores[Role::ingest] =
+        load.passed_senders() * kPassedSender + (load.senders - load.passed_senders()) * kTranscodedSender;
+  }
   needs.viewers_mbit_per_s = 1000 * load.viewers * stream_gbit;
   if (machines > 1) {
     const double stageless = std::max(1 - members * real(shape.stage_cells) / homes, 0.0);

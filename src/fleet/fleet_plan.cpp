@@ -17,6 +17,7 @@
 #include "contracts/placement/placement.h"
 #include "fleet/capacity.h"
 #include "fleet/machine_list.h"
+#include "runtime/node/mixing_threads.h"
 
 namespace duelcast {
 namespace {
@@ -44,6 +45,8 @@ constexpr double kMixerFill = 0.2;
 // cost to decode, over full ones.
 constexpr double kMeanCrowd = 10;
 constexpr double kFeedShare = 0.75;
+// The further cores that a mixer needs for a host's own stream.
+constexpr double kPassedDecoding = 0.05;
 
 // Of all renditions. A battle's layouts grow with the square root of its audience.
 std::array<double, kRungs> shares_by_top_rung(double battles, double viewers, const Settings& settings) {
@@ -232,10 +235,12 @@ double mixing_cores(const Media& media, double battles, double viewers, double r
 }
 
 double mixing_threads(const WantedLoad& load, const Settings& settings) {
-  const double cores = load.codec == CodecKind::synthetic
-                           ? renditions_of(load) * load.mix_cpu_ms / 1000
-                           : mixing_cores({.codec = load.codec}, load.battles, load.viewers,
-                                          renditions_of(load), load.viewer_kbit * 1000, settings);
+  const double cores =
+      load.codec == CodecKind::synthetic
+          ? renditions_of(load) * load.mix_cpu_ms / 1000
+          : mixing_cores({.codec = load.codec}, load.battles, load.viewers, renditions_of(load),
+                         load.viewer_kbit * 1000, settings) +
+                std::min(load.passed_senders(), load.battles * kHostsPerBattle) * kPassedDecoding;
   return cores / delivery::kSpareShare;
 }
 
@@ -264,7 +269,7 @@ FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span
                       renditions * load.viewer_kbit / (kMixerFill * 1000 * settings.mixer_mbit_per_s),
                       feeds_kbit / kNodeKbit,
                       mixing_threads(load, settings) * std::max(1.0, delivery::kSpareShare / left) /
-                          settings.mixer_threads});
+                          least_mixer_threads(settings)});
   // Each home has a member to lead its battles, but for a few that would not fill a cell.
   shape.stage_cells =
       enough_for({load.battles / kCellBattles, loops(Role::stage), feeds_kbit / kNodeKbit,

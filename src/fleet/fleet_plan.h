@@ -36,7 +36,10 @@ struct WantedLoad {
   // Hosts who are connected over RTMP or SRT.
   double senders = 0;
   double segment_ms = Media().segment_ms;
+  // Of the senders: those whose own H.264 cannot be passed through.
+  double transcoded_percent = 25;
 
+  double passed_senders() const { return senders * (1 - transcoded_percent / 100); }
   bool is_given() const { return viewers + battles + votes_per_s + senders > 0; }
 };
 

@@ -57,6 +57,13 @@ class FleetCommand : public testing::Test {
   std::string asking = "--unchecked ";
 };
 
+TEST_F(FleetCommand, CountsIngestByTheSendersWhoAreTranscoded) {
+  const std::string words = "--plain --viewers 1000 --battles 4 --senders 12 --transcoded-percent ";
+  EXPECT_THAT(run(machines(1, 5) + words + "0").output, HasSubstr("0.3 ingest"));
+  EXPECT_THAT(run(words + "100").output, HasSubstr("2.4 ingest"));
+  expect_refusal(words + "101", "transcoded-percent");
+}
+
 TEST_F(FleetCommand, EditsAtOnceAllTakeEffect) {
   constexpr int kEdits = 24;
   write(machines(1, 5) + fmt::format("--edges {}", kEdits + 1));

@@ -23,6 +23,8 @@ namespace duelcast {
 namespace {
 
 // A mixer's threads share the decoding of a battle, so a few large mixers do better than many small ones.
+// One event loop reads all their RTMP, and takes about half a core for so many.
+constexpr size_t kMostSenders = 150;
 constexpr double kMostMixerThreads = 8;
 
 struct FleetOptions {
@@ -395,9 +397,11 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
     file.settings.mixer_threads = static_cast<uint32_t>(
         std::clamp(std::ceil(threads / static_cast<double>(machines.size())), 1.0, kMostMixerThreads));
   }
+  const double cores_of_a_sender = sender_cores(options.load.transcoded_percent / 100);
   if (file.nodes.empty() && options.load.senders > 0 && !named.empty() && named[0].cores > 0) {
     const size_t cores = std::ranges::min(named, {}, &FleetMachine::cores).cores;
-    file.settings.ingest_senders = std::min<size_t>(file.settings.ingest_senders, cores * kSendersPerCore);
+    file.settings.ingest_senders =
+        std::min(kMostSenders, static_cast<size_t>(static_cast<double>(cores) / cores_of_a_sender));
   }
   grow(file, wanted_shape(command, options, file, machines), machines, options.region);
   std::string new_cells;
@@ -410,7 +414,7 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
   if (!options.proxy.empty()) put_behind_proxy(file, options.proxy, options.region);
   const FleetPtr fleet = file.fleet();
   if (options.load.is_given())
-    check_cores(file, named, threads + std::ceil(options.load.senders / kSendersPerCore), options.region);
+    check_cores(file, named, threads + std::ceil(options.load.senders * cores_of_a_sender), options.region);
   check_links(before, file);
   if (!options.unchecked) check_with_nodes(before, file);
   if (!visit) save_if_readable(file, options.path);
@@ -467,7 +471,7 @@ void add_fleet(CLI::App& app) {
   command.add_option("--proxy", options->proxy,
                      "The public address under which each edge has its name as a path");
   const auto add_load = [&](const std::string& name, double& value, const std::string& help) {
-    command.add_option(name, value, help)
+    return command.add_option(name, value, help)
         ->check(CLI::Range(0.0, 1e8))
         ->capture_default_str()
         ->group("Wanted load");
@@ -476,6 +480,9 @@ void add_fleet(CLI::App& app) {
   add_load("--battles", options->load.battles, "Battles at once");
   add_load("--votes-per-s", options->load.votes_per_s, "Votes a second at the peak");
   add_load("--senders", options->load.senders, "Hosts who are connected over RTMP or SRT at once");
+  add_load("--transcoded-percent", options->load.transcoded_percent,
+           "Those of them whose video cannot pass through")
+      ->check(CLI::Range(0.0, 100.0));
   add_load("--viewer-kbit", options->load.viewer_kbit, "A viewer's mean bitrate");
   add_load("--feed-kbit", options->load.feed_kbit, "A host's bitrate");
   add_load("--mix-cpu-ms", options->load.mix_cpu_ms, "CPU for one second of one synthetic rendition");
