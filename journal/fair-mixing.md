@@ -38,6 +38,9 @@ cuts from another member, its viewers may get an enlarged picture.
   is now always admitted where the larger size is mixed, a rendition at rest no longer counts, and hosts are told before the last viewer has moved. Neither has recurred, but later runs had three mixers.
 - **Not solved: a lone bridge.** Two runs with automatic sizes, one of them after these fixes, each sent one bridge that the checks could not explain. No timed viewer
   stalled in either, which points to one of the scenario's slow readers, whose size was moved while its link had a backlog. That is a guess.
+- **Not solved: a crowd below the top rung.** Where one rendition takes a sixth of a mixer, the small battles beside a crowd fill 0.42 to 0.5 of it at their lowest rung, and a larger size may fill it only to 0.7. The other mixer's battles could still shrink.
+  We let the crowd ask there, and that mixer keep room for it. It still failed on 20 of 30 seeds, and on 19 when its own mixer kept room too. A rendition that is only being asked for counts one to four viewers, so the other mixer cannot tell that it is a crowd's.
+  The edges would have to say how many wait, or small battles would have to move.
 
 ## Figures
 
