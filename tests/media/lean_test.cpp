@@ -1,4 +1,6 @@
 // The lean encoder by itself. h264_chains_test.cpp has it in a scene.
+#include <libyuv/compare.h>
+
 #include <random>
 
 #include "common/media/h264/geometry.h"
@@ -24,10 +26,11 @@ class Recording {
   Recording(Size size, int finest, bool chained) : Recording(encoding_at(size, finest, chained)) {}
 
   // Gives the bytes that it took.
-  size_t add(const Picture& backdrop, const std::vector<Shot>& shots, size_t count, size_t bytes) {
+  size_t add(const Picture& backdrop, const std::vector<Shot>& shots, size_t count, size_t bytes,
+             bool brisk = false) {
     std::vector<lean::Motion> motions(shots.size());
     lean::SharedPanel panel;
-    lean::Segment segment{.frames = count, .aim = bytes, .most = bytes, .panel = &panel};
+    lean::Segment segment{.frames = count, .aim = bytes, .most = bytes, .panel = &panel, .brisk = brisk};
     for (size_t i = 0; i < shots.size(); ++i) {
       motions[i] = lean::find_motion(shots[i].clip, count);
       segment.windows.push_back({shots[i].place, &motions[i]});
@@ -51,15 +54,19 @@ class Recording {
   }
 
   void expect_both_decoders_to_agree() const {
-    for (const auto decode : {decode_with_ffmpeg, decode_with_openh264}) {
-      const Clip decoded = decode(parameter_sets(encoding_), frames);
-      ASSERT_EQ(decoded.size(), expected.size());
-      for (size_t k = 0; k < decoded.size(); ++k) {
-        ASSERT_TRUE(pixels_of(decoded[k]) == pixels_of(expected[k]))
-            << "frame " << k << " in " << (decode == decode_with_ffmpeg ? "FFmpeg" : "openh264");
-      }
+    const Clip by_ffmpeg = decode_with_ffmpeg(parameter_sets(encoding_), frames);
+    const Clip by_openh264 = decode_with_openh264(parameter_sets(encoding_), frames);
+    ASSERT_EQ(by_ffmpeg.size(), expected.size());
+    ASSERT_EQ(by_openh264.size(), expected.size());
+    for (size_t k = 0; k < expected.size(); ++k) {
+      ASSERT_TRUE(pixels_of(by_ffmpeg[k]) == pixels_of(by_openh264[k])) << "frame " << k;
+      // The encoder has no picture of its own for those.
+      ASSERT_TRUE(is_disposable(k) || pixels_of(by_ffmpeg[k]) == pixels_of(expected[k])) << "frame " << k;
     }
   }
+
+  bool is_disposable(size_t k) const { return (frames[k].at(4) & 0x60) == 0; }
+  Clip decoded() const { return decode_with_ffmpeg(parameter_sets(encoding_), frames); }
 
   std::vector<std::string> frames;
   Clip expected;
@@ -100,7 +107,8 @@ class RandomScene {
  public:
   RandomScene(Size size, uint64_t seed) : size_(size), random_(seed) {}
 
-  Recording record() {
+  // Brisk segments and others then take turns at random.
+  Recording record(bool partly_brisk) {
     Recording recording(size_, between(lean::kFinestQp, lean::kCoarsestQp), true);
     const Picture backdrop = filled(size_, kBlack);
     for (int segment = 0; segment < 3; ++segment) {
@@ -116,7 +124,8 @@ class RandomScene {
                                between(1, frames)};
         shot = {rect(1280), pan(drawn[0], drawn[1], drawn[2], drawn[3], random_())};
       }
-      recording.add(backdrop, shots, frames, size_t{2000} << between(0, 8));
+      const size_t bytes = size_t{2000} << between(0, 8);
+      recording.add(backdrop, shots, frames, bytes, partly_brisk && between(0, 3) > 0);
     }
     return recording;
   }
@@ -146,15 +155,38 @@ TEST_P(LeanAtEverySize, DecodersShowExactlyWhatItExpectsAndItsBytesNeedNoSimd) {
   for (int i = 0; i < (asked ? std::stoi(asked) : 2) && !HasFailure(); ++i) {
     const int seed = i * kSizes + GetParam();
     SCOPED_TRACE(seed);
-    const Recording recording = RandomScene(GetParam(), seed).record();
-    recording.expect_both_decoders_to_agree();
-    if (i % 10 != 0) continue;
-    const NoSimd plain;
-    EXPECT_TRUE(RandomScene(GetParam(), seed).record().frames == recording.frames);
+    for (const bool brisk : {false, true}) {
+      const Recording recording = RandomScene(GetParam(), seed).record(brisk);
+      recording.expect_both_decoders_to_agree();
+      if (i % 10 != 0) continue;
+      const NoSimd plain;
+      EXPECT_TRUE(RandomScene(GetParam(), seed).record(brisk).frames == recording.frames) << brisk;
+    }
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(H264, LeanAtEverySize, testing::Range<int>(0, kSizes));
+
+TEST(Lean, EveryOtherBriskFrameIsDisposableButForANewSceneAndShowsItsOwnMoment) {
+  constexpr Rect kPlace{0, 256, 160, 160};
+  Clip clip = pan(8, 2, 4, 8, 1);
+  std::ranges::copy(pan(8, 4, 2, 3, 2), clip.begin() + 5);
+  Recording recording(0, 25, true);
+  for (int segment = 0; segment < 2; ++segment)
+    recording.add(filled(0, kBlack), {{kPlace, clip}}, 8, 30'000, true);
+  recording.take_back(8);
+  recording.add(filled(0, kBlack), {{kPlace, clip}}, 8, 30'000, true);
+  recording.expect_both_decoders_to_agree();
+  const Clip decoded = recording.decoded();
+  std::string kinds;
+  for (size_t k = 0; k < 8; ++k) {
+    kinds += recording.is_disposable(k) ? 'd' : 'r';
+    const Plane shown = decoded[k].part(kPlace).planes[0];
+    const Plane filmed = clip[k].planes[0];
+    EXPECT_GT(libyuv::CalcFramePsnr(shown.data, shown.stride, filmed.data, filmed.stride, 160, 160), 30) << k;
+  }
+  EXPECT_EQ(kinds, "rdrdrrrd");
+}
 
 Picture black_and_white_noise(Rect bounds, uint64_t seed) {
   Picture picture = noise(bounds.width, bounds.height, seed);

@@ -204,6 +204,29 @@ TEST_P(Streams, GiveAStillOfTheLastPicture) {
   EXPECT_THAT([&] { still_of(kStreamed, tile.chunk); }, is_refused(Code::malformed, "no keyframe"));
 }
 
+TEST(StreamSegments, AreBriskOnlyWhileMostHostsSendStreamsAndTheirChainsPlay) {
+  const std::vector<Bytes> chunks = stream_of(60, kLikeObs).chunks(kStreamed);
+  const Codec& codec = *find_codec(kStreamed);
+  const Layout layout = Layout{kGridFocus, 0}.chain();
+  std::string file(codec.init_segment(kStreamed, 0).view());
+  Chain chain;
+  for (Index index = 0; index < 4; ++index) {
+    Cut cut = cut_of(kStreamed, std::vector(3, test_chunk(kStreamed, 0)), index);
+    cut.effort = Effort::lean;
+    for (int seat = 0; seat < (index % 3 == 0 ? 1 : 2); ++seat)
+      cut.tiles[seat] = tile_of_stream(kStreamed, chunks, index);
+    file += video_of(make_segment(*codec.open(std::make_shared<Cut>(cut)), cut, layout, &chain)).view();
+  }
+  const auto frames = [&](const std::string& options) {
+    return run_on_file(file, "ffmpeg -v error -xerror " + options +
+                                 " -i $FILE -vsync 0 -enc_time_base -1 -s 2x2 -pix_fmt gray -f rawvideo -")
+               .size() /
+           4;
+  };
+  EXPECT_EQ(frames(""), 30);
+  EXPECT_EQ(frames("-skip_frame noref"), 30 - 4 - 3);
+}
+
 TEST(StreamChunks, ThatBreakARuleAreRefused) {
   const TestStream stream = stream_of(8, "bframes=0");
   const std::vector<std::string_view> frames(stream.frames.begin(), stream.frames.end());

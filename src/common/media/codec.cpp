@@ -27,14 +27,6 @@ void require(bool holds, const char* rule) {
   if (!holds) throw Refusal(Code::malformed, rule);
 }
 
-size_t most_bytes_of(const Media& media, std::string_view chunk) {
-  try {
-    return link_of(media, chunk).in_stream() ? media.max_stream_chunk_bytes() : media.max_chunk_bytes();
-  } catch (const Refusal&) {
-    return media.max_chunk_bytes();
-  }
-}
-
 // A synthetic segment stands for a real one's bytes. Where a length grows by a byte, its tracks fall one
 // short.
 size_t padded_size(const Media& media, Layout layout) {
@@ -58,7 +50,9 @@ void Codec::check_media(const Media& media) const {
 }
 
 void Codec::check_chunk(const Media& media, HostNumber host, std::string_view chunk) const {
-  if (const size_t most = most_bytes_of(media, chunk); chunk.size() > most) {
+  const size_t most =
+      claimed_link(media, chunk).in_stream() ? media.max_stream_chunk_bytes() : media.max_chunk_bytes();
+  if (chunk.size() > most) {
     throw Refusal(Code::too_large,
                   fmt::format("the chunk has {} bytes, and this battle allows {}", chunk.size(), most));
   }

@@ -49,6 +49,14 @@ ChunkLink link_of(const Media& media, std::string_view chunk) {
   return track ? wire::decode<ChunkLink>(*track) : ChunkLink();
 }
 
+ChunkLink claimed_link(const Media& media, std::string_view chunk) {
+  try {
+    return link_of(media, chunk);
+  } catch (const Refusal&) {
+    return {};
+  }
+}
+
 Bytes video_chunk(std::string video) {
   return Bytes(wire::encode(std::vector<Track>{{TrackKind::video, Bytes(std::move(video))}}));
 }

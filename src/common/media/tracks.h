@@ -43,6 +43,8 @@ struct Showing {
 std::optional<Showing> showing_of(std::string_view chunk);
 // As the chunk claims it. `Codec::check_chunk` holds H.264 to that.
 ChunkLink link_of(const Media& media, std::string_view chunk);
+// The same, but a chunk that cannot be read stands alone.
+ChunkLink claimed_link(const Media& media, std::string_view chunk);
 
 // A chunk of one video track.
 Bytes video_chunk(std::string video);

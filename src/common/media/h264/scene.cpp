@@ -87,6 +87,15 @@ Picture with_detail(const Picture& canvas, const std::vector<PlacedTile>& tiles,
   return coarse;
 }
 
+// A host's own stream has not been encoded a second time, and that gains more than brisk encoding loses.
+bool shows_mostly_streams(const Cut& cut) {
+  int lead = 0;
+  for (const Tile& tile : cut.tiles) {
+    if (!tile.chunk.empty()) lead += claimed_link(cut.media, tile.chunk.view()).in_stream() ? 1 : -1;
+  }
+  return lead > 0;
+}
+
 // A plain segment is the first of a chain that goes no further.
 struct VideoChain final : ChainState {
   explicit VideoChain(Effort kept) { effort = kept; }
@@ -114,6 +123,7 @@ class VideoScene final : public Scene {
   VideoScene(std::shared_ptr<VideoBackstage> backstage, CutPtr cut)
       : cut_(std::move(cut)),
         frames_(cut_->media.frames_in(cut_->header.index)),
+        brisk_(shows_mostly_streams(*cut_)),
         store_(std::move(backstage), *cut_) {}
 
   std::vector<Chore> chores() override {
@@ -248,7 +258,8 @@ class VideoScene final : public Scene {
     if (chain.effort == Effort::lean) {
       if (!goes_on) chain.lean_encoder = std::make_unique<lean::Encoder>(encoding);
       const lean::Segment segment{frames_, for_frames(bytes), for_frames(room),
-                                  source,  collage.windows(), &panels_[layout.size].coded};
+                                  source,  collage.windows(), &panels_[layout.size].coded,
+                                  brisk_};
       fragment =
           cmaf_fragment(cut_->media, cut_->header.index, encoding, chain.lean_encoder->encode(segment));
     } else {
@@ -282,6 +293,7 @@ class VideoScene final : public Scene {
 
   CutPtr cut_;
   size_t frames_;
+  bool brisk_;
   TileStore store_;
   std::array<Panel, kSizes> panels_;
   std::once_flag sound_made_;

@@ -25,19 +25,10 @@ bool same(Chunks a, Chunks b) {
   });
 }
 
-// A decoder is in the same state after such a chunk, whatever came before: if the claim is false, the chunk
-// breaks the stream.
-bool claims_a_key(const Media& media, const Bytes& chunk) {
-  try {
-    return link_of(media, chunk.view()).has_key;
-  } catch (const Refusal&) {
-    return false;
-  }
-}
-
 // How many of the path's first chunks a decoder has behind it that stands at the end of `walked`.
 size_t walked_of(const Media& media, Chunks path, Chunks walked) {
-  const size_t least = claims_a_key(media, path[0]) ? 1 : std::max<size_t>(walked.size(), 1);
+  // It is in the same state after a keyframe, whatever came before. A false claim of one breaks the stream.
+  const size_t least = claimed_link(media, path[0].view()).has_key ? 1 : std::max<size_t>(walked.size(), 1);
   for (size_t count = std::min(path.size() - 1, walked.size()); count >= least; --count) {
     if (same(path.first(count), walked.last(count))) return count;
   }

@@ -40,8 +40,9 @@ size_t minus(size_t a, size_t b) { return a - std::min(a, b); }
 
 }  // namespace
 
-void Budget::begin_segment(size_t aim, size_t most, std::vector<int> novelty) {
+void Budget::begin_segment(size_t aim, size_t most, std::vector<int> novelty, bool brisk) {
   novelty_ = std::move(novelty);
+  brisk_ = brisk;
   bytes_left_ = most;
   beyond_aim_ = minus(most, aim);
   k_ = 0;
@@ -73,6 +74,13 @@ void Budget::plan_keyframe(size_t taken_by_text, const Census& pictures) {
     seen_weight_ = 56 * kFalling[qp];
     return keyframe_bytes_ <= most && keyframe_bytes_ + likely_bytes_from(1, qp) <= aim();
   });
+}
+
+// A new scene needs intra macroblocks, and would be paid for twice in a disposable frame.
+Care Budget::care_for(size_t k) const {
+  if (!brisk_) return Care::full;
+  const int usual = std::ranges::min(novelty_);
+  return k % 2 == 1 && novelty_[k] <= 2 * usual + 48 ? Care::disposable : Care::brisk;
 }
 
 int Budget::qp() const { return valid_qp(base_ + (keyframe_ ? 0 : offset_of(k_))); }
@@ -108,12 +116,18 @@ bool Budget::start_over() {
   return true;
 }
 
-int Budget::offset_of(size_t k) const { return chained_ ? 6 : 4 + static_cast<int>(4 * k / novelty_.size()); }
+int Budget::offset_of(size_t k) const {
+  constexpr std::array kByCare = {0, -1, 4};
+  return (chained_ ? 6 : 4 + static_cast<int>(4 * k / novelty_.size())) +
+         kByCare[static_cast<size_t>(care_for(k))];
+}
 
 size_t Budget::weight_of(size_t k, int base) const {
   // Vectors cost something, though nothing is new.
   constexpr int kLeastNovelty = 26;
   size_t weight = (novelty_[k] + kLeastNovelty) * kFalling[base];
+  // Its reference is further back, as a rule.
+  if (care_for(k) == Care::brisk) weight += weight / 4;
   for (int i = 0; i < offset_of(k); ++i) weight = weight * 4 / 5;
   return weight;
 }

@@ -15,11 +15,12 @@ class Budget {
       : finest_(finest), coarsest_text_(coarsest_text), macroblocks_(macroblocks), chained_(chained) {}
 
   // It should take `aim` bytes, and may take `most`. `novelty` is as by `novelty_of`.
-  void begin_segment(size_t aim, size_t most, std::vector<int> novelty);
+  void begin_segment(size_t aim, size_t most, std::vector<int> novelty, bool brisk);
   // The first segment goes on with these two. They take the levels in the rows of text, and in the rest.
   void plan_text(const Census& text, const Census& pictures);
   void plan_keyframe(size_t taken_by_text, const Census& pictures);
 
+  Care care_for(size_t k) const;
   // For the next frame.
   int qp() const;
   int text_qp() const;
@@ -52,6 +53,7 @@ class Budget {
   bool chained_;
 
   std::vector<int> novelty_;
+  bool brisk_ = false;
   size_t bytes_left_ = 0;
   size_t beyond_aim_ = 0;
   bool overspent_ = false;

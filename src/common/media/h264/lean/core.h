@@ -78,6 +78,14 @@ struct alignas(32) Macroblock {
   bool has_vector() const { return kind == skipped || kind == inter; }
 };
 
+// How hard the core looks for a good prediction.
+enum class Care : uint8_t {
+  full,
+  brisk,
+  // No frame refers to this one. So it is not decoded here, and has no intra macroblocks.
+  disposable,
+};
+
 // A picture to be coded as one slice.
 struct Job {
   const Picture* source = nullptr;
@@ -88,6 +96,9 @@ struct Job {
   int first_macroblock = 0;
   // Its place in the segment. What is drawn changes only at 0.
   size_t k = 0;
+  Care care = Care::full;
+  // The frame before it was disposable, so its reference is two frames back.
+  bool after_disposable = false;
   int qp = 0;
   bool deblocked = true;
   unsigned keyframe_id = 0;
@@ -106,6 +117,8 @@ struct Job {
   Macroblock* macroblocks = nullptr;
   // Room for the slice's data, which goes into each word from the top.
   uint32_t* words = nullptr;
+
+  bool is_disposable() const { return care == Care::disposable; }
 };
 
 struct SliceSize {

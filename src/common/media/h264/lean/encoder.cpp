@@ -73,7 +73,7 @@ Encoder::Encoder(const Encoding& encoding)
 
 std::vector<std::string> Encoder::encode(const Segment& segment) {
   const bool first = since_keyframe_ == 0;
-  before_ = Before{budget_, since_keyframe_, fingerprints_};
+  before_ = Before{budget_, since_keyframe_, disposed_, fingerprints_};
   std::vector<std::string> encoded = encode_once(segment);
   while (first && budget_.start_over()) {
     since_keyframe_ = 0;
@@ -87,13 +87,15 @@ void Encoder::take_back() {
   budget_ = before.budget;
   budget_.expect_the_worst();
   since_keyframe_ = before.since_keyframe;
+  disposed_ = before.disposed;
   fingerprints_ = before.fingerprints;
   latest_ = std::move(before.latest);
 }
 
 std::vector<std::string> Encoder::encode_once(const Segment& segment) {
   Picture picture = segment.source(0);
-  budget_.begin_segment(segment.aim, segment.most, novelty_of(segment.windows, segment.frames));
+  budget_.begin_segment(segment.aim, segment.most, novelty_of(segment.windows, segment.frames),
+                        segment.brisk);
   std::vector<Guide> guides = guides_for(picture.bounds(), segment.windows);
   mark_redrawn(picture, guides, fingerprints_);
   Workspace workspace(columns_, rows_);
@@ -101,10 +103,12 @@ std::vector<std::string> Encoder::encode_once(const Segment& segment) {
 
   OwnedFrame next;
   std::vector<std::string> encoded;
-  for (; job.k < segment.frames; ++job.k, ++since_keyframe_) {
+  for (size_t decoded = 0; job.k < segment.frames; ++job.k) {
     if (job.k > 0) picture = segment.source(job.k);
+    job.care = budget_.care_for(job.k);
+    job.after_disposable = std::exchange(disposed_, job.is_disposable());
     // Two frames take turns, so from the third on each has the rows that stay.
-    if (job.k == 2) job.kept_rows = rows_that_stay(guides, columns_);
+    job.kept_rows = job.is_disposable() || decoded >= 2 ? rows_that_stay(guides, columns_) : 0;
     if (next.luma == nullptr) next = OwnedFrame(columns_, rows_);
     job.decoded = next;
     if (since_keyframe_ == 0) {
@@ -114,6 +118,9 @@ std::vector<std::string> Encoder::encode_once(const Segment& segment) {
       job.text_rows = text_rows_;
       encoded.push_back(encode_slice(job, {}));
     }
+    if (job.is_disposable()) continue;
+    ++since_keyframe_;
+    ++decoded;
     std::swap(latest_, next);
     if (job.k == 0) before_->latest = std::exchange(next, {});
   }

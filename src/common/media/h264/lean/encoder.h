@@ -41,6 +41,9 @@ struct Segment {
   FrameSource source;
   std::vector<Window> windows;
   SharedPanel* panel = nullptr;
+  // It tries fewer vectors, and every other frame is disposable. That saves a sixth of the CPU, and loses
+  // 0.3 to 0.4 dB at equal bits. See journal/mixing-floor.md.
+  bool brisk = false;
 };
 
 class Encoder {
@@ -53,13 +56,14 @@ class Encoder {
   // Undoes the last segment, so that a plainer one can follow the same frame without a new keyframe.
   void take_back();
 
-  // What a decoder makes of the latest frame.
+  // What a decoder makes of the latest frame that is not disposable.
   const OwnedFrame& latest() const { return latest_; }
 
  private:
   struct Before {
     Budget budget;
     size_t since_keyframe = 0;
+    bool disposed = false;
     std::vector<uint64_t> fingerprints;
     OwnedFrame latest{};
   };
@@ -78,7 +82,10 @@ class Encoder {
   Budget budget_;
 
   OwnedFrame latest_;
+  // Without the disposable frames.
   size_t since_keyframe_ = 0;
+  // Whether the last frame was such a one.
+  bool disposed_ = false;
   // Of each macroblock that did not move in the last segment, if the segments are chained.
   std::vector<uint64_t> fingerprints_;
   std::optional<Before> before_;

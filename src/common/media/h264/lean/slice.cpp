@@ -31,20 +31,21 @@ class HeaderBits {
 std::string slice_header(const Job& job, size_t number) {
   const bool keyframe = job.reference == nullptr;
   HeaderBits bits;
-  bits.put(3, keyframe ? 3 : 2);            // nal_ref_idc
-  bits.put(5, keyframe ? 5 : 1);            // nal_unit_type
-  bits.put_unsigned(job.first_macroblock);  // first_mb_in_slice
-  bits.put_unsigned(keyframe ? 7 : 5);      // slice_type
-  bits.put_unsigned(0);                     // pic_parameter_set_id
-  bits.put(4, number % 16);                 // frame_num
+  bits.put(3, keyframe ? 3 : job.is_disposable() ? 0 : 2);  // nal_ref_idc
+  bits.put(5, keyframe ? 5 : 1);                            // nal_unit_type
+  bits.put_unsigned(job.first_macroblock);                  // first_mb_in_slice
+  bits.put_unsigned(keyframe ? 7 : 5);                      // slice_type
+  bits.put_unsigned(0);                                     // pic_parameter_set_id
+  bits.put(4, number % 16);                                 // frame_num
   if (keyframe) {
     bits.put_unsigned(job.keyframe_id);  // idr_pic_id
     bits.put(2, 0);                      // no_output_of_prior_pics_flag, long_term_reference_flag
   } else {
-    bits.put(1, 1);        // num_ref_idx_active_override_flag
-    bits.put_unsigned(0);  // num_ref_idx_l0_active_minus1
-    bits.put(2, 0);        // ref_pic_list_modification_flag_l0, adaptive_ref_pic_marking_mode_flag
-    bits.put_unsigned(0);  // cabac_init_idc
+    bits.put(1, 1);                            // num_ref_idx_active_override_flag
+    bits.put_unsigned(0);                      // num_ref_idx_l0_active_minus1
+    bits.put(1, 0);                            // ref_pic_list_modification_flag_l0
+    bits.put(job.is_disposable() ? 0 : 1, 0);  // adaptive_ref_pic_marking_mode_flag
+    bits.put_unsigned(0);                      // cabac_init_idc
   }
   bits.put_signed(job.qp - 26);  // slice_qp_delta
   // disable_deblocking_filter_idc

@@ -37,63 +37,106 @@ LEAN_INLINE Vector skip_vector(const Site& site) {
   return rests(site.left()) || rests(*site.above) ? Vector() : site.predicted_vector;
 }
 
+// The errors, in steps, from which each kind of work tends to pay. Most macroblocks need none.
+struct Worth {
+  int searching;
+  int intra;
+  int refining;
+  int most_shifts;
+  // Of the predicted vector, the left one and the upper one, how many are tried.
+  int guesses;
+};
+
+// By Care.
+inline constexpr Worth kWorth[] = {{14, 16, 22, 3, 3}, {20, 24, 32, 2, 1}, {20, 0, 28, 1, 0}};
+
 class InterCoder {
  public:
-  LEAN_INLINE InterCoder(const Job& job, Site& site) : job_(job), site_(site) {
+  LEAN_INLINE InterCoder(const Job& job, Site& site)
+      : job_(job), site_(site), worth_(kWorth[static_cast<int>(job.care)]) {
     site.predicted_vector = predict_vector(site);
     free_vector_ = skip_vector(site);
   }
 
   // Shows what the frame before did.
   LEAN_INLINE void repeat() {
+    if (job_.is_disposable()) return settle();
     luma_->read(site_.luma_in(*job_.reference), job_.reference->stride);
     chroma_.read(site_.chroma_in(*job_.reference), job_.reference->stride);
     finish();
   }
 
   LEAN_INLINE void code(const Guide& guide) {
-    vector_ = free_vector_;
-    predict_luma(*job_.reference, site_.x, site_.y, vector_, *luma_);
-    errors_ = errors_of(site_.source, *luma_);
-    cost_ = total(errors_);
-    if (cost_ > site_.steps(kWorthSearching)) {
+    if (wants_search()) {
       search(guide);
       if (wants_intra()) return code_intra(site_, job_.decoded, guide.drawn && job_.k == 0);
-      const int quiet = site_.steps(kWorthLuma);
-      if (std::max(errors_[0], errors_[2]) > quiet) code_luma_side<0>(site_, *luma_);
-      if (std::max(errors_[1], errors_[3]) > quiet) code_luma_side<1>(site_, *luma_);
+      mend_luma<true>();
     }
-    predict_chroma(*job_.reference, site_.x, site_.y, vector_, chroma_);
-    if (total(errors_of(site_.source_chroma, chroma_)) > site_.steps(kWorthChroma))
-      code_chroma(site_, kInterThrift, chroma_);
+    mend_chroma();
     finish();
   }
 
+  // It needs the source's chroma only where its luma has levels. The next frame mends the rest.
+  LEAN_INLINE void code_disposable(const Guide& guide) {
+    if (wants_search()) {
+      search(guide);
+      mend_luma<false>();
+    }
+    if (site_.own->luma_pattern != 0) {
+      read_chroma(*job_.source, site_.x, site_.y, site_.source_chroma);
+      mend_chroma();
+    }
+    settle();
+  }
+
  private:
-  // The errors, in steps, from which each kind of work tends to pay. Most macroblocks need none.
-  static constexpr int kWorthSearching = 14;
-  static constexpr int kWorthIntra = 16;
-  static constexpr int kWorthRefining = 22;
-  // In one 8x8 block, and in both planes.
+  // As in Worth: in one 8x8 block, and in both planes.
   static constexpr int kWorthLuma = 8;
   static constexpr int kWorthChroma = 10;
-  static constexpr int kMostShifts = 3;
   // About what it costs not to be skipped.
   static constexpr int kInterBits = 3;
   static constexpr int kIntraBits = 44;
 
+  // Tries the free vector.
+  LEAN_INLINE bool wants_search() {
+    vector_ = free_vector_;
+    predict_luma(*job_.reference, site_.x, site_.y, vector_, *luma_);
+    errors_ = errors_of(site_.source, *luma_);
+    cost_ = total(errors_);
+    return cost_ > site_.steps(worth_.searching);
+  }
+
+  template <bool decoded>
+  LEAN_INLINE void mend_luma() {
+    const int quiet = site_.steps(kWorthLuma);
+    if (std::max(errors_[0], errors_[2]) > quiet) code_luma_side<0, decoded>(site_, *luma_);
+    if (std::max(errors_[1], errors_[3]) > quiet) code_luma_side<1, decoded>(site_, *luma_);
+  }
+
+  LEAN_INLINE void mend_chroma() {
+    predict_chroma(*job_.reference, site_.x, site_.y, vector_, chroma_);
+    if (total(errors_of(site_.source_chroma, chroma_)) > site_.steps(kWorthChroma))
+      code_chroma(site_, kInterThrift, chroma_);
+  }
+
+  // The host's motion since the reference. A segment's first frame has probably moved as the one before did.
+  LEAN_INLINE Vector guided_by(const Guide& guide) const {
+    const Vector now = guide.motion[job_.k];
+    const Vector before = job_.after_disposable ? guide.motion[job_.k - (job_.k > 0)] : Vector();
+    const auto scaled = [&](int sixteenths) { return (sixteenths * guide.scale + 512) >> 10; };
+    return vector_of(scaled(now.x + before.x), scaled(now.y + before.y));
+  }
+
   LEAN_INLINE void search(const Guide& guide) {
     tried_ = _mm256_set1_epi32(std::bit_cast<int32_t>(free_vector_));
-    if (guide.motion != nullptr) {
-      const Vector motion = guide.motion[job_.k];
-      offer(vector_of((motion.x * guide.scale + 512) >> 10, (motion.y * guide.scale + 512) >> 10));
-    }
+    if (guide.motion != nullptr) offer(guided_by(guide));
     if (guide.drawn) offer(Vector());
-    if (cost_ <= site_.steps(kWorthRefining)) return;
-    offer(site_.predicted_vector);
-    offer(site_.left().vector);
-    offer(site_.above->vector);
-    for (int round = 0; round < kMostShifts && cost_ > site_.steps(kWorthRefining); ++round) {
+    const int good_enough = site_.steps(worth_.refining);
+    if (cost_ <= good_enough) return;
+    if (worth_.guesses > 0) offer(site_.predicted_vector);
+    if (worth_.guesses > 1) offer(site_.left().vector);
+    if (worth_.guesses > 2) offer(site_.above->vector);
+    for (int round = 0; round < worth_.most_shifts && cost_ > good_enough; ++round) {
       const Vector shift = shift_towards(site_.source, *luma_);
       const auto quarters = [](int sixteenths) { return (sixteenths + (sixteenths < 0 ? -2 : 2)) / 4; };
       if (!offer(vector_of(vector_.x + quarters(shift.x), vector_.y + quarters(shift.y)))) break;
@@ -122,21 +165,26 @@ class InterCoder {
   }
 
   LEAN_INLINE bool wants_intra() const {
-    return cost_ > site_.steps(kWorthIntra) &&
+    return cost_ > site_.steps(worth_.intra) &&
            roughness(site_.source) * 3 / 4 + site_.price_of(kIntraBits) < cost_;
   }
 
-  LEAN_INLINE void finish() {
+  LEAN_INLINE void settle() {
     Macroblock& own = *site_.own;
     own.vector = vector_;
     own.kind = own.luma_pattern + own.chroma_pattern == 0 && vector_ == free_vector_ ? Macroblock::skipped
                                                                                      : Macroblock::inter;
+  }
+
+  LEAN_INLINE void finish() {
+    settle();
     luma_->write(site_.luma_in(job_.decoded), job_.decoded.stride);
     chroma_.write(site_.chroma_in(job_.decoded), job_.decoded.stride);
   }
 
   const Job& job_;
   Site& site_;
+  const Worth& worth_;
   Vector free_vector_;
   // The last eight vectors that were offered.
   Pixels tried_;

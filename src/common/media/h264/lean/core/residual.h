@@ -19,7 +19,7 @@ inline constexpr Thrift kGenerousThrift{.rounding = 7, .price = 4};
 inline constexpr Thrift kInterThrift{.rounding = 4, .price = 7};
 
 // The upper and lower 8x8 blocks on one side of an inter macroblock.
-template <int side>
+template <int side, bool decoded>
 void code_luma_side(Site& site, Luma& picture) {
   const Steps& steps = steps_at<8>(site.qp);
   Words r[8];
@@ -38,6 +38,7 @@ void code_luma_side(Site& site, Luma& picture) {
   if (upper + lower == 0) return;
   site.own->luma_pattern |= (upper + 4 * lower) << side;
   site.own->luma_coded |= (0x33 * upper + 0x3300 * lower) << 2 * side;
+  if (!decoded) return;
 
   dequantise(r, steps);
   transform_back(r);

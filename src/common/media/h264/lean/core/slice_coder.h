@@ -41,9 +41,9 @@ class SliceCoder {
       code_row(row);
       if (row < job_.text_rows) size.text_bytes = writer_.bytes();
       // Intra prediction reads the row above as it was before deblocking.
-      if (row > job_.kept_rows) finish_row(row - 1);
+      if (row > job_.kept_rows && !job_.is_disposable()) finish_row(row - 1);
     }
-    finish_row(rows_ - 1);
+    if (!job_.is_disposable()) finish_row(rows_ - 1);
     size.bytes = writer_.finish();
     return size;
   }
@@ -73,6 +73,7 @@ class SliceCoder {
     const bool stays = !guide.moves && (job_.k > 0 || !guide.redrawn);
     if (!keyframe && stays) return InterCoder(job_, site_).repeat();
     read_luma(*job_.source, site_.x, site_.y, site_.source);
+    if (job_.is_disposable()) return InterCoder(job_, site_).code_disposable(guide);
     read_chroma(*job_.source, site_.x, site_.y, site_.source_chroma);
     if (job_.mostly_blank && code_blank(site_, job_.decoded)) return;
     if (keyframe || !guide.moves) {
@@ -102,15 +103,17 @@ class SliceCoder {
   LEAN_INLINE void fetch_ahead(const Guide& guide) const {
     const auto& [luma, u, v] = job_.source->planes;
     fetch(luma.row(site_.y) + site_.x, luma.stride, 16);
-    fetch(u.row(site_.y / 2) + site_.x / 2, u.stride, 8);
-    fetch(v.row(site_.y / 2) + site_.x / 2, v.stride, 8);
     const ptrdiff_t stride = job_.decoded.stride;
-    fetch(site_.luma_in(job_.decoded), stride, 16);
-    fetch(site_.chroma_in(job_.decoded), stride, 8);
+    if (!job_.is_disposable()) {
+      fetch(u.row(site_.y / 2) + site_.x / 2, u.stride, 8);
+      fetch(v.row(site_.y / 2) + site_.x / 2, v.stride, 8);
+      fetch(site_.luma_in(job_.decoded), stride, 16);
+      fetch(site_.chroma_in(job_.decoded), stride, 8);
+    }
     if (job_.reference == nullptr) return;
     // Interpolation reaches a few rows further.
     fetch(site_.luma_in(*job_.reference), stride, 20);
-    fetch(site_.chroma_in(*job_.reference), stride, 12);
+    if (!job_.is_disposable()) fetch(site_.chroma_in(*job_.reference), stride, 12);
     if (site_.y + 16 < job_.decoded.height) __builtin_prefetch((&guide)[columns_].motion);
   }
 
