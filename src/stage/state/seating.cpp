@@ -125,6 +125,8 @@ void Seating::note_feed(HostNumber host, const Feed& feed) {
   if (KnownEncoder* left = seat.holder ? devices::find(seat.known, seat.holder->encoder) : nullptr)
     left->left = true;
   seat.known.app_since = std::max(seat.known.app_since, feed.since);
+  // That connection is about to be ended, so she must not be offered it.
+  std::erase_if(seat.offers, [&](const auto& offer) { return offer.dial == seat.holder; });
   seat.holder.reset();
   note_chunk(host);
 }
