@@ -156,6 +156,24 @@ TEST_F(Feeds, ADamagedChunkIsRefusedAndTheFeedGoesOn) {
   EXPECT_EQ(sim.node(sim.fleet().with_role(Role::edge)[0]).metrics().value("chunks_refused_total"), 3);
 }
 
+TEST_F(Feeds, AChunkMayComeInPartsWhichHaveABound) {
+  const BattleId id = create();
+  TestHost& host = connect(id, "host0");
+  const Bytes chunk = synthetic::make_chunk(host.started->media, 0, 0, 2, 0).chunk;
+  const auto send = [&](const auto& message) { host.session->on_message(protocol::encode(message)); };
+  send(protocol::ChunkPart{chunk.slice(0, 10)});
+  send(protocol::ChunkPart{chunk.slice(10, 20)});
+  send(protocol::Chunk{0, chunk.slice(30)});
+  host.send_chunk();
+  sim.run_for(2s);
+  EXPECT_THAT(live_chunks(id, 0), ElementsAre(chunk, host.sent[0]));
+  const auto send_too_many = [&] {
+    for (size_t bytes = 0; bytes <= host.session->max_message_bytes(); bytes += chunk.size())
+      send(protocol::ChunkPart{chunk});
+  };
+  EXPECT_THROW(send_too_many(), Refusal);
+}
+
 TEST_F(Feeds, AFloodIsLimitedAndEveryChunkIsAnswered) {
   TestHost& host = connect(create(), "host0");
   for (int chunk = 0; chunk < 100; ++chunk) host.send_chunk();

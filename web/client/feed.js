@@ -1,6 +1,7 @@
 // A host's feed to one battle, carried across connections. The owner makes the chunks and decides when to send them.
 import { Connection } from "./connection.js";
-import { encodeChunk, encodeStartFeed, encodeStopFeed } from "./messages.js";
+import { encodeChunk, encodeChunkPart, encodeStartFeed, encodeStopFeed } from "./messages.js";
+import { Pacer } from "./pacer.js";
 
 /**
  * @typedef {object} FeedListener
@@ -16,6 +17,7 @@ import { encodeChunk, encodeStartFeed, encodeStopFeed } from "./messages.js";
 const LATEST_START_MS = 30_000;
 // Nobody turns to another device sooner.
 const STALE_CHOICE_MS = 5000;
+const JITTER_MS = 40;
 
 // The first stops while a phone sleeps, and the second can be set back.
 const clocks = () => [performance.now(), Date.now()];
@@ -25,9 +27,12 @@ export class Feed {
   maxChunkBytes = Infinity;
   /** @type {{blanked: boolean, muted: boolean} | undefined} As this connection was last told. */
   moderation;
+  /** Whether it may spread each chunk over time. */
+  paces = false;
+  #pacer = new Pacer();
   /**
-   * When each chunk was sent that this connection has not answered yet.
-   * @type {Map<number, number>}
+   * The chunks that this connection has not answered yet, with the times of their first and last parts.
+   * @type {Map<number, {bytes: number, began: number, sentAt: number}>}
    */
   #unanswered = new Map();
   #askedAt = 0;
@@ -37,7 +42,7 @@ export class Feed {
   #battle = "";
   #started = false;
   #number = 0;
-  /** @type {Uint8Array<ArrayBuffer> | undefined} */
+  /** @type {Uint8Array | undefined} */
   #waiting;
   /**
    * Connections given up before FeedStarted, by time. Each may yet start, and so displace a later one.
@@ -65,6 +70,7 @@ export class Feed {
     this.#connection = new Connection(edges, {
       path: "feed",
       opened: () => {
+        this.#pacer.drop();
         this.#askedAt = performance.now();
         this.#connection.send(encodeStartFeed(this.#battle, this.#since, this.#waitedS()));
       },
@@ -75,6 +81,7 @@ export class Feed {
           if (this.#since === 0) this.#unconfirmedChoice = performance.now();
         }
         this.#started = false;
+        this.#pacer.drop();
       },
       stopped: (code) => this.#stop(code),
       owed: () => true,
@@ -106,7 +113,8 @@ export class Feed {
 
   /** @param {Uint8Array} tracks An encoded list. Unless it is feeding, only the newest chunk waits. */
   send(tracks) {
-    this.#waiting = encodeChunk(this.#number++, tracks);
+    this.#waiting = tracks;
+    this.#number++;
     this.#sendWaiting();
   }
 
@@ -123,6 +131,7 @@ export class Feed {
   close() {
     this.#connection.close();
     this.#started = false;
+    this.#pacer.drop();
     this.dropWaiting();
   }
 
@@ -131,11 +140,22 @@ export class Feed {
     return this.#since === 0 && ms >= STALE_CHOICE_MS ? Math.floor(ms / 1000) : 0;
   }
 
+  /** Pacing must not make a chunk count as held up, or it would lower her bitrate. */
+  #longestSpreadMs() {
+    // A hidden page's timers may fire only once a second.
+    if (!this.paces || globalThis.document?.hidden) return 0;
+    const heldUpAfterMs = (Math.round(this.#roundTripMs / this.#segmentMs) + 1) * this.#segmentMs;
+    return Math.max(0, Math.min(heldUpAfterMs - this.#roundTripMs, this.#segmentMs) - JITTER_MS);
+  }
+
   #sendWaiting() {
     if (!this.#waiting || !this.feeding) return;
-    this.#connection.send(this.#waiting);
+    const [tracks, number, began] = [this.#waiting, this.#number - 1, performance.now()];
     this.#waiting = undefined;
-    this.#unanswered.set(this.#number - 1, performance.now());
+    this.#pacer.send(tracks, this.#longestSpreadMs(), (part, isLast) => {
+      this.#connection.send(isLast ? encodeChunk(number, part) : encodeChunkPart(part));
+      if (isLast) this.#unanswered.set(number, { bytes: tracks.length, began, sentAt: performance.now() });
+    });
   }
 
   /** @param {import("./connection.js").Message} message */
@@ -149,10 +169,14 @@ export class Feed {
       this.#connection.succeed();
       this.#listener.started(message.media);
     } else if (message.type === "chunkAnswer") {
-      const sentAt = this.#unanswered.get(message.number) ?? -Infinity;
+      const sent = this.#unanswered.get(message.number);
       this.#unanswered.delete(message.number);
       // A refusal may come from the edge alone.
-      if (message.code === "ok") this.#roundTripMs = Math.min(this.#roundTripMs, performance.now() - sentAt);
+      if (sent && message.code === "ok") {
+        const answerMs = performance.now() - sent.sentAt;
+        this.#roundTripMs = Math.min(this.#roundTripMs, answerMs);
+        this.#pacer.learn(sent.bytes, sent.sentAt - sent.began, answerMs - this.#roundTripMs);
+      }
       const nextIndex = message.index === undefined ? undefined : message.index + this.#number - message.number;
       this.#listener.answered({ ...message, nextIndex });
     } else if (message.type === "moderation") {

@@ -92,6 +92,11 @@ export class Host {
     return this.#feed.feeding && performance.now() - this.#takenAt < HELD_MS;
   }
 
+  /** @param {boolean} paces Set it while this device is in a Call, whose sound must not wait behind whole chunks. */
+  set paces(paces) {
+    this.#feed.paces = paces;
+  }
+
   /** Among her devices, this one's ID is `app-` and this number. It is 0 until the feed has started. */
   get since() {
     return this.#feed.since;

@@ -152,6 +152,9 @@ export function encodeTracks({ frames, packets, start, link }) {
  */
 export const encodeChunk = (number, tracks) => joined([[33], u32(number), sized(tracks)]);
 
+/** @param {Uint8Array} bytes */
+export const encodeChunkPart = (bytes) => joined([[40], sized(bytes)]);
+
 export const encodeStopFeed = () => joined([[38]]);
 
 /**

@@ -65,7 +65,13 @@ void HostSession::on_message(std::string_view message) {
     start(reader.get<protocol::StartFeed>());
   } else if (type == protocol::Chunk::kType) {
     if (!feeding()) throw Refusal(Code::malformed, "a chunk came before FeedStarted");
-    forward(reader.get<protocol::Chunk>());
+    auto chunk = reader.get<protocol::Chunk>();
+    if (!parts_.empty()) chunk.chunk = Bytes(std::exchange(parts_, {}).append(chunk.chunk.view()));
+    forward(std::move(chunk));
+  } else if (type == protocol::ChunkPart::kType) {
+    parts_ += reader.get<protocol::ChunkPart>().bytes.view();
+    if (parts_.size() > max_message_bytes())
+      throw Refusal(Code::too_large, "the parts of a chunk are too large");
   } else if (type == protocol::StopFeed::kType) {
     line_.leave(command::LeaveSeat::How::stopped);
     end(Code::ended, "the host has stopped");

@@ -67,6 +67,8 @@ class HostSession : public Session, FeedLine::Listener {
   // The arrival of the last chunk, or else the feed's start.
   Time last_chunk_;
   std::optional<protocol::Chunk> held_;
+  // Of the next chunk.
+  std::string parts_;
   // Of the ping that the held chunk waits for.
   uint16_t ping_ = 0;
   Time pinged_;
