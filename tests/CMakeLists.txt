@@ -11,7 +11,7 @@ target_compile_definitions(test_support PUBLIC
   DUELCAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}" DUELCAST_BINARY="${PROJECT_BINARY_DIR}/duelcast")
 
 # No test in these folders goes by the real clock, so a busy machine only makes it slower.
-set(untimed_folders base check client edge formats joining log model node sim stage tally)
+set(untimed_folders base check client edge formats joining log model node sim stage tally webrtc)
 
 set(seeds_test Seeds.KeepEveryPromiseAndRecover)
 set(long_tests Seeds.ReplayExactly Growth.LinksPingsAndPacketsDoNotGrowWithTheFleet)

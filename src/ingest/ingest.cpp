@@ -8,6 +8,7 @@
 #include "ingest/srt/sandboxed_port.h"
 #include "ingest/transcoder/transcoded_source.h"
 #include "ingest/webrtc/port.h"
+#include "ingest/whip/publishers.h"
 
 namespace duelcast::ingest {
 namespace {
@@ -27,9 +28,10 @@ class Ingest::Parts : public Part {
       : Part(node),
         io_(io),
         takes_plain_tokens_(ports.rtmp != 0),
+        webrtc_(open_webrtc(io, node, ports)),
         senders_(node, keys),
         switchboard_(node, *node.part<Leaders>(), *node.part<FleetTime>(), std::move(keys),
-                     open_webrtc(ports)) {
+                     lines_for(webrtc::Purpose::call)) {
     const auto take_flv = [this, open = in_each_connection_](std::string_view key,
                                                              std::shared_ptr<Pipe> pipe) {
       senders_.take(key, SenderProtocol::rtmp,
@@ -48,8 +50,9 @@ class Ingest::Parts : public Part {
 
   ~Parts() override { sources_.wind_up(); }
 
-  void configure(Keys keys, TlsContext tls) {
+  void configure(Keys keys, TlsContext tls, const std::string& call_address) {
     if (rtmps_) rtmps_->set_tls(std::move(tls));
+    if (webrtc_) webrtc_->set_public_address(call_address);
     senders_.set_keys(keys);
     switchboard_.set_keys(std::move(keys));
   }
@@ -66,11 +69,15 @@ class Ingest::Parts : public Part {
   }
 
  private:
-  call::OpenLine open_webrtc(const Ports& ports) {
+  static std::unique_ptr<webrtc::Port> open_webrtc(boost::asio::io_context& io, Node& node,
+                                                   const Ports& ports) {
     if (ports.call == 0) return nullptr;
-    webrtc_.emplace(io_, node_, boost::asio::ip::udp::endpoint(ports.address, ports.call),
-                    ports.call_address);
-    return std::bind_front(&webrtc::Port::open, &*webrtc_);
+    return std::make_unique<webrtc::Port>(io, node, boost::asio::ip::udp::endpoint(ports.address, ports.call),
+                                          ports.call_address);
+  }
+
+  call::OpenLine lines_for(webrtc::Purpose purpose) {
+    return webrtc_ ? call::OpenLine(std::bind_front(&webrtc::Port::open, webrtc_.get(), purpose)) : nullptr;
   }
 
   // From any thread.
@@ -105,9 +112,13 @@ class Ingest::Parts : public Part {
   std::shared_ptr<void> in_each_connection_ = std::make_shared<bool>();
   TranscodedSource::Surroundings sources_{
       node_, [&io = io_](std::function<void()> work) { boost::asio::post(io, std::move(work)); }};
-  std::optional<webrtc::Port> webrtc_;
+  std::unique_ptr<webrtc::Port> webrtc_;
   Senders senders_;
   call::Switchboard switchboard_;
+  whip::Publishers publishers_{
+      node_, senders_, switchboard_, lines_for(webrtc::Purpose::feed), [this](std::shared_ptr<Pipe> pipe) {
+        return std::make_unique<TranscodedSource>(sources_, std::move(pipe), "mpegts");
+      }};
   std::optional<RtmpPort> rtmp_;
   std::optional<RtmpPort> rtmps_;
   std::optional<srt::SandboxedPort> srt_;
@@ -118,6 +129,8 @@ Ingest::Ingest(boost::asio::io_context& io, Node& node, const Ports& ports, Keys
 
 Ingest::~Ingest() = default;
 
-void Ingest::configure(Keys keys, TlsContext tls) { parts_->configure(std::move(keys), std::move(tls)); }
+void Ingest::configure(Keys keys, TlsContext tls, const std::string& call_address) {
+  parts_->configure(std::move(keys), std::move(tls), call_address);
+}
 
 }  // namespace duelcast::ingest

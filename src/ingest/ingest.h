@@ -29,7 +29,7 @@ class Ingest {
   ~Ingest();
 
   // Senders whose key has gone are disconnected.
-  void configure(Keys keys, TlsContext tls);
+  void configure(Keys keys, TlsContext tls, const std::string& call_address);
 
  private:
   class Parts;

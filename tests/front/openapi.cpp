@@ -63,8 +63,12 @@ std::string OpenApi::check(std::string_view method, std::string_view target, std
   }
   const json::object& description = operation->description;
   const std::string status = refused ? "default" : std::to_string(response.result_int());
-  const json::value& content = resolve(description.at("responses").at(status)).at("content");
-  if (const json::value* schema = content.at(response["Content-Type"]).as_object().if_contains("schema")) {
+  const json::value* content =
+      resolve(description.at("responses").at(status)).as_object().if_contains("content");
+  if (content == nullptr) {
+    EXPECT_EQ(response.body(), "");
+  } else if (const json::value* schema =
+                 content->at(response["Content-Type"]).as_object().if_contains("schema")) {
     validate(*schema, response.body());
   }
   if (!refused && !body.empty()) {

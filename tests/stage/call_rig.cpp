@@ -83,8 +83,9 @@ void SimCaller::follow(const call::Id& id, uint64_t after, int of_dial) {
     if (state.should_move) dial(node);
     follow(id, answer.revision, of_dial);
   };
-  rig_.sim.after(10ms, rig_.mixers[1]->node.id(),
-                 [=, this] { rig_.dialler_.ask(id.node, {.secret = id.secret, .after = after}, answered); });
+  rig_.sim.after(10ms, rig_.mixers[1]->node.id(), [=, this] {
+    rig_.dialler_.ask(id.node, call::Ask{.secret = id.secret, .after = after}, answered);
+  });
 }
 
 void SimCaller::watch() {

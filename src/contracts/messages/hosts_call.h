@@ -1,4 +1,5 @@
-// How an edge sets up a WebRTC connection at an ingest node, and follows it. docs/call.md has the HTTP side.
+// How an edge sets up a WebRTC connection at an ingest node, and follows it. docs/call.md and docs/hosts.md
+// have the HTTP side.
 #pragma once
 
 #include <array>
@@ -49,6 +50,8 @@ struct State {
   // The node drains or has lost the stage, so the caller should dial another.
   bool should_move = false;
   std::vector<Guest> guests{};
+  // Their names. A page whose token has expired cannot read them from the battle.
+  std::vector<std::string> winners{};
 
   bool operator==(const State&) const = default;
 };
@@ -78,12 +81,27 @@ struct Ask {
   bool hangs_up = false;
 };
 
+// A feed by WHIP, for whichever battles seat the token's host.
+struct Publish {
+  static constexpr uint16_t kType = 615;
+  static constexpr Format kSince = 11;
+  uint64_t request = 0;
+  std::string token;
+  std::string offer;
+};
+struct Unpublish {
+  static constexpr uint16_t kType = 616 | kNotice;
+  static constexpr Format kSince = 11;
+  uint64_t request = 0;
+  Secret secret{};
+};
+
 struct Answer {
   static constexpr uint16_t kType = 612 | kReply;
   static constexpr Format kSince = 11;
   uint64_t request = 0;
   Error error{};
-  // For a Dial.
+  // For a Dial or a Publish.
   Secret secret{};
   std::string sdp{};
   // For an Ask.

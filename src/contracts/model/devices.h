@@ -9,7 +9,7 @@
 namespace duelcast {
 
 // The numbers are stored.
-enum class SenderProtocol : uint8_t { rtmp = 0, srt = 1 };
+enum class SenderProtocol : uint8_t { rtmp = 0, srt = 1, whip = 2 };
 
 // A device that dials again by itself, so that its dial is no choice of the host's. All that dial with one
 // token and protocol count as one encoder, since nothing that they send tells them apart.

@@ -21,6 +21,10 @@ uint64_t stamp_of(const BattleId& battle, std::string_view host) {
   return hash64(host, hash64(to_string(battle)));
 }
 
+const char* kind_of(SenderProtocol protocol) {
+  return protocol == SenderProtocol::whip ? "whip" : protocol == SenderProtocol::srt ? "srt" : "rtmp";
+}
+
 json::array devices_to_json(const SeatDevices& seat, const Host& host, const Battle& battle) {
   json::array all;
   if (!host.seat || battle.phase == Phase::ended) return all;
@@ -32,7 +36,7 @@ json::array devices_to_json(const SeatDevices& seat, const Host& host, const Bat
     if (encoder == nullptr) continue;
     const char* state = dial == seat.holder ? "live" : devices::has_left(seat.known, dial) ? "off" : "spare";
     all.push_back(json::object{{"id", fmt::format("{:016x}", dial.connection)},
-                               {"kind", encoder->protocol == SenderProtocol::srt ? "srt" : "rtmp"},
+                               {"kind", kind_of(encoder->protocol)},
                                {"state", state}});
   }
   return all;

@@ -1,4 +1,4 @@
-// The way into the hosts' call. See docs/call.md.
+// The ways to a WebRTC connection: the hosts' call (docs/call.md) and WHIP (docs/hosts.md).
 #include <absl/strings/match.h>
 
 #include "edge/api/call.h"
@@ -8,6 +8,8 @@ namespace duelcast::api {
 namespace {
 
 namespace json = boost::json;
+
+constexpr const char* kNotFinalized = "WebRTC needs the upgrade to be finalized";
 
 uint64_t number_in_query(const HttpRequest& request, std::string_view key) {
   // JavaScript has no larger whole number.
@@ -26,42 +28,57 @@ json::object call_state_to_json(const call::Answer& answer) {
                                  {"muted", guest.muted},
                                  {"blanked", guest.blanked}});
   }
-  return {{"revision", answer.revision},  {"battle", to_string(state.battle)}, {"since", state.since},
-          {"displaced", state.displaced}, {"should_move", state.should_move},  {"hosts", std::move(hosts)}};
+  return {{"revision", answer.revision},
+          {"battle", to_string(state.battle)},
+          {"since", state.since},
+          {"displaced", state.displaced},
+          {"should_move", state.should_move},
+          {"hosts", std::move(hosts)},
+          {"winners", json::array(state.winners.begin(), state.winners.end())}};
+}
+
+const std::string& offer_in(const HttpRequest& request) {
+  if (!absl::StartsWithIgnoreCase(std::string(request.header("Content-Type")), "application/sdp"))
+    throw Refusal(Code::malformed, "the body must be an offer, with the Content-Type application/sdp");
+  return request.message.body();
+}
+
+// `folder` has the connection. It is relative, since a proxy may serve the edge below a path.
+call::Dialler::Answered respond_with_sdp(const Respond& respond, const char* folder) {
+  return [respond, folder](NodeId from, const call::Answer& answer) {
+    if (answer.error.code != Code::ok) return respond(HttpResponse::error(answer.error));
+    respond(HttpResponse{.status = 201, .content_type = "application/sdp", .body = Bytes(answer.sdp)}
+                .with_header("Location", folder + call::to_text({from, answer.secret}))
+                .with_header("Access-Control-Expose-Headers", "Location"));
+  };
+}
+
+// An edge that has just started may not know the fleet's format yet.
+call::Dialler& dialler_of(Node& node) {
+  if (node.format() < call::Dial::kSince) throw Refusal(Code::unavailable, kNotFinalized);
+  return *node.part<call::Dialler>();
 }
 
 void dial_call(const Call& call) {
   const HttpRequest& request = call.request;
-  if (!absl::StartsWithIgnoreCase(std::string(request.header("Content-Type")), "application/sdp"))
-    throw Refusal(Code::malformed, "the body must be an offer, with the Content-Type application/sdp");
   const std::optional<std::string> last = request.query("instead_of");
   const NodeId avoided = last ? call::parse_id(*last).node : NodeId::none;
   const call::Dial dial{.battle = call.battle_id(),
                         .token = call.from_platform() ? "" : call.credential(),
-                        .offer = request.message.body(),
+                        .offer = offer_in(request),
                         .rank = {number_in_query(request, "since"), number_in_query(request, "dial")},
                         .feed = number_in_query(request, "feed")};
-  const auto answered = [respond = call.respond](NodeId from, const call::Answer& answer) {
-    if (answer.error.code != Code::ok) return respond(HttpResponse::error(answer.error));
-    // It is relative, since a proxy may serve the edge below a path.
-    respond(HttpResponse{.status = 201, .content_type = "application/sdp", .body = Bytes(answer.sdp)}
-                .with_header("Location", "../../connections/" + call::to_text({from, answer.secret}))
-                .with_header("Access-Control-Expose-Headers", "Location"));
-  };
-  // An edge that has just started learns the fleet's format with the battle.
-  call.with_battle([&node = call.node, dial, avoided, answered](const BattlePtr& /*battle*/) {
-    if (node.format() < call::Dial::kSince)
-      throw Refusal(Code::unsupported, "the call needs the upgrade to be finalized");
-    node.part<call::Dialler>()->dial(dial, avoided, answered);
+  // The edge learns the format with the battle, so a page can be told to stop asking.
+  call.with_battle([&node = call.node, dial, avoided, respond = call.respond](const BattlePtr& /*battle*/) {
+    if (node.format() < call::Dial::kSince) throw Refusal(Code::unsupported, kNotFinalized);
+    dialler_of(node).dial(dial, avoided, respond_with_sdp(respond, "../../connections/"));
   });
 }
 
 void ask_connection(const Call& call, call::Ask ask) {
   const call::Id id = call::parse_id(call.arguments.at(0));
-  if (call.node.format() < call::Ask::kSince)
-    throw Refusal(Code::unavailable, "this edge does not know that the upgrade is finalized");
   ask.secret = id.secret;
-  call.node.part<call::Dialler>()->ask(id.node, ask, [respond = call.respond](NodeId, const auto& answer) {
+  dialler_of(call.node).ask(id.node, ask, [respond = call.respond](NodeId, const call::Answer& answer) {
     respond(answer.error.code == Code::ok ? HttpResponse::json(call_state_to_json(answer))
                                           : HttpResponse::error(answer.error));
   });
@@ -72,6 +89,25 @@ void read_connection(const Call& call) {
 }
 
 void hang_up(const Call& call) { ask_connection(call, {.hangs_up = true}); }
+
+void publish(const Call& call) {
+  const Grant& grant = call.claims->grant;
+  const call::Publish publish{.token = call.credential(), .offer = offer_in(call.request)};
+  dialler_of(call.node).publish(publish, hash64(grant.host, hash64(grant.room)),
+                                respond_with_sdp(call.respond, "whip/"));
+}
+
+void unpublish(const Call& call) {
+  const call::Id id = call::parse_id(call.arguments.at(0));
+  dialler_of(call.node).ask(
+      id.node, call::Unpublish{.secret = id.secret},
+      [respond = call.respond](NodeId, const call::Answer& answer) {
+        respond(answer.error.code == Code::ok ? HttpResponse{} : HttpResponse::error(answer.error));
+      });
+}
+
+// RFC 9725 asks for it, so that a check of the address gets no error.
+void show_nothing(const Call& call) { call.respond({.status = 204}); }
 
 }  // namespace
 
@@ -85,6 +121,10 @@ std::span<const Route> hosts_call_routes() {
        {"since", "dial", "feed", "instead_of"}},
       {verb::get, "/v1/connections/{connection}", kPublic, read_connection},
       {verb::delete_, "/v1/connections/{connection}", kPublic, hang_up},
+      {verb::post, "/v1/whip", kHost, publish},
+      {verb::get, "/v1/whip", kHost, show_nothing},
+      {verb::get, "/v1/whip/{connection}", kHost, show_nothing},
+      {verb::delete_, "/v1/whip/{connection}", kPublic, unpublish},
   });
   return kRoutes;
 }

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kLongestWait = Ask::kHeld + 2s;
 constexpr size_t kMostRequests = 10'000;
 
-Error silent_node() { return {Code::unavailable, "the call's ingest node does not answer"}; }
+Error no_node() { return {Code::unsupported, "this fleet has no ingest node, which WebRTC needs"}; }
 
 }  // namespace
 
@@ -34,33 +34,33 @@ Dialler::Dialler(Node& node) : Part(node) {
   node.on<Answer>([this](NodeId from, const Answer& answer) { take(from, answer); });
 }
 
-void Dialler::dial(Dial dial, NodeId avoided, Answered answered) {
-  if (requests_.size() >= kMostRequests) throw Refusal(Code::overloaded, "too many calls wait here");
+void Dialler::dial(const Dial& dial, NodeId avoided, Answered answered) {
+  std::vector<NodeId> nodes = nodes_for(dial.battle);
+  std::ranges::stable_partition(nodes, [avoided](NodeId id) { return id != avoided; });
+  start(dial, nodes, no_node(), std::move(answered));
+}
+
+void Dialler::publish(const Publish& publish, uint64_t host, Answered answered) {
+  start(publish, nodes_for({.nonce = host}), no_node(), std::move(answered));
+}
+
+std::vector<NodeId> Dialler::nodes_for(const BattleId& battle) const {
   const Homes& homes = node_.fleet().homes();
   const size_t regions = homes.regions().size();
   std::vector<NodeId> nodes;
   for (size_t step = 0; step < regions; ++step) {
     const RegionNumber region = (homes.region_of(node_.id()) + step) % regions;
-    std::ranges::copy(homes.ranked_in(region, dial.battle, Role::ingest, 1 + Homes::kNeighbours),
+    std::ranges::copy(homes.ranked_in(region, battle, Role::ingest, 1 + Homes::kNeighbours),
                       std::back_inserter(nodes));
   }
-  std::ranges::stable_partition(nodes, [avoided](NodeId id) { return id != avoided; });
-  const uint64_t number = dial.request = node_.world().random();
-  Request& request = requests_.try_emplace(number, *this, number, std::move(answered)).first->second;
-  request.dial = std::move(dial);
-  request.untried.assign(nodes.rbegin(), nodes.rend());
-  try_next(number, {Code::unsupported, "this fleet has no ingest node, which WebRTC needs"});
+  return nodes;
 }
 
-void Dialler::ask(NodeId node, Ask ask, Answered answered) {
-  const Member* member = node_.fleet().find(node);
-  // This edge's fleet file may be old.
-  if (member == nullptr || member->role != Role::ingest || !node_.healthy(node))
-    return answered(node, {.error = silent_node()});
+void Dialler::add(uint64_t number, Bytes message, const std::vector<NodeId>& nodes, Answered answered) {
   if (requests_.size() >= kMostRequests) throw Refusal(Code::overloaded, "too many calls wait here");
-  ask.request = node_.world().random();
-  requests_.try_emplace(ask.request, *this, ask.request, std::move(answered)).first->second.asked = node;
-  node_.send(node, ask);
+  Request& request = requests_.try_emplace(number, *this, number, std::move(answered)).first->second;
+  request.message = std::move(message);
+  request.untried.assign(nodes.rbegin(), nodes.rend());
 }
 
 void Dialler::try_next(uint64_t number, const Error& refusal) {
@@ -71,16 +71,13 @@ void Dialler::try_next(uint64_t number, const Error& refusal) {
   if (request.untried.empty()) return finish({number, request.refusal});
   request.asked = request.untried.back();
   request.untried.pop_back();
-  node_.send(request.asked, *request.dial);
+  node_.world().send(request.asked, request.message);
 }
 
 void Dialler::take(NodeId from, const Answer& answer) {
   const auto found = requests_.find(answer.request);
-  if (found == requests_.end() || found->second.asked != from) {
-    // Nobody will get this answer to an offer.
-    if (!answer.sdp.empty()) node_.send(from, Ask{.secret = answer.secret, .hangs_up = true});
-    return;
-  }
+  // A connection whose answer nobody gets soon ends by itself.
+  if (found == requests_.end() || found->second.asked != from) return;
   // A host who dials too often must not go on to the other nodes.
   const Code code = answer.error.code;
   const bool is_of_that_node =

@@ -25,8 +25,16 @@ class Dialler : public Part {
   explicit Dialler(Node& node);
 
   // A battle's hosts get the same node of this edge's region where they can. `avoided` is the last resort.
-  void dial(Dial dial, NodeId avoided, Answered answered);
-  void ask(NodeId node, Ask ask, Answered answered);
+  void dial(const Dial& dial, NodeId avoided, Answered answered);
+  // A host gets the same node each time, which so can limit her connections.
+  void publish(const Publish& publish, uint64_t host, Answered answered);
+  // For an Ask or an Unpublish. These three throw Refusal.
+  void ask(NodeId node, const auto& question, Answered answered) {
+    const Member* member = node_.fleet().find(node);
+    // This edge's fleet file may be old, so it cannot say that the connection has ended.
+    const bool is_known = member != nullptr && member->role == Role::ingest;
+    start(question, is_known ? std::vector{node} : std::vector<NodeId>(), silent_node(), std::move(answered));
+  }
 
   void on_peer_health(NodeId peer) override;
   void on_peer_reset(NodeId peer) override;
@@ -36,7 +44,7 @@ class Dialler : public Part {
     Request(Dialler& dialler, uint64_t number, Answered reply);
 
     Answered answered;
-    std::optional<Dial> dial;
+    Bytes message;
     NodeId asked = NodeId::none;
     // The best last.
     std::vector<NodeId> untried;
@@ -45,6 +53,16 @@ class Dialler : public Part {
     Timer deadline;
   };
 
+  static Error silent_node() { return {Code::unavailable, "the connection's ingest node does not answer"}; }
+
+  std::vector<NodeId> nodes_for(const BattleId& battle) const;
+  // `nodes` has the best first. `if_none` is the error if it is empty.
+  void start(auto message, const std::vector<NodeId>& nodes, const Error& if_none, Answered answered) {
+    message.request = node_.world().random();
+    add(message.request, node_.pack(message), nodes, std::move(answered));
+    try_next(message.request, if_none);
+  }
+  void add(uint64_t number, Bytes message, const std::vector<NodeId>& nodes, Answered answered);
   void try_next(uint64_t number, const Error& refusal);
   void take(NodeId from, const Answer& answer);
   void finish(const Answer& answer);

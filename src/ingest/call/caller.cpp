@@ -18,22 +18,32 @@ bool is_barred(const Host& host, Kind kind) { return host.blanked || (kind == kS
 
 }  // namespace
 
-Caller::Caller(Node& node, Owner& owner, NodeId edge, const Dial& dial, std::optional<Grant> grant)
+Secret new_secret(Node& node) {
+  Secret secret{};
+  for (uint32_t& part : secret) part = static_cast<uint32_t>(node.world().random());
+  return secret;
+}
+
+Caller::Caller(Node& node, Owner& owner, NodeId edge, const Dial& dial, std::optional<Grant> grant,
+               OpenLine open_line)
     : node_(node),
       owner_(owner),
       grant_(std::move(grant)),
       feed_(dial.feed),
-      rank_(dial.rank),
+      is_stand_in_(edge == NodeId::none),
+      rank_(is_stand_in_ ? Rank{.since = 1} : dial.rank),
       offer_(dial.offer),
+      open_line_(std::move(open_line)),
       sending_(kSending),
-      waiting_({edge, dial.request}),
       deadline_(node, [this] {
         if (!is_answered_)
           return end({Code::unavailable, "the ingest node could not set the call up in time"});
         answer({.revision = revision_, .state = state_});
       }) {
-  for (uint32_t& part : secret_) part = static_cast<uint32_t>(node.world().random());
-  deadline_.set_in(kTimeToAnswer);
+  if (!is_stand_in_) {
+    waiting_ = {edge, dial.request};
+    deadline_.set_in(kTimeToAnswer);
+  }
   enter(owner.circle_of(dial.battle));
 }
 
@@ -85,7 +95,7 @@ void Caller::admit(const Battle& battle) {
   next_ = battle.next ? owner_.circle_of(*battle.next) : nullptr;
   if (line_) return;
   try {
-    line_ = owner_.open_line(std::exchange(offer_, {}), *this);
+    line_ = open_line_(std::exchange(offer_, {}), *this);
   } catch (const Refusal& refusal) {
     end(refusal.error());
   }
@@ -100,7 +110,7 @@ void Caller::route() {
   if (has_ended_) return;
   const Battle* battle = is_seated_ ? circle_->battle() : nullptr;
   speaks_ = battle != nullptr && voice() && circle_->speaker_of(grant_->host).voice == id_;
-  if (battle != nullptr && voice() && !speaks_) {
+  if (battle != nullptr && voice() && !speaks_ && !is_stand_in_) {
     is_displaced_ = true;
     owner_.review_soon(circle_->id());
   }
@@ -111,6 +121,9 @@ void Caller::route() {
   State state{circle_->id(), rank_.since, is_displaced_, owner_.draining() || has_lost_stage};
   if (battle != nullptr) {
     state.guests = deal_slots(*battle);
+    for (size_t host = 0; host < battle->hosts.size(); ++host) {
+      if (has_host(battle->winners(), host)) state.winners.push_back(battle->hosts[host].spec.name);
+    }
   } else {
     for (Slot& slot : slots_) slot.voices = {};
   }

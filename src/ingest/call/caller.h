@@ -10,6 +10,8 @@
 
 namespace duelcast::call {
 
+Secret new_secret(Node& node);
+
 // One connection in a call: a host's, or a moderator's that only listens. It goes on to each battle that
 // follows. Both the speaker's node and the listener's apply a moderator's bars, so either one is enough.
 class Caller final : Line::Listener {
@@ -20,7 +22,6 @@ class Caller final : Line::Listener {
     virtual ~Owner() = default;
     // The circle lasts for as long as a caller holds it.
     virtual std::shared_ptr<Circle> circle_of(const BattleId& battle) = 0;
-    virtual std::unique_ptr<Line> open_line(const std::string& offer, Line::Listener& listener) = 0;
     virtual void pass_on(Circle& circle, uint64_t voice, const Packet& packet) = 0;
     virtual void pass_back(const Circle& circle, const Circle::Speaker& speaker, const Wish& wish) = 0;
     // Has the battle's callers reviewed at the end of this turn.
@@ -29,8 +30,10 @@ class Caller final : Line::Listener {
     virtual bool draining() const = 0;
   };
 
-  // `grant` is empty for a moderator. The edge gets an Answer in any case.
-  Caller(Node& node, Owner& owner, NodeId edge, const Dial& dial, std::optional<Grant> grant);
+  // `grant` is empty for a moderator. The edge gets an Answer in any case. Without an edge it is the voice of
+  // a feed, which is heard whenever no other of its host's is.
+  Caller(Node& node, Owner& owner, NodeId edge, const Dial& dial, std::optional<Grant> grant,
+         OpenLine open_line);
   Caller(const Caller&) = delete;
   Caller& operator=(const Caller&) = delete;
 
@@ -83,11 +86,13 @@ class Caller final : Line::Listener {
   Owner& owner_;
   const std::optional<Grant> grant_;
   const uint64_t feed_;
+  const bool is_stand_in_;
   const uint64_t id_ = node_.world().random() | 1U;
   const Time dialled_ = node_.now();
-  Secret secret_{};
+  const Secret secret_ = new_secret(node_);
   Rank rank_;
   std::string offer_;
+  OpenLine open_line_;
   std::shared_ptr<Circle> circle_;
   // Held so that its battle and its nodes are known before the move.
   std::shared_ptr<Circle> next_;

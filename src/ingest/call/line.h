@@ -24,6 +24,8 @@ class Line {
     virtual void on_connected() = 0;
     virtual void on_packet(const Packet& packet) = 0;
     virtual void on_wish(uint8_t slot, const Wish& wish) = 0;
+    // For a feed: the next bytes of her MPEG-TS. Without any, it says that she is there and owes nothing.
+    virtual void on_stream(std::string_view /*bytes*/, bool /*follows_loss*/) {}
     virtual void on_ended(const Error& why) = 0;
   };
 

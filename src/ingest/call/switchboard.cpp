@@ -62,12 +62,26 @@ size_t Switchboard::room() const {
   return std::min(kMostCallers, kCallersPerCore * std::min(node_.world().cores(), kMostCallers));
 }
 
+Secret Switchboard::add(NodeId edge, const Dial& dial, std::optional<Grant> grant, OpenLine open_line) {
+  Caller::Owner& owner = *this;
+  auto caller = std::make_unique<Caller>(node_, owner, edge, dial, std::move(grant), std::move(open_line));
+  const Secret secret = caller->secret();
+  callers_.emplace(secret, std::move(caller));
+  return secret;
+}
+
+Secret Switchboard::add_stand_in(const Grant& grant, const BattleId& battle, OpenLine open_line) {
+  return add(NodeId::none, {.battle = battle}, grant, std::move(open_line));
+}
+
+Caller* Switchboard::find(const Secret& secret) const {
+  const auto found = callers_.find(secret);
+  return found == callers_.end() || found->second->has_ended() ? nullptr : found->second.get();
+}
+
 void Switchboard::take(NodeId edge, const Dial& dial) {
   try {
-    Caller::Owner& owner = *this;
-    auto caller = std::make_unique<Caller>(node_, owner, edge, dial, admit(dial));
-    const Secret secret = caller->secret();
-    callers_.emplace(secret, std::move(caller));
+    add(edge, dial, admit(dial), open_line_);
   } catch (const Refusal& refusal) {
     ++refused_;
     node_.send(edge, Answer{dial.request, refusal.error()});
@@ -116,8 +130,7 @@ void Switchboard::limit_dials_of(const Grant& grant) {
 }
 
 void Switchboard::take(NodeId edge, const Ask& ask) {
-  const auto found = callers_.find(ask.secret);
-  if (found != callers_.end() && !found->second->has_ended()) return found->second->take(edge, ask);
+  if (Caller* caller = find(ask.secret)) return caller->take(edge, ask);
   node_.send(edge, Answer{ask.request, {Code::not_found, "the connection has ended"}});
 }
 

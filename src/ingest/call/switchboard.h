@@ -17,6 +17,11 @@ class Switchboard final : public Part, Caller::Owner, StageClient::Watcher {
   // Callers whose key has gone are disconnected.
   void set_keys(Keys keys);
 
+  // Adds the voice of a feed that this node has taken.
+  Secret add_stand_in(const Grant& grant, const BattleId& battle, OpenLine open_line);
+  // Null once it has ended.
+  Caller* find(const Secret& secret) const;
+
   void on_fleet_change() override { review_all(); }
   void on_drain() override;
   bool drained() const override;
@@ -29,9 +34,6 @@ class Switchboard final : public Part, Caller::Owner, StageClient::Watcher {
   };
 
   std::shared_ptr<Circle> circle_of(const BattleId& battle) override;
-  std::unique_ptr<Line> open_line(const std::string& offer, Line::Listener& listener) override {
-    return open_line_(offer, listener);
-  }
   void pass_on(Circle& circle, uint64_t voice, const Packet& packet) override;
   void pass_back(const Circle& circle, const Circle::Speaker& speaker, const Wish& wish) override;
   void review_soon(const BattleId& battle) override;
@@ -39,6 +41,7 @@ class Switchboard final : public Part, Caller::Owner, StageClient::Watcher {
   bool draining() const override { return leave_by_ != kNever || node_.self().draining; }
   void on_watched(const BattleId& id, const Result<BattlePtr>& battle) override;
 
+  Secret add(NodeId edge, const Dial& dial, std::optional<Grant> grant, OpenLine open_line);
   void take(NodeId edge, const Dial& dial);
   void take(NodeId edge, const Ask& ask);
   void take(NodeId from, const Meet& meet) { desk_.take(from, meet); }

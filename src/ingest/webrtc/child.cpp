@@ -162,7 +162,7 @@ class Child {
 
   void flush() {
     if (reports_.empty()) return;
-    send(kNodeSocket, reports_.data(), reports_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    send(kNodeSocket, reports_.data(), reports_.size(), MSG_NOSIGNAL);
     reports_.clear();
     reported_ = now_;
   }

@@ -16,7 +16,6 @@ constexpr size_t kMostKept = 256;
 constexpr Duration kResendRest = 20ms;
 constexpr Duration kWishEvery = 150ms;
 constexpr size_t kOverheadBytes = 64;
-constexpr std::array<int64_t, 2> kTicksPerS = {48'000, 90'000};
 
 }  // namespace
 
@@ -68,7 +67,8 @@ void Downlink::play(uint8_t slot, uint32_t run, const call::Packet& packet, Time
 
 // The track's clock goes on by the time that has passed.
 void Downlink::begin_run(Track& track, uint32_t run, const call::Packet& packet, Time now) {
-  const auto passed = static_cast<uint32_t>((now - track.last_sent) * kTicksPerS[kind_of(packet.codec)] / 1s);
+  const auto passed =
+      static_cast<uint32_t>((now - track.last_sent) / 1ms * kTicksPerS[kind_of(packet.codec)] / 1000);
   track.run = run;
   track.first_of_run = track.highest + 1;
   track.sequence_shift = static_cast<uint16_t>(track.first_of_run - packet.sequence);

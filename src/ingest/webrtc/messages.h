@@ -1,12 +1,12 @@
 // What a node and a caller's child say to each other. Both run the same program, so none of it is a format.
-// Each message on their socket holds any number of Orders or Reports, and is dropped if the socket is full.
+// Each message on their socket holds any number of Orders or Reports. The node drops one that finds it full.
 #pragma once
 
 #include <variant>
 
 #include "base/time.h"
 #include "ingest/call/line.h"
-#include "ingest/webrtc/stun.h"
+#include "ingest/webrtc/sdp.h"
 
 namespace duelcast::webrtc {
 
@@ -29,6 +29,7 @@ struct Begin {
   std::string ice_name;
   std::string address;
   uint16_t port = 0;
+  Purpose purpose = Purpose::call;
 };
 // It comes with a socket that is connected to that address, and with what the node has read from there.
 struct NewPath {
@@ -49,7 +50,12 @@ struct SlotWish {
   uint8_t slot = 0;
   call::Wish wish;
 };
+// See call::Line::Listener::on_stream.
+struct StreamBytes {
+  Bytes bytes;
+  bool follows_loss = false;
+};
 // An Error is the last.
-using Report = std::variant<call::Line::Terms, Connected, call::Packet, SlotWish, Beat, Error>;
+using Report = std::variant<call::Line::Terms, Connected, call::Packet, SlotWish, StreamBytes, Beat, Error>;
 
 }  // namespace duelcast::webrtc

@@ -10,6 +10,7 @@ namespace {
 
 // A caller who is there checks her path every few seconds, even if she has nothing to send (RFC 7675).
 constexpr Duration kLongestSilence = 15s;
+constexpr Duration kLately = 100ms;
 
 }  // namespace
 
@@ -20,15 +21,22 @@ Peer::Peer(const DtlsIdentity& identity, const Begin& begin, std::function<void(
            identity.fingerprint(),
            begin.address,
            begin.port,
-           call::kPictureBitsPerS},
+           begin.purpose},
       agreement_(negotiate(begin.offer, own_)),
       dtls_(identity, agreement_, std::bind_front(&Peer::send, this)),
-      uplink_(agreement_, {std::bind_front(&Peer::seal_and_send, this), report_}),
+      uplink_(agreement_,
+              {std::bind_front(&Peer::seal_and_send, this), std::bind_front(&Peer::pass_on, this)}),
       downlink_(agreement_, {std::bind_front(&Peer::seal_and_send, this),
                              [this](uint8_t slot, const call::Wish& wish) {
                                report_(SlotWish{slot, wish});
                              }}),
       heard_(now) {
+  if (own_.purpose == Purpose::feed) {
+    const auto write = [this](std::string_view bytes, bool follows_loss) {
+      report_(StreamBytes{Bytes::copy(bytes), follows_loss});
+    };
+    recorder_.emplace(agreement_.sent[call::kSound].has_value(), write);
+  }
   const bool sends = agreement_.sent[call::kSound] || agreement_.sent[call::kPicture];
   report_(call::Line::Terms{agreement_.answer, static_cast<uint8_t>(agreement_.slots()), sends});
 }
@@ -70,7 +78,8 @@ void Peer::take_media(std::string_view packet, Time now) {
   if (!is_rtcp(packet)) return uplink_.take(packet, now);
   const auto take = [&]<class Message>(const Message& message) {
     if constexpr (std::is_same_v<Message, rtcp::SenderReport>) {
-      uplink_.take(message, now);
+      const std::optional<Uplink::Layer> layer = uplink_.take(message, now);
+      if (recorder_ && layer && layer != Uplink::kSmall) recorder_->take(static_cast<Kind>(*layer), message);
     } else {
       downlink_.take(message, now);
     }
@@ -78,9 +87,18 @@ void Peer::take_media(std::string_view packet, Time now) {
   for (const rtcp::Message& message : rtcp::read(packet)) std::visit(take, message);
 }
 
+// A feed's own picture is too large for the call.
+void Peer::pass_on(Uplink::Layer layer, const call::Packet& packet) {
+  if (!recorder_ || layer != Uplink::kCamera) report_(packet);
+  if (recorder_ && layer != Uplink::kSmall) recorder_->take(packet, heard_);
+}
+
 void Peer::obey(const Play& play, Time now) { downlink_.play(play.slot, play.run, play.packet, now); }
 
-void Peer::obey(const call::Wish& wish, Time now) { uplink_.heed(wish, now); }
+void Peer::obey(const call::Wish& wish, Time now) {
+  if (wish.keyframe) uplink_.ask_for_keyframe(recorder_ ? Uplink::kSmall : Uplink::kCamera);
+  uplink_.note_listeners_loss(wish.loss, now);
+}
 
 void Peer::look_after(Time now) {
   const bool is_connected = dtls_.ciphers() != nullptr;
@@ -91,6 +109,10 @@ void Peer::look_after(Time now) {
   if (!is_connected) return dtls_.look_after();
   uplink_.report(now);
   downlink_.look_after(now);
+  if (!recorder_) return;
+  recorder_->look_after(now);
+  if (recorder_->take_wish_for_keyframe(now)) uplink_.ask_for_keyframe(Uplink::kCamera);
+  if (now < heard_ + kLately && !recorder_->waits()) report_(StreamBytes{});
 }
 
 void Peer::send(std::string_view packet) const {

@@ -3,6 +3,7 @@
 #include "ingest/webrtc/downlink.h"
 #include "ingest/webrtc/dtls.h"
 #include "ingest/webrtc/messages.h"
+#include "ingest/webrtc/recorder.h"
 #include "ingest/webrtc/uplink.h"
 
 namespace duelcast::webrtc {
@@ -36,6 +37,7 @@ class Peer {
   void take_check(const std::shared_ptr<Path>& path, std::string_view packet, Time now);
   void take_handshake(std::string_view packet);
   void take_media(std::string_view packet, Time now);
+  void pass_on(Uplink::Layer layer, const call::Packet& packet);
   void send(std::string_view packet) const;
   void seal_and_send(std::string packet);
 
@@ -45,8 +47,11 @@ class Peer {
   Dtls dtls_;
   Uplink uplink_;
   Downlink downlink_;
+  // Only for a feed.
+  std::optional<Recorder> recorder_;
   // We answer where her media comes from, as Firefox may begin on TCP and then move to UDP.
   std::weak_ptr<Path> path_;
+  // When she last proved to be there. While her packet is handled, that is now.
   Time heard_;
 };
 

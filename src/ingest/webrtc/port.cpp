@@ -71,10 +71,12 @@ Port::Port(asio::io_context& io, Node& node, const udp::endpoint& endpoint, std:
   accept();
 }
 
-std::unique_ptr<call::Line> Port::open(const std::string& offer, call::Line::Listener& listener) {
+std::unique_ptr<call::Line> Port::open(Purpose purpose, const std::string& offer,
+                                       call::Line::Listener& listener) {
   std::erase_if(lines_, [](const auto& each) { return each.second.expired(); });
   const std::string name = std::string(kNameStart) + absl::BytesToHexString(random_bytes(kRandomBytes));
-  auto line = SandboxedLine::start(io_, node_, {offer, name, public_address_, endpoint_.port()}, listener);
+  auto line =
+      SandboxedLine::start(io_, node_, {offer, name, public_address_, endpoint_.port(), purpose}, listener);
   lines_[name] = line;
   return std::make_unique<HeldLine>(std::move(line));
 }
@@ -99,6 +101,8 @@ void Port::connect_to_sender(std::string_view packet) {
   if (line == nullptr || !line->admit_path()) return;
   try {
     udp::socket socket = shared_socket(io_, endpoint_);
+    // An encoder may send a whole keyframe at once.
+    socket.set_option(udp::socket::receive_buffer_size(2 << 20));
     socket.connect(sender_);
     // Until it was connected, it may have been given other callers' packets.
     std::array<char, 1> unused{};

@@ -17,8 +17,10 @@ class Port {
   Port(boost::asio::io_context& io, Node& node, const boost::asio::ip::udp::endpoint& endpoint,
        std::string public_address);
 
+  // For later lines.
+  void set_public_address(std::string address) { public_address_ = std::move(address); }
   // Throws Refusal. A line must not outlive the port.
-  std::unique_ptr<call::Line> open(const std::string& offer, call::Line::Listener& listener);
+  std::unique_ptr<call::Line> open(Purpose purpose, const std::string& offer, call::Line::Listener& listener);
 
  private:
   // A TCP connection that has yet to name its line.
@@ -36,7 +38,7 @@ class Port {
   boost::asio::io_context& io_;
   Node& node_;
   const boost::asio::ip::udp::endpoint endpoint_;
-  const std::string public_address_;
+  std::string public_address_;
   boost::asio::ip::tcp::acceptor tcp_;
   boost::asio::ip::udp::socket udp_;
   std::array<char, 1500> packet_{};

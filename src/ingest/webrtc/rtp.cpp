@@ -12,16 +12,6 @@ constexpr uint32_t kHasExtensions = 0x10;
 // RFC 8285's form with one byte for an extension's ID and length.
 constexpr uint32_t kShortExtensions = 0xbede;
 
-std::optional<uint16_t> find_count(std::string_view extensions, uint8_t wanted) {
-  for (size_t at = 0; at < extensions.size();) {
-    const uint32_t head = number_at(extensions, at++, 1);
-    if (head == 0) continue;
-    if (head >> 4U == wanted) return number_at(extensions, at, 2);
-    at += (head & 15U) + 1;
-  }
-  return std::nullopt;
-}
-
 // RFC 7741: a descriptor, whose flags say how long it is, and then the frame's own first bit.
 bool starts_vp8_keyframe(std::string_view payload) {
   const uint32_t first = number_at(payload, 0, 1);
@@ -49,6 +39,17 @@ bool starts_h264_keyframe(std::string_view payload) {
 
 }  // namespace
 
+std::string_view Rtp::extension(uint8_t id) const {
+  for (size_t at = 0; id != 0 && at < extensions.size();) {
+    const uint32_t head = number_at(extensions, at++, 1);
+    if (head == 0) continue;
+    const size_t size = (head & 15U) + 1;
+    if (head >> 4U == id) return part_of(extensions, at, size);
+    at += size;
+  }
+  return {};
+}
+
 bool is_rtcp(std::string_view packet) { return (number_at(packet, 1, 1) & 0xe0U) == 0xc0; }
 
 std::optional<Rtp> read_rtp(std::string_view packet, uint8_t count_extension) {
@@ -61,8 +62,9 @@ std::optional<Rtp> read_rtp(std::string_view packet, uint8_t count_extension) {
   size_t head = kRtpHead + 4 * (flags & 15U);
   if ((flags & kHasExtensions) != 0) {
     const size_t size = 4 * number_at(packet, head + 2, 2);
-    if (number_at(packet, head, 2) == kShortExtensions && count_extension != 0)
-      rtp.count = find_count(part_of(packet, head + 4, size), count_extension);
+    if (number_at(packet, head, 2) == kShortExtensions) rtp.extensions = part_of(packet, head + 4, size);
+    if (const std::string_view count = rtp.extension(count_extension); !count.empty())
+      rtp.count = number_at(count, 0, 2);
     head += 4 + size;
   }
   const size_t padding = (flags & kHasPadding) != 0 ? number_at(packet, packet.size() - 1, 1) : 0;

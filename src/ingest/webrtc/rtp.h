@@ -1,4 +1,4 @@
-// RTP packets (RFC 3550), with the one header extension that is used here.
+// RTP packets (RFC 3550), and what a forwarder must know of their payloads.
 #pragma once
 
 #include <optional>
@@ -6,6 +6,9 @@
 #include "ingest/call/packet.h"
 
 namespace duelcast::webrtc {
+
+// Of the timestamps, by kind.
+inline constexpr std::array<int, 2> kTicksPerS = {48'000, 90'000};
 
 struct Rtp {
   uint8_t type = 0;
@@ -17,6 +20,11 @@ struct Rtp {
   std::optional<uint16_t> count{};
   // Without padding.
   std::string_view payload{};
+  // Only as read, and only in the short form of RFC 8285.
+  std::string_view extensions{};
+
+  // Empty if it has none with that ID.
+  std::string_view extension(uint8_t id) const;
 };
 
 // RTP and RTCP share a port (RFC 5761).

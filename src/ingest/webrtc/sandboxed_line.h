@@ -37,6 +37,7 @@ class SandboxedLine : public std::enable_shared_from_this<SandboxedLine> {
   void take(const Connected& /*news*/) { listener_.on_connected(); }
   void take(const call::Packet& packet) { listener_.on_packet(packet); }
   void take(const SlotWish& news) { listener_.on_wish(news.slot, news.wish); }
+  void take(const StreamBytes& news) { listener_.on_stream(news.bytes.view(), news.follows_loss); }
   void take(const Beat& /*beat*/) {}
   static void take(const Error& why);
 

@@ -70,18 +70,20 @@ std::vector<Section> sections_of(std::string_view offer) {
 // The answer's part for one track.
 class TrackAnswer {
  public:
-  explicit TrackAnswer(const Section& offered) : offered_(offered) {
+  TrackAnswer(const Section& offered, Purpose purpose)
+      : offered_(offered), is_feed_(purpose == Purpose::feed) {
     const Words& media = offered.media;
     if (media.size() < 4 || (media[0] != "audio" && media[0] != "video") || !media[2].ends_with("RTP/SAVPF"))
       refuse_offer("may have only sound and pictures, over DTLS and SRTP");
     if (offered.has("inactive")) refuse_offer("has an inactive track");
     kind = media[0] == "audio" ? kSound : kPicture;
     is_sent = !offered.has("recvonly");
-    take_count_extension();
+    if (is_feed_ && !is_sent) refuse_offer("may only send");
+    format.count_extension = take_extension(kCountExtension);
     for (size_t place = 3; place < media.size() && !(is_sent && !types.empty()); ++place)
       take_codec(small_number(media[place], 127));
-    if (types.empty())
-      refuse_offer(kind == kSound ? "lacks Opus" : "lacks both VP8 and H.264 in packetization mode 1");
+    if (types.empty() && kind == kSound) refuse_offer("lacks Opus");
+    if (types.empty()) refuse_offer(is_feed_ ? "lacks H.264 in packetization mode 1" : "lacks VP8");
   }
 
   void name_source(size_t slot) {
@@ -94,6 +96,23 @@ class TrackAnswer {
     if (resends) add(fmt::format("ssrc:{} cname:{}", source + 1, source));
   }
 
+  // Of her simulcast layers (RFC 8853), it takes the call's and the first other one. Without the call's, she
+  // falls back to one picture.
+  void take_layers(Agreement& agreement) {
+    const Words layers = absl::StrSplit(offered_.after("simulcast:send ").value_or(""), ';');
+    const auto full = std::ranges::find_if(layers, [](const auto& layer) { return layer != kCallLayer; });
+    if (full == layers.end() || std::ranges::count(layers, kCallLayer) == 0) return;
+    take_extension("urn:ietf:params:rtp-hdrext:sdes:mid");
+    agreement.layer_extension = take_extension("urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id");
+    agreement.resent_layer_extension =
+        take_extension("urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id");
+    if (agreement.layer_extension == 0) refuse_offer("has layers, but no extension that names them");
+    const Words taken = full == layers.begin() ? Words{*full, std::string(kCallLayer)}
+                                               : Words{std::string(kCallLayer), *full};
+    for (const std::string& layer : taken) add(fmt::format("rid:{} recv", layer));
+    add(fmt::format("simulcast:recv {}", fmt::join(taken, ";")));
+  }
+
   void add(std::string_view attribute) { attributes += fmt::format("a={}\r\n", attribute); }
 
   Kind kind = kSound;
@@ -103,14 +122,16 @@ class TrackAnswer {
   std::string attributes;
 
  private:
-  void take_count_extension() {
+  // Gives its ID, or 0 if it is not offered.
+  uint8_t take_extension(std::string_view name) {
     for (const std::string& attribute : offered_.attributes) {
       const Words words = words_of(attribute);
-      if (!attribute.starts_with("extmap:") || words.size() < 2 || words[1] != kCountExtension) continue;
-      format.count_extension = small_number(words[0].substr(words[0].find(':') + 1), 14);
+      if (!attribute.starts_with("extmap:") || words.size() < 2 || words[1] != name) continue;
+      const uint8_t id = small_number(words[0].substr(words[0].find(':') + 1), 14);
+      if (id != 0) add(fmt::format("extmap:{} {}", id, name));
+      return id;
     }
-    if (format.count_extension != 0)
-      add(fmt::format("extmap:{} {}", format.count_extension, kCountExtension));
+    return 0;
   }
 
   void take_codec(uint8_t type) {
@@ -122,8 +143,12 @@ class TrackAnswer {
     const auto codec = static_cast<Codec>(number);
     if (type == 0 || number == call::kCodecs || kind_of(codec) != kind || format.types[number] != 0) return;
     if (codec == Codec::h264 && !absl::StrContains(options, "packetization-mode=1")) return;
+    if (codec == Codec::vp8 && is_feed_) return;
     format.types[number] = type;
-    accept(type, kind == kSound ? "minptime=10;useinbandfec=1" : options);
+    // Chromium would begin a feed at 300 kbit/s, and take many seconds to reach its full size.
+    accept(type, kind == kSound ? "minptime=10;useinbandfec=1"
+                 : is_feed_     ? options + ";x-google-start-bitrate=1500"
+                                : options);
     if (format.count_extension != 0) add(fmt::format("rtcp-fb:{} transport-cc", type));
     if (kind == kSound) return;
     add(fmt::format("rtcp-fb:{} nack", type));
@@ -149,6 +174,7 @@ class TrackAnswer {
   }
 
   const Section& offered_;
+  const bool is_feed_;
 };
 
 // All tracks share one transport, which the whole offer or its first track describes.
@@ -204,7 +230,7 @@ Agreement negotiate(std::string_view offer, const OwnSide& own) {
   std::string tracks;
   for (size_t place = 1; place < sections.size(); ++place) {
     const Section& section = sections[place];
-    TrackAnswer track(section);
+    TrackAnswer track(section, own.purpose);
     const std::string name = section.after("mid:").value_or("");
     if (name.empty() || std::ranges::count(names, name) > 0)
       refuse_offer("needs a mid of its own for each track");
@@ -213,12 +239,14 @@ Agreement negotiate(std::string_view offer, const OwnSide& own) {
     track.add("mid:" + names.emplace_back(name));
     note_track(track, agreement);
     add_transport(track, agreement, own, place == 1);
-    const bool is_limited = track.is_sent && track.kind == kPicture && own.picture_bits_per_s != 0;
+    if (own.purpose == Purpose::feed && track.kind == kPicture) track.take_layers(agreement);
+    const bool is_limited = own.purpose == Purpose::call && track.is_sent && track.kind == kPicture;
     const std::string limit =
-        fmt::format("b=AS:{}\r\nb=TIAS:{}\r\n", own.picture_bits_per_s / 1000, own.picture_bits_per_s);
+        fmt::format("b=AS:{}\r\nb=TIAS:{}\r\n", call::kPictureBitsPerS / 1000, call::kPictureBitsPerS);
     tracks += fmt::format("m={} 9 {}{}\r\nc=IN IP4 0.0.0.0\r\n{}{}", section.media[0], section.media[2],
                           track.types, is_limited ? limit : "", track.attributes);
   }
+  if (own.purpose == Purpose::feed && !agreement.sent[kPicture]) refuse_offer("has no picture");
   const std::string group = bundle.empty() ? "" : fmt::format("a=group:BUNDLE {}\r\n", fmt::join(names, " "));
   agreement.answer = "v=0\r\no=- 1 1 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=ice-lite\r\n" + group + tracks;
   return agreement;

@@ -21,6 +21,9 @@ struct TrackFormat {
   uint8_t count_extension = 0;
 };
 
+// A feed only sends, and its picture is H.264.
+enum class Purpose : uint8_t { call, feed };
+
 // What is ours in an answer.
 struct OwnSide {
   IceSecrets ice;
@@ -28,8 +31,7 @@ struct OwnSide {
   std::string fingerprint;
   std::string address;
   uint16_t port = 0;
-  // The most that she is asked to send of her picture. 0 is no limit.
-  uint32_t picture_bits_per_s = 0;
+  Purpose purpose = Purpose::call;
 };
 
 struct Agreement {
@@ -42,11 +44,17 @@ struct Agreement {
   bool takes_bare_feedback = false;
   // By kind.
   std::array<std::optional<TrackFormat>, 2> sent;
+  // A feed may send a second, small picture for the call, as the simulcast layer kCallLayer. These are then
+  // the IDs of the header extensions that name a packet's layer, and a resend's.
+  uint8_t layer_extension = 0;
+  uint8_t resent_layer_extension = 0;
   // By kind and then by slot.
   std::array<std::vector<TrackFormat>, 2> received;
 
   size_t slots() const { return std::max(received[0].size(), received[1].size()); }
 };
+
+inline constexpr std::string_view kCallLayer = "call";
 
 // The source that our reports name, and that of each track which she receives. Its resends have the next.
 inline constexpr uint32_t kOwnSource = 0x6475'6500;

@@ -52,6 +52,7 @@ bool proves(std::string_view packet, const IceSecrets& secrets) {
   for (size_t at = kStunHead; at + 4 <= packet.size(); at += 4 + padded(number_at(packet, at + 2, 2))) {
     const uint32_t type = number_at(packet, at, 2);
     const std::string_view value = part_of(packet, at + 4, number_at(packet, at + 2, 2));
+    if (value.size() != number_at(packet, at + 2, 2)) return false;
     if (type == kUsername) is_named = value.starts_with(secrets.name + ":");
     if (type == kIntegrity)
       return is_named && same_secret(value, proof_of(packet.substr(0, at), secrets.password));

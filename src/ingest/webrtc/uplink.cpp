@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "ingest/webrtc/octets.h"
-#include "ingest/webrtc/rtp.h"
 
 namespace duelcast::webrtc {
 namespace {
@@ -33,19 +32,30 @@ void Uplink::take(std::string_view packet, Time now) {
   for (size_t number = 0; number < call::kCodecs; ++number) {
     const auto codec = static_cast<Codec>(number);
     const std::optional<TrackFormat>& format = agreement_.sent[kind_of(codec)];
-    if (format && format->types[number] == rtp->type) {
-      take({codec, rtp->marker, rtp->sequence, rtp->timestamp, Bytes::copy(rtp->payload)}, rtp->source, false,
-           now);
-    } else if (format && format->resend_types[number] == rtp->type && rtp->payload.size() > 2) {
-      // RFC 4588 puts the first number before the payload. A shorter one only probes the path.
-      const auto sequence = static_cast<uint16_t>(number_at(rtp->payload, 0, 2));
-      take({codec, rtp->marker, sequence, rtp->timestamp, Bytes::copy(rtp->payload.substr(2))}, 0, true, now);
-    }
+    const bool is_resent = format && format->resend_types[number] == rtp->type;
+    if (!format || (!is_resent && format->types[number] != rtp->type)) continue;
+    const Layer layer = layer_of(*rtp, kind_of(codec), is_resent);
+    // RFC 4588 puts a resend's first number before its payload. One without a payload only probes the path.
+    const auto sequence = static_cast<uint16_t>(is_resent ? number_at(rtp->payload, 0, 2) : rtp->sequence);
+    const std::string_view payload = part_of(rtp->payload, is_resent ? 2 : 0);
+    if (is_resent && payload.empty()) return;
+    return take(layer, {codec, rtp->marker, sequence, rtp->timestamp, Bytes::copy(payload)}, rtp->source,
+                is_resent, now);
   }
 }
 
-void Uplink::take(const call::Packet& packet, uint32_t source, bool is_resent, Time now) {
-  Stream& stream = streams_[kind_of(packet.codec)];
+// A sender names a source's layer only until it has had a report on that source.
+Uplink::Layer Uplink::layer_of(const Rtp& rtp, Kind kind, bool is_resent) {
+  if (kind == call::kSound) return kVoice;
+  Stream& small = streams_[kSmall];
+  const uint8_t extension = is_resent ? agreement_.resent_layer_extension : agreement_.layer_extension;
+  const bool is_named = rtp.extension(extension) == kCallLayer;
+  if (is_named && is_resent) small.resend_source = rtp.source;
+  return is_named || rtp.source == (is_resent ? small.resend_source : small.source) ? kSmall : kCamera;
+}
+
+void Uplink::take(Layer layer, const call::Packet& packet, uint32_t source, bool is_resent, Time now) {
+  Stream& stream = streams_[layer];
   if (!stream.source && !is_resent) {
     stream.source = source;
     stream.highest = stream.reported_highest = packet.sequence - 1;
@@ -59,8 +69,8 @@ void Uplink::take(const call::Packet& packet, uint32_t source, bool is_resent, T
   while (std::ssize(stream.holes) > kMostHoles) stream.holes.erase(stream.holes.begin());
   stream.highest = std::max(stream.highest, sequence);
   if (!is_resent) ++stream.received;
-  outlets_.on_packet(packet);
-  if (leaves_holes) ask_again(now);
+  outlets_.on_packet(layer, packet);
+  if (leaves_holes) ask_again(layer, now);
 }
 
 void Uplink::note_arrival(uint16_t count, Time now) {
@@ -74,33 +84,32 @@ void Uplink::note_arrival(uint16_t count, Time now) {
   arrivals_.try_emplace(number, now);
 }
 
-std::optional<Kind> Uplink::take(const rtcp::SenderReport& report, Time now) {
-  for (const Kind kind : call::kKinds) {
-    if (streams_[kind].source != report.source) continue;
-    streams_[kind].last_ntp = report.ntp;
-    streams_[kind].last_report = now;
-    return kind;
-  }
-  return std::nullopt;
+std::optional<Uplink::Layer> Uplink::take(const rtcp::SenderReport& report, Time now) {
+  const auto stream = std::ranges::find(streams_, report.source, &Stream::source);
+  if (stream == streams_.end()) return std::nullopt;
+  stream->last_ntp = report.ntp;
+  stream->last_report = now;
+  return static_cast<Layer>(stream - streams_.begin());
 }
 
-void Uplink::heed(const call::Wish& wish, Time now) {
-  if (const auto source = streams_[call::kPicture].source; source && wish.keyframe)
-    send_feedback(rtcp::write(rtcp::KeyframeWanted{*source}));
-  const uint8_t loss = std::min(wish.loss, kMostListenersLoss);
+void Uplink::ask_for_keyframe(Layer layer) const {
+  if (const auto source = streams_[layer].source) send_feedback(rtcp::write(rtcp::KeyframeWanted{*source}));
+}
+
+void Uplink::note_listeners_loss(uint8_t loss, Time now) {
+  loss = std::min(loss, kMostListenersLoss);
   if (loss < listeners_loss_ && now < listeners_loss_told_ + kListenersLossHolds) return;
   listeners_loss_ = loss;
   listeners_loss_told_ = now;
 }
 
-// Sound that is sent again comes too late to be played.
-void Uplink::ask_again(Time now) {
-  for (Stream& stream : streams_)
-    std::erase_if(stream.holes,
-                  [now](const auto& each) { return each.second.noticed < now - kResendWithin; });
-  Stream& picture = streams_[call::kPicture];
-  rtcp::Lost lost{picture.source.value_or(0), {}};
-  for (auto& [sequence, hole] : picture.holes) {
+void Uplink::ask_again(Layer layer, Time now) {
+  Stream& stream = streams_[layer];
+  std::erase_if(stream.holes, [now](const auto& each) { return each.second.noticed < now - kResendWithin; });
+  // Sound that is sent again comes too late to be played.
+  if (layer == kVoice) return;
+  rtcp::Lost lost{stream.source.value_or(0), {}};
+  for (auto& [sequence, hole] : stream.holes) {
     if (now < hole.asked + kAskAgainAfter) continue;
     hole.asked = now;
     lost.sequences.push_back(sequence);
@@ -115,7 +124,7 @@ void Uplink::send_feedback(const std::string& part) const {
 }
 
 void Uplink::report(Time now) {
-  ask_again(now);
+  for (const Layer layer : {kVoice, kCamera, kSmall}) ask_again(layer, now);
   outlets_.send_rtcp(rtcp::write(take_receptions(now)) + (arrivals_.empty() ? "" : take_arrivals()));
 }
 
@@ -123,12 +132,12 @@ std::vector<rtcp::Reception> Uplink::take_receptions(Time now) {
   std::vector<rtcp::Reception> receptions;
   if (now < receptions_sent_ + kReceptionsEvery) return receptions;
   receptions_sent_ = now;
-  for (const Kind kind : call::kKinds) {
-    Stream& stream = streams_[kind];
+  for (Stream& stream : streams_) {
     const int64_t expected = stream.highest - std::exchange(stream.reported_highest, stream.highest);
     const int64_t lost = std::max<int64_t>(0, expected - std::exchange(stream.received, 0));
     if (expected == 0) continue;
-    const bool tells_of_listeners = kind == call::kSound && now < listeners_loss_told_ + kListenersLossHolds;
+    const bool tells_of_listeners =
+        &stream == &streams_[kVoice] && now < listeners_loss_told_ + kListenersLossHolds;
     const int64_t loss = lost * 256 / expected + (tells_of_listeners ? listeners_loss_ : 0);
     stream.lost += lost;
     receptions.push_back({*stream.source, static_cast<uint8_t>(std::min<int64_t>(loss, 255)), stream.lost,
@@ -145,7 +154,7 @@ std::string Uplink::take_arrivals() {
     feedback.times[number - *next_count_] = time.time_since_epoch();
   *next_count_ += std::ssize(feedback.times);
   arrivals_.clear();
-  const uint32_t source = streams_[call::kPicture].source.value_or(streams_[call::kSound].source.value_or(0));
+  const uint32_t source = streams_[kCamera].source.value_or(streams_[kVoice].source.value_or(0));
   return rtcp::write(feedback, source, arrivals_sent_++);
 }
 

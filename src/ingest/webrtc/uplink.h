@@ -4,6 +4,7 @@
 #include <map>
 
 #include "ingest/webrtc/rtcp.h"
+#include "ingest/webrtc/rtp.h"
 #include "ingest/webrtc/sdp.h"
 
 namespace duelcast::webrtc {
@@ -15,18 +16,23 @@ class Uplink {
   // A picture's packet that is older is not asked for any more.
   static constexpr Duration kResendWithin = 600ms;
 
+  // The first two are as Kind. The last is a feed's small picture for the call.
+  enum Layer : uint8_t { kVoice, kCamera, kSmall, kLayers };
+
   struct Outlets {
     std::function<void(std::string)> send_rtcp;
     // Each comes once.
-    std::function<void(const call::Packet&)> on_packet;
+    std::function<void(Layer, const call::Packet&)> on_packet;
   };
 
   Uplink(const Agreement& agreement, Outlets outlets);
 
   void take(std::string_view packet, Time now);
-  // Gives the kind of its source, if it is one of hers.
-  std::optional<Kind> take(const rtcp::SenderReport& report, Time now);
-  void heed(const call::Wish& wish, Time now);
+  // Gives the layer of its source, if it is one of hers.
+  std::optional<Layer> take(const rtcp::SenderReport& report, Time now);
+  void ask_for_keyframe(Layer layer) const;
+  // See call::Wish.
+  void note_listeners_loss(uint8_t loss, Time now);
   // Call it about ten times a second. It always sends, since her page takes silence for a dead node.
   void report(Time now);
 
@@ -37,6 +43,7 @@ class Uplink {
   };
   struct Stream {
     std::optional<uint32_t> source;
+    std::optional<uint32_t> resend_source;
     int64_t highest = 0;
     std::map<int64_t, Hole> holes;
     // Since the last report. A resent packet counts as lost, as it tells of the path.
@@ -48,8 +55,9 @@ class Uplink {
   };
 
   void note_arrival(uint16_t count, Time now);
-  void take(const call::Packet& packet, uint32_t source, bool is_resent, Time now);
-  void ask_again(Time now);
+  Layer layer_of(const Rtp& rtp, Kind kind, bool is_resent);
+  void take(Layer layer, const call::Packet& packet, uint32_t source, bool is_resent, Time now);
+  void ask_again(Layer layer, Time now);
   void send_feedback(const std::string& part) const;
   std::vector<rtcp::Reception> take_receptions(Time now);
   std::string take_arrivals();
@@ -57,7 +65,7 @@ class Uplink {
   const Agreement& agreement_;
   Outlets outlets_;
   uint8_t count_extension_ = 0;
-  std::array<Stream, 2> streams_;
+  std::array<Stream, kLayers> streams_;
   // By Rtp::count, from `next_count_` on.
   std::map<int64_t, Time> arrivals_;
   std::optional<int64_t> next_count_;

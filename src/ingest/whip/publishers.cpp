@@ -1,0 +1,176 @@
+#include "ingest/whip/publishers.h"
+
+#include "ingest/ports/queued_pipe.h"
+
+namespace duelcast::ingest::whip {
+namespace {
+
+constexpr Duration kLookEvery = 100ms;
+
+}  // namespace
+
+// Joins one line to a sender's pipe, and to a caller who stands in for her in the call.
+class Publishers::Publisher final : public std::enable_shared_from_this<Publisher>, call::Line::Listener {
+ public:
+  // Throws Refusal.
+  Publisher(Publishers& owner, NodeId edge, const call::Publish& publish, Grant own_grant)
+      : secret(call::new_secret(owner.node_)),
+        grant(std::move(own_grant)),
+        owner_(owner),
+        edge_(edge),
+        request_(publish.request),
+        token_(publish.token),
+        line_(owner.open_line_(publish.offer, *this)) {}
+
+  bool is_answered() const { return edge_ == NodeId::none; }
+  bool has_ended() const { return has_ended_; }
+
+  void end(const Error& why) {
+    if (std::exchange(has_ended_, true)) return;
+    answer({.error = why});
+    pipe_->finish(why);
+    leave_call();
+  }
+
+  // Only the device that has her seat is heard. Of several battles, she speaks in the earliest.
+  void look_after() {
+    if (*is_closed_) end({Code::ended, "her sender has ended"});
+    if (has_ended_) return;
+    const std::vector<BattleId> battles = owner_.senders_.battles_of(source_);
+    const call::Caller* caller = owner_.switchboard_.find(stand_in_);
+    if (caller != nullptr && std::ranges::count(battles, caller->circle().id()) > 0) return;
+    leave_call();
+    if (battles.empty()) return;
+    stand_in_ = owner_.switchboard_.add_stand_in(
+        grant, battles.front(), [weak = weak_from_this()](const std::string& /*offer*/, Listener& listener) {
+          return std::make_unique<Tap>(weak, listener);
+        });
+  }
+
+  const call::Secret secret;
+  const Grant grant;
+
+ private:
+  // The stand-in's line. It receives nothing.
+  class Tap final : public call::Line {
+   public:
+    Tap(std::weak_ptr<Publisher> publisher, Listener& caller) : publisher_(std::move(publisher)) {
+      if (const auto alive = publisher_.lock()) alive->tapped_ = {&caller, alive_};
+    }
+
+    void play(uint8_t /*slot*/, uint32_t /*run*/, const call::Packet& /*packet*/) override {}
+    void tell(const call::Wish& wish) override {
+      if (const auto alive = publisher_.lock()) alive->line_->tell(wish);
+    }
+
+   private:
+    std::weak_ptr<Publisher> publisher_;
+    std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  };
+  struct Tapped {
+    Listener* caller = nullptr;
+    std::weak_ptr<bool> alive{};
+    bool is_connected = false;
+  };
+
+  void on_answered(const call::Line::Terms& terms) override {
+    if (is_answered()) return;
+    try {
+      std::unique_ptr<ChunkSource> source = owner_.make_source_(pipe_);
+      source_ = source.get();
+      owner_.senders_.take(token_, SenderProtocol::whip, std::move(source));
+      answer({.secret = secret, .sdp = terms.sdp});
+    } catch (const Refusal& refusal) {
+      end(refusal.error());
+    }
+  }
+
+  void on_stream(std::string_view bytes, bool follows_loss) override {
+    bytes.empty() ? pipe_->note_answer() : pipe_->write(bytes, follows_loss);
+  }
+
+  void on_packet(const call::Packet& packet) override {
+    if (tapped_.alive.expired()) return;
+    if (!std::exchange(tapped_.is_connected, true)) {
+      tapped_.caller->on_answered({.sends = true});
+      tapped_.caller->on_connected();
+    }
+    tapped_.caller->on_packet(packet);
+  }
+
+  void on_connected() override {}
+  void on_wish(uint8_t /*slot*/, const call::Wish& /*wish*/) override {}
+  void on_ended(const Error& why) override { end(why); }
+
+  void answer(call::Answer answer) {
+    answer.request = request_;
+    if (!is_answered()) owner_.node_.send(std::exchange(edge_, NodeId::none), answer);
+  }
+
+  void leave_call() {
+    if (call::Caller* caller = owner_.switchboard_.find(stand_in_))
+      caller->end({Code::ended, "she is off the air"});
+  }
+
+  Publishers& owner_;
+  NodeId edge_;
+  const uint64_t request_;
+  const std::string token_;
+  // A pipe may be closed from any thread.
+  std::shared_ptr<std::atomic<bool>> is_closed_ = std::make_shared<std::atomic<bool>>();
+  std::shared_ptr<QueuedPipe> pipe_ =
+      std::make_shared<QueuedPipe>([is_closed = is_closed_](const Error& /*why*/) { *is_closed = true; });
+  // Its sender owns it, so it is only a name.
+  const ChunkSource* source_ = nullptr;
+  call::Secret stand_in_{};
+  Tapped tapped_;
+  bool has_ended_ = false;
+  std::unique_ptr<call::Line> line_;
+};
+
+Publishers::Publishers(Node& node, Senders& senders, call::Switchboard& switchboard, call::OpenLine open_line,
+                       MakeSource make_source)
+    : Part(node),
+      senders_(senders),
+      switchboard_(switchboard),
+      open_line_(std::move(open_line)),
+      make_source_(std::move(make_source)) {
+  node.on<call::Publish>([this](NodeId edge, const call::Publish& publish) { take(edge, publish); });
+  node.on<call::Unpublish>([this](NodeId edge, const call::Unpublish& unpublish) { take(edge, unpublish); });
+}
+
+Publishers::~Publishers() = default;
+
+void Publishers::take(NodeId edge, const call::Publish& publish) {
+  try {
+    if (!open_line_) throw Refusal(Code::unsupported, "no ingest node has a call_port");
+    Grant grant = senders_.gate().admit(publish.token, node_.world().wall_ms());
+    // Each offer starts a process, and counts as a sender only once that has answered.
+    for (const auto& [secret, other] : publishers_) {
+      if (!other->is_answered() && host_key(other->grant) == host_key(grant))
+        throw Refusal(Code::rate_limited, "this host's last offer has yet to be answered");
+    }
+    auto publisher = std::make_shared<Publisher>(*this, edge, publish, std::move(grant));
+    publishers_.emplace(publisher->secret, publisher);
+    look_.set_by(node_.now() + kLookEvery);
+  } catch (const Refusal& refusal) {
+    senders_.note_refusal(refusal.what());
+    node_.send(edge, call::Answer{publish.request, refusal.error()});
+  }
+}
+
+void Publishers::take(NodeId edge, const call::Unpublish& unpublish) {
+  const auto found = publishers_.find(unpublish.secret);
+  const bool is_there = found != publishers_.end();
+  if (is_there) found->second->end({Code::ended, "the sender has left"});
+  node_.send(edge, call::Answer{unpublish.request,
+                                is_there ? Error{} : Error{Code::not_found, "the connection has ended"}});
+}
+
+void Publishers::look_after() {
+  for (const auto& [secret, publisher] : publishers_) publisher->look_after();
+  std::erase_if(publishers_, [](const auto& each) { return each.second->has_ended(); });
+  if (!publishers_.empty()) look_.set_in(kLookEvery);
+}
+
+}  // namespace duelcast::ingest::whip
