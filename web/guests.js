@@ -1,8 +1,5 @@
 // Plays the other hosts of a call, each in a tile with her name.
 
-// A picture that has had no frame for so long is covered, since a player keeps the last one for ever.
-const STILL_MS = 1500;
-
 /** @typedef {import("./client/call.js").Guest} Guest */
 
 class Tile {
@@ -10,8 +7,6 @@ class Tile {
   #sound = Object.assign(document.createElement("audio"), { autoplay: true });
   #picture = Object.assign(document.createElement("video"), { autoplay: true, muted: true, playsInline: true });
   #caption = document.createElement("figcaption");
-  #frames = 0;
-  #movedAt = -Infinity;
 
   /** @param {Guest} guest */
   constructor(guest) {
@@ -25,12 +20,8 @@ class Tile {
   }
 
   /** @param {Guest} guest */
-  draw({ name, inCall, muted, blanked }) {
-    const frames = this.#picture.getVideoPlaybackQuality().totalVideoFrames;
-    if (frames > this.#frames) this.#movedAt = performance.now();
-    if (blanked || !inCall) this.#movedAt = -Infinity;
-    this.#frames = frames;
-    this.element.className = performance.now() < this.#movedAt + STILL_MS ? "" : "covered";
+  draw({ name, inCall, muted, blanked, hasPicture }) {
+    this.element.className = hasPicture() ? "" : "covered";
     const state = blanked ? "hidden" : !inCall ? "not in the call" : muted ? "muted" : "";
     const words = state ? `${name}, ${state}` : name;
     if (this.#caption.textContent !== words) this.#caption.textContent = words;

@@ -11,6 +11,8 @@ export class HostCall {
   call;
   /** Why the last one ended by itself. */
   ending = "";
+  /** @type {Call | undefined} It outlasts its end. */
+  #last;
   #connectedAt = 0;
   #edge;
   #link;
@@ -38,7 +40,7 @@ export class HostCall {
     this.leave();
     let token = this.#link.token;
     this.#connectedAt = performance.now();
-    this.call = new Call(this.#edge, token, battle, options, {
+    this.#last = this.call = new Call(this.#edge, token, battle, options, {
       guests: (guests) => this.#guests.show(guests),
       ended: (code) => {
         [this.call, this.ending] = [undefined, code];
@@ -48,6 +50,11 @@ export class HostCall {
         return token;
       },
     });
+  }
+
+  /** @param {string} [battle] Their names, if the last call has seen that battle's result. */
+  winnersOf(battle = this.#last?.battle) {
+    return this.#last?.battle === battle ? (this.#last?.winners ?? []) : [];
   }
 
   leave() {

@@ -6,7 +6,7 @@ import { claimsOf } from "./client/claims.js";
 import { Host } from "./client/host.js";
 import { element, fill, finalOf, lastResultOf, statusOf, write } from "./controls.js";
 import { HostCall } from "./host-call.js";
-import { Devices } from "./host-devices.js";
+import { Devices, LOST } from "./host-devices.js";
 import { DEAD_LINKS, watchLink } from "./host-link.js";
 import { OtherDevices } from "./host-others.js";
 import { Link } from "./link.js";
@@ -22,10 +22,14 @@ const STALLED_MS = 3000;
 const SETTLING_MS = 600;
 // How often it asks for her other devices. A page that is live hears at once if another takes over.
 const OTHERS_EVERY_MS = { offAir: 1500, live: 5000 };
+const UNCHECKED = { code: "unchecked" };
 const ENDINGS = new Map([
   ["displaced", "This page was stopped from another device."],
-  ["no_camera", "Your camera or microphone has stopped."],
+  ["no_camera", LOST],
 ]);
+
+// The battle's picture is only for her to check, so it leaves her downlink to the call.
+const smallestSize = () => (matchMedia("(orientation: landscape)").matches ? "landscape0" : "portrait0");
 
 /** @param {string} id */
 const video = (id) => /** @type {HTMLVideoElement} */ (document.getElementById(id));
@@ -63,18 +67,18 @@ let trouble = "";
  * On her link, while she is off air.
  * @type {import("./host-link.js").Verdict}
  */
-let verdict = { code: "ok" };
+let verdict = UNCHECKED;
 let followedSeat = "";
 let stopWatchingLink = () => {};
 /** When each button last changed its meaning or its place. */
-const changedAt = { live: -Infinity, look: -Infinity, microphone: -Infinity, others: -Infinity };
+const changedAt = { live: -Infinity, look: -Infinity, turn: -Infinity, microphone: -Infinity, others: -Infinity };
 /** @type {Promise<WakeLockSentinel | undefined> | undefined} */
 let wakeLock;
 
 /** @param {string} battle */
 function openShow(battle) {
   closeShow();
-  show = canPlay() ? new Show(video("picture"), EDGE, battle, link, new Ballots(), "portrait0") : undefined;
+  show = canPlay() ? new Show(video("picture"), EDGE, battle, link, new Ballots(), smallestSize()) : undefined;
 }
 
 /** @param {boolean} atOnce */
@@ -82,6 +86,8 @@ function checkLink(atOnce) {
   link.token = given("token");
   const take = (/** @type {typeof verdict} */ latest) => {
     verdict = latest;
+    if (verdict.seatedIn)
+      return show?.goesOnWith(verdict.seatedIn) ? show.update(smallestSize()) : openShow(verdict.seatedIn);
     // The show has kept her battle's last picture. It would go on to battles that are not hers.
     if (verdict.code !== "unauthorized" && (verdict.code !== "ended" || verdict.isPast)) closeShow();
   };
@@ -124,7 +130,7 @@ async function goLive() {
   });
   const own = { host, sub: claimsOf(token).sub, waits: false, liveAt: performance.now(), viewAt: performance.now() };
   live = own;
-  openShow(first);
+  if (!show || !verdict.seatedIn) openShow(first);
   keepAwakeWhileLive();
 }
 
@@ -153,8 +159,8 @@ function stop() {
 function leaveAir(code) {
   const [battle, hadSeat] = [live?.host.battle, !!live?.host.since];
   stop();
-  if (code !== "ended") closeShow();
   const isDead = DEAD_LINKS.has(code);
+  if (isDead && code !== "ended") closeShow();
   verdict = isDead ? { code } : { code: "ok", name: verdict.name, start: verdict.start, seatedIn: battle };
   if (code !== verdict.code) trouble = ENDINGS.get(code) ?? `You cannot go live (${code}).`;
   // If this device had her seat to the last, no other is on air.
@@ -176,7 +182,7 @@ function linkTrouble() {
 /** She may wait on air for a link that is not valid yet. */
 function mayGoLive() {
   const early = verdict.code === "unauthorized" && (claimsOf(link.token).nbf ?? 0) * 1000 > Date.now();
-  return !starting && (early || !linkTrouble());
+  return !starting && verdict !== UNCHECKED && (early || !linkTrouble());
 }
 
 /** A new token for the same host changes nothing on air, nor does a battle on her way. Any other address needs a tap. */
@@ -196,7 +202,7 @@ async function followAddress() {
 function takeTokenFor(battle) {
   if ((claimsOf(given("token")).battle ?? battle) !== battle) return;
   link.token = given("token");
-  show?.update("portrait0");
+  show?.update(smallestSize());
 }
 
 function startAfresh() {
@@ -208,13 +214,15 @@ function startAfresh() {
 /** While she is off air. */
 function takeLink() {
   stopWatchingLink();
-  verdict = { code: "ok" };
+  verdict = UNCHECKED;
   if (!addressTrouble()) checkLink(true);
 }
 
 /** @param {Live} live */
 function observe(live) {
   const now = performance.now();
+  // A call that has been answered also shows that the edges take paced chunks.
+  live.host.paces = !!hosts.call?.connection;
   if (live.host.feeding || live.waits || show?.awaitingNext) live.liveAt = now;
   const seen = show?.hostWithId(live.host.battle, live.sub);
   if (seen || !show || !live.host.feeding) live.viewAt = now;
@@ -276,6 +284,9 @@ function battleLine() {
   if (!show) return "";
   const recalled = lastResultOf(show);
   lastResult = recalled || (live ? "" : lastResult);
+  // Only a valid token can read the winners from the battle, but her call has told of them too.
+  const winners = show.viewer.awaitsToken ? hosts.winnersOf(live?.host.battle) : [];
+  if (winners.length > 0) return `${winners.length > 1 ? "Winners" : "Winner"}: ${winners.join(", ")}`;
   return lastResult || statusOf(show);
 }
 
@@ -319,6 +330,8 @@ function draw() {
   const [status, notice] = live ? wordsWhile(live) : wordsOffAir();
   write("status", status);
   write("battle", battleLine());
+  write("clock", !live && verdict.decided && verdict.isPast && show ? statusOf(show) : "");
+  element("stage").className = (show?.seen?.layout.size ?? 0) < 4 ? "" : "landscape";
   write("call-trouble", hosts.draw());
   write(
     "notice",
@@ -334,7 +347,11 @@ function draw() {
   element("look").hidden = !!live || !isSecureContext;
   drawButton("microphone", `${devices.muted ? "Unmute" : "Mute"} ${liveElsewhere() ? "this page" : "me"}`);
   element("microphone").className = devices.muted ? "muted" : "";
+  drawButton("turn", "Turn camera");
+  element("turn").hidden = !devices.stream || !devices.canTurn;
+  element("buttons").hidden = false;
   const mirror = video("mirror");
+  mirror.style.transform = devices.facesAway ? "none" : "";
   if (mirror.srcObject !== (devices.stream ?? null)) mirror.srcObject = devices.stream ?? null;
   Object.assign(mirror, { className: live ? "" : "alone", hidden: !devices.stream });
 }
@@ -360,6 +377,11 @@ function keepDrawing() {
 
 onTap("live", () => (live ? leaveAir("ok") : goLive()));
 onTap("look", () => (devices.stream ? devices.close() : devices.open()));
+onTap("turn", async () => {
+  await devices.turn();
+  if (devices.stream) await hosts.call?.setStream(devices.stream);
+});
+devices.onLost = () => live && leaveAir("no_camera");
 onTap("microphone", () => {
   devices.muted = !devices.muted;
 });

@@ -25,6 +25,12 @@ async function goLive(id, given, on = page) {
   await sees("You are live", on);
 }
 
+function held() {
+  const gate = {};
+  gate.promise = new Promise((resolve) => Object.assign(gate, { resolve }));
+  return gate;
+}
+
 const isHeard = () => page.evaluate(() => document.getElementById("mirror").srcObject.getAudioTracks()[0].enabled);
 const screenshot = (name) =>
   process.env.SCREENSHOTS && page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png` });
@@ -34,7 +40,10 @@ const settled = (id) => page.locator(`#${id}[aria-disabled=false]`).waitFor();
 
 before(async () => {
   await cluster.start("--cell-size", "1");
-  ({ browser } = await openPhone("--use-fake-device-for-media-stream", "--use-fake-ui-for-media-stream"));
+  ({ browser } = await openPhone(
+    "--use-fake-device-for-media-stream=device-count=2",
+    "--use-fake-ui-for-media-stream",
+  ));
 });
 
 beforeEach(async () => {
@@ -76,7 +85,7 @@ test("a bad link is named before the camera is on, and her preview goes to nobod
   await sees("You have no seat in this battle.");
   await visit(id);
   let sockets = 0;
-  page.on("websocket", () => sockets++);
+  page.on("websocket", (socket) => socket.url().includes("/feed") && sockets++);
   await page.tap("#look");
   await page.waitForFunction(() => document.getElementById("mirror").currentTime > 0.5);
   assert.deepEqual([sockets, await page.textContent("#notice")], [0, ""]);
@@ -95,6 +104,74 @@ test("an early link opens, a host of any name is told that she is hidden, and sh
   await cluster.call("POST", `battles/${id}/votes`, { id: "1".repeat(32), host: "zoë", points: 7 });
   await cluster.call("POST", `battles/${id}/end`);
   await sees("Zoë wins with 7");
+});
+
+test("off the air she sees the lobby and then the clock, in the battle's own shape", async () => {
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, sizes: ["landscape0"], start: "manual" });
+  await visit(id);
+  await sees("Starting soon");
+  await page.waitForFunction(() => document.getElementById("picture").videoWidth > 0);
+  await page.locator("#stage.landscape").waitFor();
+  await cluster.call("POST", `battles/${id}/start`);
+  await sees(/\d:\d\d left/);
+  await screenshot("host-lobby");
+  await page.tap("#live");
+  await sees("You are live");
+  await page.tap("#live");
+  await sees("Ana, you are off air");
+  const stoppedAt = await page.evaluate(() => document.getElementById("picture").currentTime);
+  await page.waitForFunction((at) => document.getElementById("picture").currentTime > at + 1, stoppedAt);
+});
+
+test("no button is offered before the script has run, nor a start before her link is checked", async () => {
+  const id = await create();
+  const [script, check] = [held(), held()];
+  await page.route("**/host.js", (route) => script.promise.then(() => route.continue()));
+  await page.route(`**/battles/${id}?*`, (route) => check.promise.then(() => route.continue()));
+  await page.goto(`${cluster.edges[0]}/host/#battle=${id}&token=${token()}`, { waitUntil: "commit" });
+  await page.locator("footer").waitFor();
+  assert.equal(await page.getByRole("button").count(), 0);
+  script.resolve();
+  await sees("Mute me");
+  assert.ok(await page.isDisabled("#live"));
+  check.resolve();
+  await page.locator("#live:enabled").waitFor();
+});
+
+test("she turns to her other camera and stays on the air", async () => {
+  const id = await create();
+  const still = async () => {
+    const headers = { Authorization: `Bearer ${cluster.fleet.secrets.platform_keys[0]}` };
+    return (await fetch(`${cluster.edges[0]}/v1/battles/${id}/hosts/host0/still.jpg`, { headers })).text();
+  };
+  const cameras = () =>
+    page.evaluate(() =>
+      document
+        .getElementById("mirror")
+        .srcObject.getVideoTracks()
+        .map(({ label }) => label),
+    );
+  await goLive(id);
+  assert.deepEqual(await cameras(), ["fake_device_0"]);
+  await page.getByRole("button", { name: "Turn camera" }).tap();
+  await until("the other camera", async () => (await cameras()).join() === "fake_device_1");
+  const stills = new Set();
+  await until("her moving picture", async () => stills.add(await still()).size > 6);
+  assert.equal(await page.textContent("#status"), "You are live");
+});
+
+test("she is told the winner after her token has expired", async () => {
+  const id = await create();
+  const exp = Math.floor(Date.now() / 1000) + 6;
+  await goLive(id, token({ exp }));
+  await page.locator("#guests figure").waitFor();
+  await until(
+    "its expiry",
+    async () => (await fetch(`${cluster.edges[0]}/v1/battles/${id}?token=${token({ exp })}`)).status === 401,
+  );
+  await cluster.call("POST", `battles/${id}/votes`, { id: "1".repeat(32), host: "host1", points: 7 });
+  await cluster.call("POST", `battles/${id}/end`);
+  await sees("Winner: Bo");
 });
 
 test("she is told that the battle was taken down", async () => {
@@ -349,6 +426,12 @@ test("the words on her devices name the one that is missing, and go when it work
   assert.equal(await page.textContent("#notice"), "");
   await screenshot("host-preview");
   await page.tap("#look");
+  await check("audio", "NotReadableError");
+  await sees("Another app has your microphone");
+  await page.evaluate(() =>
+    document.getElementById("mirror").srcObject.getTracks()[0].dispatchEvent(new Event("ended")),
+  );
+  await sees("Your camera or microphone has stopped.");
   await check("audio", "NotFoundError");
   await sees("No microphone was found");
   await page.tap("#live");

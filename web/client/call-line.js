@@ -3,6 +3,7 @@
 
 // The others see her small, and every browser has VP8.
 const PICTURE = { longSide: 320, maxBitrate: 150_000, maxFramerate: 20 };
+const STILL_MS = 1500;
 const CODECS = ["audio/opus", "video/VP8", "video/H264", "video/rtx"];
 
 /** @param {RTCRtpTransceiver} transceiver */
@@ -24,13 +25,18 @@ export class CallLine {
   id = "";
   /**
    * What arrives in each slot.
-   * @type {{sound: MediaStream, picture: MediaStream}[]}
+   * @type {{sound: MediaStream, picture: MediaStream, hasPicture: () => boolean}[]}
    */
   slots = [];
   // The node has a public address, so no server has to find hers.
   connection = new RTCPeerConnection({ bundlePolicy: "max-bundle", iceServers: [] });
   /** @type {Map<string, RTCRtpSender>} */
   #senders = new Map();
+  /**
+   * By the `mid` of a picture: its frames so far, and when that count last rose.
+   * @type {Map<string | null, {frames: number, at: number}>}
+   */
+  #pictures = new Map();
   #bytes = 0;
   #heardAt = Infinity;
 
@@ -44,9 +50,12 @@ export class CallLine {
       const sending = { direction: /** @type {const} */ ("sendonly"), sendEncodings: [encodingOf(track)] };
       this.#senders.set(track.kind, this.connection.addTransceiver(track, sending).sender);
     }
-    const receive = (/** @type {string} */ kind) =>
-      new MediaStream([this.connection.addTransceiver(kind, { direction: "recvonly" }).receiver.track]);
-    while (this.slots.length < slots) this.slots.push({ sound: receive("audio"), picture: receive("video") });
+    while (this.slots.length < slots) {
+      const pair = ["audio", "video"].map((kind) => this.connection.addTransceiver(kind, { direction: "recvonly" }));
+      const [sound, picture] = pair.map(({ receiver }) => new MediaStream([receiver.track]));
+      const hasPicture = () => performance.now() < (this.#pictures.get(pair[1].mid)?.at ?? -Infinity) + STILL_MS;
+      this.slots.push({ sound, picture, hasPicture });
+    }
     this.connection.getTransceivers().forEach(preferCodecs);
   }
 
@@ -76,12 +85,17 @@ export class CallLine {
     await Promise.all(stream.getTracks().map((track) => this.#senders.get(track.kind)?.replaceTrack(track)));
   }
 
-  /** The node sends ten times a second. A browser itself would take many seconds to call it dead. */
+  /**
+   * The node sends ten times a second, and a browser itself would take many seconds to call it dead. Call it often,
+   * since it also notes which pictures move.
+   */
   async silenceMs() {
     const asked = performance.now();
     let bytes = 0;
     for (const row of (await this.connection.getStats()).values()) {
       if (row.type === "candidate-pair") bytes += row.bytesReceived ?? 0;
+      if (row.type === "inbound-rtp" && row.framesDecoded > (this.#pictures.get(row.mid)?.frames ?? 0))
+        this.#pictures.set(row.mid, { frames: row.framesDecoded, at: asked });
     }
     if (bytes !== this.#bytes) [this.#bytes, this.#heardAt] = [bytes, performance.now()];
     return asked - this.#heardAt;

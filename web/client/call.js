@@ -10,9 +10,10 @@ import { isTransient } from "./messages.js";
  * @property {string} name
  * @property {boolean} inCall
  * @property {boolean} muted By a moderator.
- * @property {boolean} blanked A player keeps her last frame, so the app must cover that.
+ * @property {boolean} blanked
  * @property {MediaStream} sound For an audio element.
  * @property {MediaStream} picture For a video element.
+ * @property {() => boolean} hasPicture Cover the element unless it does, since that keeps its last frame for ever.
  *
  * @typedef {object} CallListener
  * @property {(guests: Guest[]) => void} [guests] On every change. Their streams change with each connection.
@@ -24,7 +25,7 @@ import { isTransient } from "./messages.js";
  * @property {number} [feed] The `since` of this device's Host. It is then heard only while that has her seat.
  *
  * @typedef {{id: string, name: string, slot: number, in_call: boolean, muted: boolean, blanked: boolean}} Seated
- * @typedef {{revision: number, battle: string, since: number, displaced: boolean, should_move: boolean, hosts: Seated[]}} State
+ * @typedef {{revision: number, battle: string, since: number, displaced: boolean, should_move: boolean, hosts: Seated[], winners: string[]}} State
  */
 
 const SEATS = 6;
@@ -45,6 +46,8 @@ export class Call {
   battle;
   /** @type {Guest[]} */
   guests = [];
+  /** @type {string[]} Their names, once the battle has its final. Unlike the battle, they need no valid token. */
+  winners = [];
   /** Whether a node is sending to it. */
   connected = false;
   /** An edge has answered, but the node's port was out of reach. */
@@ -201,12 +204,16 @@ export class Call {
    * @param {CallLine} line
    * @param {State} state
    */
-  #take(line, { battle, since, displaced, should_move, hosts }) {
+  #take(line, { battle, since, displaced, should_move, hosts, winners }) {
     // Her own next line displaces this one too.
     if (displaced && !this.#lines.next) return this.#end("displaced");
-    [this.battle, this.#since] = [battle, since];
+    [this.battle, this.#since, this.winners] = [battle, since, winners];
     if (should_move) this.#dial();
-    this.#tell(hosts.map(({ slot, in_call, ...host }) => ({ ...host, inCall: in_call, ...line.slots[slot] })));
+    const guestOf = (/** @type {Seated} */ { slot, in_call, ...host }) => {
+      const { hasPicture, ...streams } = line.slots[slot];
+      return { ...host, ...streams, inCall: in_call, hasPicture: () => in_call && !host.blanked && hasPicture() };
+    };
+    this.#tell(hosts.map(guestOf));
   }
 
   /** @param {Guest[]} guests */

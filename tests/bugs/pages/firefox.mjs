@@ -1,10 +1,14 @@
-// A host goes live in Firefox with the default media, and must be heard. Firefox's player must then play her and switch.
+// A host goes live in Firefox with the default media, and must be heard. She and a host in Chromium must see and hear each
+// other in the call. Firefox's player must then play her and switch.
 // It needs firefox-esr and pulseaudio, so CI leaves it out. Run it with `node`.
 import { spawn } from "node:child_process";
 import { on, once } from "node:events";
 import { existsSync, mkdtempSync, writeFileSync } from "node:fs";
 import { connect } from "node:net";
+import { stringify } from "smol-toml";
 import { run } from "../lab/case.mjs";
+import { writeFleetFile } from "../lab/node.mjs";
+import { addNetworkCard, getting, ingestNodes, recordCall } from "./calling.mjs";
 import { happens, main, sleep, until } from "./lab.mjs";
 
 const PREFERENCES = {
@@ -43,7 +47,18 @@ async function startFirefox(folder) {
   };
 }
 
+/** Firefox dials no address on loopback. */
+async function moveCallToCard({ fleet, fleetPath }) {
+  const [{ name, pid }] = await ingestNodes(fleet);
+  const entry = fleet.node.find((node) => node.name === name);
+  Object.assign(entry, { client_address: "0.0.0.0", public_address: "10.9.0.2" });
+  writeFleetFile(fleetPath, stringify(fleet));
+  process.kill(pid, "SIGKILL");
+}
+
 main(async (lab) => {
+  addNetworkCard();
+  await moveCallToCard(lab);
   const id = await lab.create(["Ana", "Bo"], { media: { codec: "h264" }, sizes: ["portrait0"] });
   const ask = await startFirefox(lab.folder);
   await ask("NewSession");
@@ -54,6 +69,8 @@ main(async (lab) => {
     ask("Navigate", { url: `${lab.edges[0]}/${path}/#battle=${id}&token=${lab.token(claims)}` });
 
   await open("host", { role: "host", sub: "ana" });
+  await ask("ExecuteScript", { script: `(${recordCall})()`, args: [] });
+  await until("her link's check", () => holds('!document.getElementById("live").disabled'));
   await click("#live");
   if (!(await happens(async () => (await lab.read(id)).feeding.length))) return [false, "she never went on air"];
   await sleep(2000);
@@ -62,6 +79,14 @@ main(async (lab) => {
   const { stdout } = await run("ffmpeg", listen, { encoding: "buffer", env: { ...process.env, no_proxy: "*" } });
   const tenths = Array.from({ length: 50 }, (_, k) => Int8Array.from(stdout.subarray(800 * k, 800 * k + 800)));
   const heardS = tenths.filter((samples) => samples.some((sample) => sample > 1)).length / 10;
+
+  const token = lab.token({ role: "host", sub: "bo", room: "room1" });
+  const bo = await lab.open(await lab.browser(), "host", id, token, (page) => page.addInitScript(recordCall));
+  await bo.tap("#live");
+  if (!(await happens(async () => (await getting(bo)) === "sound and picture"))) return [false, "Chromium lacks her"];
+  const hasBo = 'window.heardAt.length > 100 && document.querySelector("#guests figure:not(.covered)")';
+  if (!(await happens(() => holds(hasBo)))) return [false, "Firefox lacks the other host"];
+  if (!(await holds("window.connections.length === 1"))) return [false, "Firefox has dialled again"];
 
   await ask("SwitchToWindow", await ask("NewWindow", { type: "window" }));
   await open("player", {});

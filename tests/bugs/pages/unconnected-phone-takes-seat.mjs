@@ -6,6 +6,7 @@ import("./lab.mjs").then(({ main, sleep, until, CONTROL }) =>
     const id = await lab.create(["Ana", "Bo"]);
     const open = (browser) => lab.open(browser, "host", id, lab.token({ role: "host", sub: "ana" }));
     const first = await open(await lab.browser());
+    await first.locator("#live:enabled").waitFor();
     if (!CONTROL) lab.offline("reset");
     await first.tap("#live");
     if (CONTROL) {
