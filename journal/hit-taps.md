@@ -40,3 +40,12 @@ That story fails 6 of 10 reshuffles with or without it, so it has a cause of its
 
 Viewers whose edge lives take up to 1.2 s in the simulator, if their relay and their mixer are cut off together. The second relay first tries the dead mixer, and the edge then waits 0.12 to 0.18 s more before it moves.
 We did not try to shorten either wait, and did not test whether the chunks' beat adds anything.
+
+## Taps in a lag, while their edge drains
+
+`Taps.AreAnsweredBeforeTheirViewerIsHandedOn` once demanded that its tap is shown, on one seed. A change of the random draws made it fail, and 30 of 60 seeds then timed out, where 18 had before.
+
+The messages show why. In a lag of 0.25 s the next cut is due after 0.45 s and takes 0.5 s to commit. It then crosses to the mixer, and the segment to the edge, which makes 1.45 s.
+If the battle's ID sends the edge to a relay, one more crossing makes 1.7 s, and an edge refuses at 1.6 s. All 8 of 16 seeds that timed out still lacked the segment then. So the share of timeouts is that of the battles which come by a relay, and a change of the draws changes the IDs. The older build was not played again to confirm that.
+
+The test now demands the picture on every seed whose edge asks a mixer. The others must have the edge's refusal in time, which the promise allows. Refusing later would leave no time to resend a lost refusal, and going round the relay would widen an edge's peers in a lag.

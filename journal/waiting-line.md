@@ -5,7 +5,7 @@
 A viewer whom an edge refused dropped its socket and dialled again. That had three costs:
 
 - **The crowd kept the door shut.** A full edge ignores SYNs at random, so a voter who had lost her socket got back in only by chance. With a quarter of the edges' CPU for 88 s, one run lost 166 of 2,896 votes.
-- **Closes waited.** A close waits while doors turn clients away and a voter is unheard. In a repeat of that run it came 59.5 s late.
+- **Closes waited.** A close waits while doors turn clients away and a voter is unheard. In a repeat of that run it came 54.5 s late.
 - **Refusals took the edge's time.** A waiting viewer sent 0.7 to 2.1 SYNs a second. The long rest needed a refusal, which an ignored dial never gets, and TCP repeated each dial. The edges ended runs until ten were left.
 
 ## The options
@@ -20,7 +20,8 @@ A viewer whom an edge refused dropped its socket and dialled again. That had thr
 The first and the last are built, and the other rows' figures are reckoned. Repeated Joins would cost a quarter of the edge at four times its capacity, at about 30 µs each. A socket that waits costs only memory.
 
 Ready already meant "this edge would take you now", so the line needs no new message. One flag on the refusal says that the edge will call. Without it a client does as before, which covers older edges, a proxy's few connections and an edge that is short of its own.
-A viewer in line tries other edges on its second socket, and leaves the first only for one that is Ready. So no refusal leaves a voter without a way.
+A voter in line tries other edges on its second socket, and leaves the first only for one that is Ready. So no such refusal leaves it without a way.
+At first newcomers did the same. That made each cost up to five handshakes, and the load generator, which moves a viewer to another machine only between sockets, played their pictures across its network. Now they stay, or leave for an edge that is named.
 
 ## Dials that nobody answers
 
@@ -36,3 +37,31 @@ In one run 1,235 votes were open 2.4 s before the close, and all got in by luck.
 
 ## What it gained
 
+These runs were made on four cores of a busy host, so only large differences mean much.
+
+900 JavaScript viewers voted in a timed battle, while both edges kept a quarter of their calm CPU for 88 s:
+
+| Build | Runs | Votes lost | The close was late by, in s | Viewers without a socket |
+|---|---|---|---|---|
+| Before | 1, and the one that found the bug | 0 and 166 | 54.5, and over 60 | Not counted |
+| With the line | 2, of which one lasted 60 s | 0 | 23.1 and 2.0 | None, where counted |
+| And the wait for unread input | 3 at once | 0 | 10.2, 3.9 and 4.9 | None |
+
+The last three waited for edges that were too starved to answer calls, and never for a door. They still counted 13 to 307 of 900 voters as unheard, though no vote was missing. That was not traced.
+
+`bench/run shortage thin 4147` ran once with the line and the back-off, while newcomers still went round, and with the levels as they were. Its dials count all of TCP's resends too.
+
+| Offered | Dials a second for each who waits, before and after | Votes lost |
+|---|---|---|
+| 1.5 times, by a crowd | 1.85, 0.29 | 0 |
+| 2 | 2.12, 0.37 | 0 |
+| 4 | 0.70, 0.40 | 0 |
+| 4 times, by lost cores | 1.88, 0.74 | 0 |
+
+The line and the back-off were not measured apart. In the last row the edges' floor failed, so most viewers were racing and not waiting, and they were not back within 20 s.
+
+## What is left
+
+- A crowd's first dials still pass the door one by one, at about ten segments' cost each. So a door stays rationed until the line has taken the crowd in. A voter whose own socket breaks meanwhile gets in by chance, and a close [may wait for it](bugs/shed-voters-miss-the-close.md).
+- A viewer who is handed on still loses its socket before it has the next. The line could carry that too: end its run with a refusal that names the neighbour. The close would then have to wait for doors only after an older client was handed on, which takes a flag in the Join.
+- A viewer in line notices a silent edge only when it votes, or within 100 s.

@@ -22,3 +22,4 @@ No edge can know in time that it is mute, so the voter must not wait for it. Aft
 It differs from the attempt that was undone by those 0.6 s, in which a working edge nearly always answers, and by ending after one round. Leaving the first for a second that is Ready was weighed and not built: it would give up every cold join on a long path.
 
 The test holds in 20 of 20 reshuffles, which are 800 voters, and failed in 10 of 10 before.
+`FullLinks.ComeToRestAfterAHiccup` failed in 1 of 15 reshuffles of eight fleets, both with the fix and without.

@@ -1,7 +1,7 @@
 // Taps and joins of viewers who have to move between edges.
+#include "contracts/messages/delivery.h"
 #include "contracts/model/deadlines.h"
 #include "sim/delivery.h"
-#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -37,10 +37,10 @@ TEST_F(Delivery, AFullEdgeSendsANewcomerToOneWithRoom) {
   EXPECT_EQ(viewer.lost_connections, 1);
 }
 
-// The other edges are slow to take that viewer in. In the lag, the new picture comes in time on only some
-// seeds. Otherwise the edge must refuse the tap before the client would.
+// The other edges are slow to take that viewer in. In the lag, the new picture needs 1.45 s. By way of a
+// relay it needs 1.7 s, and the edge must then refuse the tap before the client would.
 TEST_F(Taps, AreAnsweredBeforeTheirViewerIsHandedOn) {
-  std::vector<Code> answers;
+  int direct = 0;
   for (uint64_t seed = 1; seed <= 16; ++seed) {
     SCOPED_TRACE(seed);
     if (cluster) TearDown();
@@ -48,21 +48,29 @@ TEST_F(Taps, AreAnsweredBeforeTheirViewerIsHandedOn) {
     cluster->run_for(1s);
     SimViewer& viewer = cluster->join(battle, {}, 0);
     cluster->run_for(10s);
+    std::optional<Role> asked;
+    cluster->sim().tap = [&](NodeId from, NodeId to, const Bytes& message) {
+      if (!asked && from == node_id("edge0") && type_in(message) == delivery::Subscribe::kType)
+        asked = cluster->member(to).role;
+    };
     cluster->lag(250ms);
     for (const char* other : {"edge1", "edge2"}) cluster->sim().pause(node_id(other), true);
     viewer.switch_to({seat_focus(3), 0});
     cluster->run_for(10ms);
     cluster->drain(node_id("edge0"));
     cluster->run_for(deadline::kTapAtClient - 20ms);
+    cluster->sim().tap = {};
     ASSERT_THAT(viewer.switches, testing::ElementsAre(testing::AnyOf(Code::ok, Code::timeout)));
-    answers.push_back(viewer.switches.front());
+    if (asked == Role::mixer) {
+      ++direct;
+      EXPECT_EQ(viewer.switches.front(), Code::ok);
+    }
     EXPECT_EQ(viewer.lost_connections, 1);
     for (const char* other : {"edge1", "edge2"}) cluster->sim().pause(node_id(other), false);
     cluster->lag(0ms);
     cluster->run_for(3s);
   }
-  EXPECT_THAT(answers, testing::Contains(Code::ok));
-  EXPECT_KNOWN_BUG(EXPECT_THAT(answers, testing::Each(Code::ok)), "answers");
+  EXPECT_GE(direct, 4);
 }
 
 TEST_F(Taps, ThatAreOpenWhenTheirEdgeDiesShowInTheFirstSegmentAtTheNext) {
@@ -100,6 +108,26 @@ TEST_F(Taps, OfViewersWhoseBattlesMachineDiesShowWithinASecond) {
   cluster->run_for(1s - deadline::kPlayerBuffer);
   for (const SimViewer* viewer : people) EXPECT_THAT(viewer->switches, testing::ElementsAre(Code::ok));
   for (const NodeId id : home) cluster->restart(id);
+}
+
+// Their edge has yet to measure their paths, so it has asked them to bear its longest silence.
+TEST_F(Taps, OfPhonesThatHaveJustJoinedAreShownThoughTheirEdgeDies) {
+  BattleSpec spec = thin_battle(6);
+  spec.media.segment_ms = 250;
+  spec.media.rung_bits_per_s = Media().rung_bits_per_s;
+  start(kSmallCluster, spec);
+  crowd(6);
+  std::vector<SimViewer*> phones;
+  for (int count = 0; count < 40; ++count, cluster->run_for(20ms)) {
+    SimViewer& phone = *phones.emplace_back(&cluster->add_viewer(0));
+    phone.line().latency = 60ms;
+    phone.join(battle, {kGridFocus, 1});
+  }
+  cluster->cut(node_id("edge0"));
+  for (SimViewer* phone : phones) phone->switch_to({seat_focus(3), 1});
+  cluster->run_for(2s);
+  for (const SimViewer* phone : phones) EXPECT_THAT(phone->switches, testing::ElementsAre(Code::ok));
+  cluster->cut(node_id("edge0"), false);
 }
 
 // Taken for its round trip, that wait would leave no time for a large picture.

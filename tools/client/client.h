@@ -118,6 +118,8 @@ class Client {
   void send_on_both(std::string_view message);
   // Some edge has had no attempt since the last success.
   bool in_first_round() const { return rota_.in_first_round(); }
+  // The least that a connection has taken to open.
+  Duration handshake() const { return rota_.handshake(); }
   bool second_open() const { return second().open(); }
   // Puts off the closing of a second connection that is not wanted just now.
   void keep_second(Time now);

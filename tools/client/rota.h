@@ -55,6 +55,7 @@ class Rota {
   Time due(Pace pace) const;
   // When to give up the attempts without making another, or kNever.
   Time rest_begins(Pace pace) const { return backs_off(pace) ? rest_from_ : kNever; }
+  Duration handshake() const { return handshake_.value_or(0s); }
   Time dialled_at() const { return dialled_at_; }
   // A random wait, from half of that up.
   Duration jittered(Duration longest) { return jittered(longest, ++draws_); }

@@ -10,7 +10,7 @@ constexpr Duration kCallEvery = 50ms;
 constexpr int64_t kRunsForCall = 50;
 constexpr int64_t kFewestCalled = 5;
 // One who was sent to a neighbour has so long to get there, before it is sent again.
-constexpr Duration kMoveTakes = 2s;
+constexpr Duration kMoveTakes = 1s;
 
 }  // namespace
 
