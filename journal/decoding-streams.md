@@ -43,7 +43,7 @@ The pictures had 48x64 pixels, and came from x264 alone. CI plays 600.
 A *cursor* keeps the pictures of its last four cuts, which are all that a live job may ask for. An older cut gets a second or third cursor with its own process, so a player of HLS never rewinds the live one.
 
 Decoding became a job of its own. Before, the first layout's thread decoded while the other threads waited for it. That idled their cores, and admission took the wait for a slow machine, which is our reading of why the prototype's battle spilled to a second mixer.
-Now a cut's *chores* run first, one for each host and one for the sound. In a run with two mixers of four threads, one made 1,016 segments of the battle and the other 16.
+Now a cut's *chores* run first, one for each host and one for the sound. In a run with two mixers of four threads, one made 1,016 segments of the battle and the other 16. A stream is charged 1.8 times a lone chunk of its size, as measured.
 A chore that catches up runs on a spare thread, and its time is not taken for slowness. It begins when the first rendition is admitted, and not only with the next cut.
 
 ## Pictures stay in the sandbox's memory

@@ -9,6 +9,8 @@ namespace {
 
 constexpr int kDecodedPixelsPerMicrosecond = 750;
 constexpr int kDecodedBytesPerMicrosecond = 16;
+// Of that, for a stream from an encoder with B-frames and all the finer tools.
+constexpr int kStreamPercent = 180;
 constexpr int kBridgedPixelsPerMicrosecond = 300;
 // For all sizes of a cut, at the largest that a logo may be.
 constexpr Duration kLogoCost = 2ms;
@@ -25,6 +27,7 @@ size_t pixels_in_a_segment(const Media& media, Rect picture) {
 struct Coded {
   size_t pixels = 0;
   size_t bytes = 0;
+  bool streamed = false;
 };
 
 // A keyframe makes one chunk several times as large as the others, so this is the mean of the tile's chunks.
@@ -34,7 +37,7 @@ Coded mean_of_stream(const Tile& tile) {
     sum = {sum.pixels + frames_in(chunk.view()), sum.bytes + chunk.size()};
   const size_t count = tile.earlier.size() + 1;
   const Bytes& anchor = tile.earlier.empty() ? tile.chunk : tile.earlier[0];
-  return {sum.pixels * pixels_of_last_key(anchor.view()) / count, sum.bytes / count};
+  return {sum.pixels * pixels_of_last_key(anchor.view()) / count, sum.bytes / count, true};
 }
 
 Coded coded_in(const Media& media, const Tile& tile) {
@@ -51,8 +54,9 @@ Coded coded_in(const Media& media, const Tile& tile) {
 }  // namespace
 
 Duration cost_of_tile(const Media& media, const Tile& tile) {
-  const auto [pixels, bytes] = coded_in(media, tile);
-  return Duration(pixels / kDecodedPixelsPerMicrosecond + bytes / kDecodedBytesPerMicrosecond);
+  const auto [pixels, bytes, streamed] = coded_in(media, tile);
+  const Duration alone(pixels / kDecodedPixelsPerMicrosecond + bytes / kDecodedBytesPerMicrosecond);
+  return alone * (streamed ? kStreamPercent : 100) / 100;
 }
 
 Duration cost_of_sound(const Media& media) { return kMixSoundCost * media.segment_ms / 1000; }
