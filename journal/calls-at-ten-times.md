@@ -30,9 +30,28 @@ A tally node now gathers those reports, and sends them once in 200 ms at most. T
 
 In the simulator, 60 battles made a member send up to 94 such reports of one lane, and now make it send 3 at most.
 
+## Finales in 5,000 battles are slow only as they begin
+
+The p99 of 0.4 s says little until answers are sorted by when their votes were due. At 700,000 votes a second on four cores, the first took 2.3 s, and from 2.4 s on they took under 0.2 s, mostly 0.06.
+A profile of the first 1.5 s had a third of the edges' time in clearing pages, and a tenth in one tree. Two things fed each other:
+
+- A window starts small, so votes queue, each battle by itself. Each queue was a `std::deque` of 600 bytes, which also allocates whenever the tree moves it. A short one now lies in its place.
+- One battle that the edge has yet to look up sent every group of its batch down the path for single groups. With skewed odds, nearly every early batch has one. The known groups now stay together.
+
+| A burst of 4 s over 5,000 battles, on a busy machine | Before | With both changes |
+|---|---|---|
+| 700,000 a second on four cores: p99, s | 2.2, 3.5, 3.3 | 1.4, 0.57, 0.88 |
+| The edges' CPU ns a vote | 2,040, 3,040, 2,590 | 1,580, 1,410, 1,520 |
+| 3 million a second on eight cores, which are too few: median, s | 0.74 | 0.19, 0.20 |
+
+The cores were full at the start of each run, so these do not say what an idle machine gives. The changes were not timed apart.
+
+The rest is probably [the window's](vote-window.md) own start, which 0.3.0 did not have. This is reasoned. Each of an edge's 36 lines needs about 35 kB, begins with 4 kB and doubles every 70 ms, so it has caught up after about 0.4 s, and those are 4% of the votes.
+A window that quadruples while answers take under a quarter of its target would halve that.
+
 ## What is left
 
 - **Finales over 5,000 battles** need about 5 cores for 3 million votes a second, so four cores refused 10 million sends. On 32, answers took 0.40, 0.40 and 0.36 s at p99, and 0.8.0's 0.56, 0.43 and 0.44.
-  Release 0.3.0 had 0.10 to 0.12 s. We did not trace that loss.
+  Release 0.3.0 had 0.10 to 0.12 s. Those runs were before the changes above.
 - **`sharing sizes`** needs twelve cores for its mixers. On four it carried two battles with fixed and with automatic sizes. Three of its runs with more battles broke `gapless`, with the mixers on 2.8 to 3.4 of the four cores.
   `sharing taps` gave 1.01 mixed for each watched.

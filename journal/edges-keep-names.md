@@ -82,7 +82,22 @@ A profile at 1,104,000 voters showed the leader's time in cache misses. Its tree
 | The bits lie in a flat array, and an insert finds its name's neighbours by its own place | Fewer misses |
 | Before the last ping, the wait rests 100 µs for each entry. Until the deadline it looks once a call | Fewer walks |
 
-Bytes fell from 17.5 a voter to 10.6 and 10.0, which is a 13th of 0.10.0's. The CPU fell from 242 ns to 182 and 189, before the wait looked only once a call. The changes were not timed one by one.
+Bytes fell from 17.5 a voter to 10.6 and 10.0, which is a 13th of 0.10.0's. The CPU fell from 242 ns to 182, 189, 179 and 215, which is a fifth of 0.10.0's and still misses the tenth. The changes were not timed one by one, but for the single look a call, whose gain is within the noise.
+In the last profile the roster's own code has about 85 ns. The rest is the kernel and the log: reports make an otherwise idle shard commit 40 entries a second in place of 4. Longer gaps between reports would save that, and every join would wait for them.
+
+| On four busy cores, once each | The close is late by | Joins, p99 | Missed cuts, bridges | Verdict |
+|---|---|---|---|---|
+| 20 battles with 20,000 viewers close at once, on a stage 14 times slower, with four edges | 0.10 s | 0.15 s | None | Passed |
+| The same with two edges, which were full | 0.09 s | 3.4 s | None | Failed |
+| 15,000 viewers move to the next battle, on a stage 20 times slower | 0.16 s | 0.53 s | None | Passed |
+| 30,000 do, which fills the edges and the generator | 0.20 s | 3.9 s | None | Failed |
+
+## A member's shards
+
+On 64 machines, busy members had handed their shards to the one that seemed idle, shortly before all battles closed. No measure of the present load foresees that. So a member is now handed no more logs than each must lead while only a majority runs, unless their leader cannot go on.
+With two of three members slow, the third ends with four of six logs, since both may see the same room at once.
+
+A member still has one loop. `duelcast fleet` gives a machine more members when the stage's work needs more loops, as it does with edges. Threads for single shards would have to split the write-ahead file, the links and the chunks that they share, and were not tried.
 
 
 ## One rule for the wait

@@ -14,7 +14,8 @@
   Acknowledged votes that a restored stage has forgotten still count (`Restored.ATakeDownKeepsTheAcknowledgedVotes*`).
 - **Rejected, by reasoning:** reporting the unanswered points with the counts. A follower may be heard first, and the confirmation of the other battles would have acknowledged the gift.
 - **Test:** `ALateGift.DoesNotCountThoughTheTallysClocksHaveStoodStill`, which was a known bug.
-- **Cost:** a battle that a restored stage takes down before it hears a restarted tally is `forced` if the lanes have more, though those points are right. 0.10.0 said `exact`, and could not know. `tests/bugs/storage/restore-without-tally.py` now expects that.
-  Not tried: the lane's last vote may be older than the take-down by its machine's boot clock, which would give `exact` back.
+- **Cost:** a battle that a restored stage takes down before it hears a restarted tally was `forced` if the lanes had more, though those points were right. 0.10.0 said `exact`, and could not know.
+  So each entry of a lane now has its leader's boot clock, in about 14 bytes, and a lane tells how old its last vote is at least. A clock that has stood still only makes that less. If the vote is older than the stage's doubt, the result is `exact` again (`tests/bugs/storage/restore-without-tally.py`).
+  The first version compared it with the start of the leader's term, and failed, since the shard goes back to its usual leader 2 s after a restart. It stays `forced` if that machine has rebooted, or another leads the lane.
 - **What remains:** if the woken leader also restarts or loses the lead before it is heard, the next one cannot tell the gift from an acknowledged vote that a restored stage has forgotten. Only a further commit before each answer would put that into the log.
   The gift then counts, and the outcome is `forced`. `ALateGift.MakesTheResultForcedIfTheWokenTallyRestartsToo` is expected to fail.

@@ -45,6 +45,8 @@ tally::Obeyed Lane::obeyed(const LogId& shard) const {
   tally::Obeyed obeyed = state_.obeyed(shard);
   if (const auto asked = leases_.last_asked(shard)) obeyed.leased_ms_ago = (node_.now() - *asked) / 1ms;
   obeyed.roster_reports = leases_.roster_reports(shard);
+  if (const Boot now = node_.world().boot(); now.id != 0 && now.id == last_votes_.id)
+    obeyed.without_votes_ms = now.up_ms - std::min(now.up_ms, last_votes_.up_ms);
   return obeyed;
 }
 
@@ -188,7 +190,8 @@ void Lane::propose() {
                                                          .pause = tally_.headroom().pause_for(*this),
                                                          .round = round,
                                                          .reign = reign_,
-                                                         .wall_ms = node_.world().wall_ms()});
+                                                         .wall_ms = node_.world().wall_ms(),
+                                                         .boot = node_.world().boot()});
     entry.reserve(entry.size() + std::min(batch_bytes_, 2 * kLargeEntryBytes));
     Proposal proposal{.made = node_.now(), .number = next_proposal_++};
     for (; next != senders.end() && next->round == round && entry.size() < kLargeEntryBytes; ++next) {
@@ -204,6 +207,7 @@ void Lane::propose() {
 void Lane::apply(LogIndex index, const Bytes& entry) {
   const tally::EntryHead head = state_.apply(entry, answers_);
   tally_.applied(answers_.size());
+  if (!answers_.empty()) last_votes_ = head.boot;
   if (proposals_.empty() || proposals_.front().index != index) return;
   tally_.committed(node_.now() - proposals_.front().made);
   leases_.note_entry(index, proposals_.front().made);
@@ -244,6 +248,7 @@ void Lane::answer(Proposal& proposal) {
 // A snapshot does not say whether it covers an election by all.
 void Lane::restore(std::vector<Bytes> pieces) {
   state_.restore(pieces);
+  last_votes_ = {};
   founded_ = true;
   briefing_.doubt();
 }

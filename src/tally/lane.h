@@ -100,6 +100,8 @@ class Lane : public Machine {
   HeldAnswers held_;
   Briefing briefing_{node_, [this](const Bytes& batch) { ask_for_briefing(batch); }};
   Leases leases_;
+  // Of the last entry with votes, unless a snapshot covers that.
+  Boot last_votes_;
   bool founded_ = false;
   bool leads_ = false;
   uint32_t reign_ = 0;

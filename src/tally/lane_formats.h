@@ -8,6 +8,7 @@
 
 #include "contracts/messages/lane_report.h"
 #include "contracts/model/vote.h"
+#include "runtime/node/world.h"
 
 namespace duelcast::tally {
 
@@ -43,6 +44,9 @@ struct EntryHead {
   uint32_t reign = 0;
   wire::Since<9> since9{};
   WallMs wall_ms = 0;
+  wire::Since<11> since11{};
+  // When its leader made it.
+  Boot boot{};
 };
 
 // A battle's gifts counted then, from its ID with this number on.

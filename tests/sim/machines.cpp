@@ -93,7 +93,8 @@ void Machines::crash(NodeId id, Crash how) {
 }
 
 void Machines::restart(NodeId id, DiskState disk) {
-  static constexpr std::array kDisks = {"", " on an old disk", " on an empty disk", " with a flipped bit"};
+  static constexpr std::array kDisks = {"", " on an old disk", " on an empty disk", " with a flipped bit",
+                                        " on an unpacked backup"};
   note(member(id).name + " restarts" + kDisks[static_cast<size_t>(disk)]);
   Storage& storage = storage_.at(id);
   if (disk == DiskState::old || disk == DiskState::unpacked) {

@@ -227,6 +227,8 @@ TEST(Faults, RandomCutsAndPausesOfEveryRoleLeaveTheFinalExact) {
       sim.break_session(any_node(), nth(Role::edge, sim.rng()() % 16));
       sim.run_for(sim.between(0ms, 600ms));
     }
+    // The faults may have left no moment in which a vote could count.
+    ASSERT_TRUE(sim.run_until([&] { return rig.bar() > 0; }, 3s));
     rig.expect_exact_final();
   }
 }

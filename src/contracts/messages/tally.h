@@ -122,6 +122,9 @@ struct Obeyed {
   wire::Since<11> since11{};
   // As that lease had it.
   uint64_t roster_reports = 0;
+  // The lane's last vote came at least so long ago, by a boot clock. One that has stood still only makes it
+  // less.
+  uint64_t without_votes_ms = 0;
 
   Item of(uint64_t serial) const {
     const auto found = std::ranges::lower_bound(items, serial, {}, &Item::serial);

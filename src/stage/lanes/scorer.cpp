@@ -65,7 +65,7 @@ void Scorer::count(const LogId& lane, Bytes reports, Duration tick, LaneWatcher:
 void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatcher::Committed committed) {
   const LogId& lane = group.reach.pair.lane;
   Bytes reports = group.reports;
-  LaneOrders due = doubts_ ? withhold_late(lane, reports) : LaneOrders{};
+  LaneOrders due = doubts_ ? withhold_late(group, reports) : LaneOrders{};
   const bool heard = group.obeyed && due.seal.empty();
   if (group.obeyed) reports = Bytes(std::string(reports.view()) + unsaid_reports(group));
   if (group.obeyed) bars_.on_obeyed(lane, *group.obeyed);
@@ -89,16 +89,23 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
 }
 
 // A lane whose clock has stood still saves votes after its lease. Only its leader can tell those from the
-// ones that this log may have forgotten, so the lane is heard once it has sealed the battle.
-LaneOrders Scorer::withhold_late(const LogId& lane, Bytes& reports) const {
+// ones that this log may have forgotten, so the lane is heard once it has sealed the battle, unless its
+// last vote is older than the doubt, and so than the take-down.
+LaneOrders Scorer::withhold_late(const tally::Counts::Group& group, Bytes& reports) const {
   LaneOrders orders;
   if (term_.node.format() < 11) return orders;
+  const LogId& lane = group.reach.pair.lane;
+  const auto may_be_late = [&](const Staged& staged) {
+    return !group.obeyed || staged.doubt_proposed == kLongAgo ||
+           std::cmp_less_equal(group.obeyed->without_votes_ms,
+                               (term_.node.now() - staged.doubt_proposed) / 1ms);
+  };
   std::string rest;
   for_each_report(reports, [&](const LaneReport& report) {
     const Staged* staged = term_.state.find(report.serial);
     const bool full = report.state == LaneReport::State::full;
     const bool at_risk = staged != nullptr && staged->battle.taken_down && term_.state.doubts(*staged) &&
-                         std::ranges::count(staged->unheard, lane) > 0 &&
+                         std::ranges::count(staged->unheard, lane) > 0 && may_be_late(*staged) &&
                          (full || report.state == LaneReport::State::open);
     const size_t place = at_risk ? staged->battle.ballot.position_of(lane) : 0;
     if (!at_risk || position_of(report.points) <= position_of(staged->maxima[place]))

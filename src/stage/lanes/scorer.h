@@ -58,7 +58,7 @@ class Scorer : public Observer, public LaneWatcher::Listener {
   void lose(const LogId& lane, auto chosen);
   void give_up_removed_lanes();
   // Takes out the reports that may have votes from after a take-down, and gives the seals that drop those.
-  LaneOrders withhold_late(const LogId& lane, Bytes& reports) const;
+  LaneOrders withhold_late(const tally::Counts::Group& group, Bytes& reports) const;
   std::string unsaid_reports(const tally::Counts::Group& whole) const;
   void recall_closes(const tally::Counts::Group& whole);
   void recall_take_downs(const tally::Counts::Group& whole);

@@ -339,7 +339,10 @@ class ShardState::Applier {
     for (auto& [serial, staged] : shard_.battles_) {
       if (rules_.keeps_removals && !shard_.doubts(staged))
         staged.removed_in_time = staged.battle.removed_hosts();
-      if (!shard_.doubts(staged)) staged.roster_reports_at_doubt = books_.roster_reports;
+      if (!shard_.doubts(staged)) {
+        staged.roster_reports_at_doubt = books_.roster_reports;
+        staged.doubt_proposed = proposed_;
+      }
       if (step.from_backup) staged.roster.whole = false;
       if (staged.battle.phase == Phase::voting) staged.unheard = staged.battle.ballot.lanes;
       if (shard_.counts_on(staged)) doubted.push_back(serial);

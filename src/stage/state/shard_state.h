@@ -23,6 +23,8 @@ struct Staged : BattleState {
   Time final_at;
   // When the newest cut was proposed, if a running member remembers.
   Time cut_proposed = kLongAgo;
+  // The same for its first step::DoubtCounts.
+  Time doubt_proposed = kLongAgo;
   // Of the newest cut, for those who observe it. See step::MakeCut.
   WallMs cut_latest_ms = 0;
   // The newest cut's slot, by the cut of which this replica learnt most promptly. See Cutter.

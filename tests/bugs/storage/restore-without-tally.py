@@ -47,8 +47,7 @@ def case(fleet):
     finals = [fleet.final(battle, "close") for battle in battles]
     need(lambda: len(verdicts) == 4, "the late gifts are answered")
     seen = [(final["outcome"], final["hosts"][0].get("points")) for final in finals]
-    # A restarted lane cannot tell the 25 points that the backup lacks from ones that came after the take-down.
-    wanted = [("exact", 40), ("exact" if CONTROL else "forced", 40)]
+    wanted = [("exact", 40), ("exact", 40)]
     return (
         seen == wanted and set(verdicts) == {"closed"},
         f"40 points were acknowledged in each, the finals are {seen}, and late gifts got the verdicts {verdicts}",
