@@ -1,4 +1,4 @@
-# Example Prometheus rules. They expect a job named "duelcast" that scrapes every node's admin port.
+# Example Prometheus rules. They expect a job named "duelcast" that scrapes every node's admin port, as in prometheus.yml.
 groups:
   - name: duelcast
     rules:
@@ -35,6 +35,10 @@ groups:
         expr: count(count_values("digest", duelcast_fleet_file_digest)) > 1
         for: 15m
         annotations: {summary: "A machine has missed an edit or an upgrade. `duelcast status` names its nodes."}
+      - alert: FleetHasNoWriter
+        expr: max(duelcast_fleet_has_writer) == 0
+        for: 1m
+        annotations: {summary: "Machines cannot join. Bring back the machines of the first stage cell."}
       - alert: CertificateExpiring
         expr: duelcast_certificate_expiring == 1
         annotations: {summary: "Renew it. `duelcast status` names the file and the time."}

@@ -16,7 +16,7 @@ foreach(page ${pages})
   string(REPLACE "](../docs/" "](<here>" text "${text}")
   string(REGEX REPLACE "\\]\\(\\.\\./(README|CHANGELOG)" "](<here>\\1" text "${text}")
   string(REGEX REPLACE "\\]\\(\\.\\./(examples|scenarios)" "](<data>/\\1" text "${text}")
-  string(REPLACE "](../packaging/alerts.yml" "](<data>/alerts.yml" text "${text}")
+  string(REGEX REPLACE "\\]\\(\\.\\./packaging/([a-z]+\\.(yml|json))" "](<data>/\\1" text "${text}")
   # The rest is not installed.
   string(REGEX REPLACE "\\[`?[a-z]+/[^]]*\\]\\(\\.\\./([^)]*)\\)" "`\\1` in the source" text "${text}")
   string(REGEX REPLACE "\\[([^]]*)\\]\\(\\.\\./([^)]*)\\)" "\\1 (`\\2` in the source)" text "${text}")

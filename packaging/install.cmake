@@ -14,8 +14,9 @@ install(FILES docs/third-party.md DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME cop
 foreach(package fonts-inter fonts-noto-core fonts-unifont fonts-wqy-microhei libcli11-dev libsimde-dev libboost1.81-dev)
   install(FILES /usr/share/doc/${package}/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR}/licenses RENAME ${package} OPTIONAL)
 endforeach()
-install(DIRECTORY scenarios examples DESTINATION ${CMAKE_INSTALL_DATADIR}/duelcast)
-install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/duelcast)
+install(DIRECTORY scenarios examples DESTINATION ${CMAKE_INSTALL_DATADIR}/duelcast USE_SOURCE_PERMISSIONS)
+install(FILES packaging/alerts.yml packaging/dashboard.json packaging/prometheus.yml
+  DESTINATION ${CMAKE_INSTALL_DATADIR}/duelcast)
 # The unit names /usr/bin, so it belongs to the package alone.
 install(FILES packaging/duelcast.service DESTINATION /lib/systemd/system COMPONENT systemd EXCLUDE_FROM_ALL)
 install(PROGRAMS packaging/allow-bbr DESTINATION /usr/lib/duelcast COMPONENT systemd EXCLUDE_FROM_ALL)

@@ -105,6 +105,8 @@ struct MachineEntry {
   MachineState state = MachineState::serving;
   // Only such a machine has members of cells.
   bool lasting = false;
+  // The operator has chosen its nodes, so it is never forgotten.
+  bool planned = false;
 
   bool operator==(const MachineEntry&) const = default;
 };

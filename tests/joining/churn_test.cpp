@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "fleet/fleet_edits.h"
+#include "fleet/joining/wanted.h"
 #include "joining/machines.h"
+#include "runtime/node/mixing_threads.h"
 
 namespace duelcast::test {
 namespace {
@@ -211,6 +213,9 @@ TEST_F(Churn, ALostMachinesMembersGoToALastingSpareAndToNoOther) {
   EXPECT_TRUE(has_members("spare"));
   EXPECT_FALSE(has_members("spot"));
   EXPECT_NE(sim.newest().seat_of("spare"), nullptr);
+  sim.run_for(Watch::kForgotten);
+  EXPECT_THAT(nodes_on("m1"), ElementsAre("edge1", "relay1", "mixer1"))
+      << "a planned machine is never forgotten";
   sim.start(sim["m1"]);
   settle();
   EXPECT_FALSE(has_members("m1"));
@@ -254,9 +259,21 @@ TEST_F(Churn, EveryMachineKnowsHowFullTheFleetIs) {
   settle();
   sim.run_for(10s);
   for (const Machines::Machine& machine : sim.all()) EXPECT_NEAR(machine.courier->use().at(""), 0.7, 0.03);
+  EXPECT_EQ(joining::wanted_machines(sim.newest(), "", 0.7), 47U - 5);
+  EXPECT_EQ(joining::wanted_machines(sim.newest(), "", 0.01), 0U);
   for (const auto& name : {"m0", "m1", "m2"}) sim.crash(sim[name]);
   sim.run_for(8s);
   EXPECT_TRUE(sim["spot0"].courier->use().empty());
+}
+
+TEST(Mixers, ThatShareTheirMachinesCoresAreOneForEachEight) {
+  FleetFile file = planned_file(3, 3);
+  file.settings.mixer_threads = kShareOfCores;
+  const joining::Wish wish{.name = "big", .address = "10.9.0.1", .zone = "a", .cores = 48};
+  const joining::Edition first = joining::Edition::first(file, "fleet.toml");
+  const FleetFile next = joining::draft(first, {.wishes = {wish}}, {}, {}).applied_to(first).file();
+  EXPECT_NE(next.find("big-mixer2"), nullptr);
+  EXPECT_EQ(next.find("big-mixer3"), nullptr);
 }
 
 class ChurnBesideAWaitingCell : public Churn {

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fleet/fleet_plan.h"
+#include "fleet/joining/post.h"
 
 namespace duelcast::test {
 namespace {
@@ -21,11 +22,21 @@ std::string address_of(uint32_t number) {
 
 std::string zone_of(size_t machine) { return {static_cast<char>('a' + machine % 3)}; }
 
+// Large messages of one size are nearly always the same, and take long to compress.
+size_t packets_for(const std::string& bytes) {
+  if (bytes.size() < kPacketBytes) return 1;
+  static std::map<size_t, size_t> by_size;
+  size_t& packets = by_size[bytes.size() / kPacketBytes];
+  if (packets == 0) packets = 1 + joining::frame_of({}, bytes).size() / kPacketBytes;
+  return packets;
+}
+
 }  // namespace
 
 FleetFile planned_file(size_t machines, size_t cell_size, size_t cells_of_a_role) {
   const std::string secret = "0123456789abcdef0123456789abcdef";
   FleetFile file{.secrets = {secret, {{secret}, {{"key1", secret}}}}, .join = Joining()};
+  file.settings.mixer_threads = 1;
   std::vector<FleetMachine> list;
   list.reserve(machines);
   for (uint32_t i = 0; i < machines; ++i)
@@ -106,7 +117,7 @@ class Machines::Process : public joining::Surroundings, public std::enable_share
   void send(const std::string& address, Message message, Arrive arrive) {
     const std::string bytes = wire::encode(message);
     if (sim_.encodes) message = wire::decode<Message>(std::string_view(bytes));
-    const size_t packets = 1 + bytes.size() / kPacketBytes;
+    const size_t packets = packets_for(bytes);
     machine.traffic.packets += packets;
     machine.traffic.peers.insert(address);
     const auto to = sim_.processes_.find(address);

@@ -22,7 +22,7 @@ class Machines {
     joining::Vote vote;
   };
 
-  // What a machine has sent and received. Packets count a handshake's, and no compression.
+  // What a machine has sent and received. Packets count a handshake's.
   struct Traffic {
     size_t packets = 0;
     std::set<std::string> peers;

@@ -36,6 +36,26 @@ struct ManyPeers : testing::Test {
   SimNetwork::Machine& machine = *sim.network().machine_of(self);
 };
 
+TEST(ARefusedNode, DialsEveryTwoSecondsUntilItsPeerHasTheFile) {
+  const FleetPtr grown = make_fleet({.edges = 1, .stage_cells = 1, .cell_size = 1});
+  const NodeId edge = node_id("edge0");
+  const NodeId stage = node_id("stage0");
+  Sim sim(grown);
+  sim.start<Greeted>(stage);
+  sim.node(stage).change_fleet(make_fleet({.stage_cells = 1, .cell_size = 1}));
+  sim.start<Greeted>(edge);
+  sim.node(edge).send(stage, Greeting{});
+  sim.run_for(10s);
+  size_t dials = 0;
+  sim.tap_pings = [&](NodeId from, NodeId) { dials += from == edge ? 1 : 0; };
+  sim.run_for(20s);
+  EXPECT_FALSE(sim.node(edge).healthy(stage));
+  EXPECT_GE(dials, 8U);
+  EXPECT_LE(dials, 10U);
+  sim.change_fleet(grown);
+  EXPECT_TRUE(sim.run_until([&] { return sim.node(edge).healthy(stage); }, 2100ms));
+}
+
 TEST_F(ManyPeers, GetFewDialsWhileNoneAnswers) {
   const uint64_t before = machine.packets.total();
   sim.run_for(10s);

@@ -23,7 +23,7 @@ FleetPtr make_fleet(const Shape& shape) {
   add(Role::relay, shape.relays);
   add(Role::mixer, shape.mixers);
   add(Role::stage, shape.stage_cells * shape.cell_size, 1);
-  add(Role::tally, shape.tally_cells * shape.cell_size, 101);
+  add(Role::tally, shape.tally_cells * shape.cell_size, std::max<size_t>(101, cells.size() + 1));
   return std::make_shared<Fleet>(members, cells, shape.settings);
 }
 

@@ -17,15 +17,15 @@
 #include "fleet/handshake_cost.h"
 #include "fleet/joining/visit.h"
 #include "fleet/machine_list.h"
+#include "fleet/mixer_size.h"
 #include "fleet/zone_loss.h"
+#include "runtime/node/mixing_threads.h"
 
 namespace duelcast {
 namespace {
 
-// A mixer's threads share the decoding of a battle, so a few large mixers do better than many small ones.
 // One event loop reads all their RTMP, and takes about half a core for so many.
 constexpr size_t kMostSenders = 150;
-constexpr double kMostMixerThreads = 8;
 
 struct FleetOptions {
   std::filesystem::path path;
@@ -393,9 +393,9 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
   agree_on_zones(file, machines);
   agree_on_lasting(file, machines);
   const double threads = std::ceil(mixing_threads(options.load, file.settings));
-  if (file.nodes.empty() && options.load.codec == CodecKind::h264 && !machines.empty()) {
-    file.settings.mixer_threads = static_cast<uint32_t>(
-        std::clamp(std::ceil(threads / static_cast<double>(machines.size())), 1.0, kMostMixerThreads));
+  if (file.nodes.empty() && threads > 0 && options.load.codec == CodecKind::h264 && !machines.empty()) {
+    file.settings.mixer_threads = static_cast<uint32_t>(std::clamp(
+        std::ceil(threads / static_cast<double>(machines.size())), 1.0, double{kMostMixerThreads}));
   }
   const double cores_of_a_sender = sender_cores(options.load.transcoded_percent / 100);
   if (file.nodes.empty() && options.load.senders > 0 && !named.empty() && named[0].cores > 0) {
@@ -433,7 +433,7 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
                options.region.empty() ? "fleet" : "region",
                std::ranges::count(fleet->with_role(Role::mixer), options.region, [&](NodeId id) {
                  return fleet->find(id)->region;
-               }) * file.settings.mixer_threads);
+               }) * least_mixer_threads(file.settings));
   }
   for (const FleetMachine& machine : machines) {
     if (std::ranges::count(file.nodes, machine.address, &NodeEntry::address) > 0) continue;

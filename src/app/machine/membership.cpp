@@ -1,5 +1,6 @@
 #include "app/machine/membership.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/ip/udp.hpp>
@@ -42,14 +43,21 @@ std::string own_address(const joining::Edition& edition, const std::string& name
 Membership::Membership(boost::asio::io_context& io, JoinOptions options, const std::filesystem::path& data)
     : LiveWorld(io, options.secret), disk_(data), seed_(std::move(options.seed)) {
   joining::Edition edition = disk_.edition(options.secret);
-  if (edition.stamp.count <= joining::Stamp::kFirst && options.first.exists()) edition = options.first;
   joining::Wish& self = options.self;
+  // A file that lacks the machine has only old addresses to offer, which would be tried before the seed's.
+  const bool takes_first =
+      options.first.exists() && (seed_.empty() || options.first.find(self.name) != nullptr);
+  if (edition.stamp.count <= joining::Stamp::kFirst && takes_first) edition = options.first;
+  if (options.first.exists() && edition.stamp.count > joining::Stamp::kFirst)
+    spdlog::info("goes by the fleet's edition, and not by the given file: edit it with `duelcast fleet`");
   if (self.address.empty()) self.address = own_address(edition, self.name, seed_);
   post.listen(self.address, [this](const joining::Call& call) { return courier_->answer(call); });
   spdlog::info("running as machine {} at {}", self.name, self.address);
   courier_.emplace(static_cast<Surroundings&>(*this), self, joining::new_life(), std::move(edition),
                    disk_.vote());
   courier_->on_edition = [this] { publish(); };
+  port_.emplace(io_, self.address, *courier_, static_cast<Surroundings&>(*this),
+                [this] { return waiting_for(); });
   next_complaint_ = now() + joining::kFresh;
   boost::asio::post(io_, [this] { tick(); });
   thread_ = std::thread([this] { io_.run(); });
@@ -141,6 +149,15 @@ void Membership::read_own_nodes() {
     post.release.fleet = std::max(post.release.fleet, readings.format);
     if (readings.run) courier_->set_running(readings.load);
   });
+}
+
+std::string Membership::waiting_for() const {
+  if (leaving_) return "the machine is leaving";
+  const joining::Page* page = courier_->own_page();
+  if (!readings_ || (page != nullptr && page->entry.state == MachineState::joining))
+    return "the machine is joining";
+  if (readings_->not_ready.empty()) return "";
+  return fmt::format("not ready: {}", fmt::join(readings_->not_ready, ", "));
 }
 
 void Membership::tell_trouble() {

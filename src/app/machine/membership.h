@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "app/machine/machine_disk.h"
+#include "app/machine/machine_port.h"
 #include "app/machine/own_nodes.h"
 #include "fleet/joining/courier.h"
 #include "fleet/joining/live_world.h"
@@ -52,17 +53,19 @@ class Membership : private joining::LiveWorld {
   void look_up_seeds();
   void read_own_nodes();
   void tell_trouble();
+  std::string waiting_for() const;
 
   MachineDisk disk_;
   std::string seed_;
   std::vector<std::string> seeds_;
   Time next_look_up_;
   std::optional<joining::Courier> courier_;
+  std::optional<MachinePort> port_;
   bool leaving_ = false;
   // The edition that the nodes have.
   joining::Stamp published_;
   std::vector<NodeEntry> nodes_;
-  NodeReadings readings_;
+  std::optional<NodeReadings> readings_;
   Time next_reading_;
   Time next_complaint_;
   std::string disk_trouble_;

@@ -23,7 +23,10 @@ void add_reading(NodeReadings& readings, const Member& node, const Result<HttpAn
   readings.format = std::max(readings.format, static_cast<Format>(metric_in(answer->body, "format")));
   if (node.draining) return;
   if (node.role == Role::edge) readings.load.edges.add({metric_in(answer->body, "edge_load_share"), 1});
-  if (node.role == Role::mixer) readings.load.mixers.add({metric_in(answer->body, "mixer_load_share"), 1});
+  if (node.role != Role::mixer) return;
+  // One that holds sizes down would take more if it could.
+  const double is_short = metric_in(answer->body, "mixer_short");
+  readings.load.mixers.add({std::max(metric_in(answer->body, "mixer_load_share"), is_short), 1});
 }
 
 }  // namespace

@@ -9,6 +9,8 @@
 
 #include "fleet/fleet_edits.h"
 #include "fleet/machine_list.h"
+#include "fleet/mixer_size.h"
+#include "runtime/node/mixing_threads.h"
 
 namespace duelcast::joining {
 namespace {
@@ -23,7 +25,8 @@ std::vector<Role> roles_for(const Wish& wish, const FleetFile& file) {
   if (wish.role == Role::ingest) return {Role::ingest};
   const uint32_t percent = !wish.role ? file.join.value().edge_percent : wish.role == Role::edge ? 100 : 0;
   const uint32_t edges = percent == 0 ? 0 : std::max(1U, wish.cores * percent / 100);
-  const uint32_t threads = file.settings.mixer_threads;
+  const uint32_t given = file.settings.mixer_threads;
+  const uint32_t threads = given == kShareOfCores ? kMostMixerThreads : given;
   const uint32_t mixers = percent == 100 ? 0 : std::max(1U, (wish.cores - edges + threads / 2) / threads);
   std::vector<Role> roles(edges, Role::edge);
   if (edges > 0) roles.push_back(Role::relay);
@@ -64,7 +67,7 @@ class Drafter {
       if (node.machine == wish.name) make_public(node, wish.public_name, file.client_tls.has_value());
     }
     MachineEntry& entry = file.machines[wish.name];
-    if (entry.number == 0) entry.number = new_number();
+    if (entry.number == 0) entry = {.number = new_number(), .planned = page != nullptr};
     entry.lasting |= wish.lasting || (page != nullptr && page->has_members);
     if (is_new || wish.state != MachineState::joining)
       entry.state = is_new ? MachineState::joining : wish.state;

@@ -25,6 +25,8 @@ Courier::Courier(Surroundings& world, Wish self, Life life, Edition edition, Vot
       vote_(std::move(vote)) {
   exchange_.on_edition = [this](const Edition& before) { take_edition(before); };
   if (own_page() != nullptr) known_at_ = kLongAgo;
+  // Newcomers fetch whole editions, so each begins at another seed.
+  parent_ = static_cast<uint32_t>(life >> 1U);
   if (exchange_.edition().exists()) take_edition({});
 }
 

@@ -149,7 +149,13 @@ void Keeper::write_if_due() {
   auto diff = std::make_shared<Diff>();
   world.work(
       [&world, diff, edition, changes = std::move(changes), lives = std::move(lives)] {
-        *diff = draft(edition, changes, lives, std::bind_front(&Surroundings::inspect, &world));
+        try {
+          *diff = draft(edition, changes, lives, std::bind_front(&Surroundings::inspect, &world));
+        } catch (const std::exception& error) {
+          // As when a later release has written a key. Another keeper may be able to.
+          spdlog::error("cannot write an edition: {}", error.what());
+          *diff = {.base = edition.stamp, .keepers = edition.keepers};
+        }
       },
       [this, diff, reasons] { propose(std::move(*diff), reasons); });
 }

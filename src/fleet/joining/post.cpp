@@ -42,16 +42,6 @@ class Deadline {
   std::shared_ptr<asio::steady_timer> timer_;
 };
 
-std::string frame_of(Release release, std::string_view body) {
-  thread_local const std::unique_ptr<libdeflate_compressor, decltype(&libdeflate_free_compressor)> compressor(
-      libdeflate_alloc_compressor(1), libdeflate_free_compressor);
-  std::string packed(libdeflate_deflate_compress_bound(compressor.get(), body.size()), 0);
-  packed.resize(
-      libdeflate_deflate_compress(compressor.get(), body.data(), body.size(), packed.data(), packed.size()));
-  const std::string rest = wire::encode(release, static_cast<uint32_t>(body.size())) + packed;
-  return wire::encode(static_cast<uint32_t>(rest.size())) + rest;
-}
-
 // Throws Refusal(unsupported) for a release that cannot be in one fleet with `own`.
 template <class Message>
 Message message_in(std::string_view frame, Release own) {
@@ -96,6 +86,16 @@ Error error_of(const std::exception_ptr& failure) {
 }
 
 }  // namespace
+
+std::string frame_of(Release release, std::string_view body) {
+  thread_local const std::unique_ptr<libdeflate_compressor, decltype(&libdeflate_free_compressor)> compressor(
+      libdeflate_alloc_compressor(1), libdeflate_free_compressor);
+  std::string packed(libdeflate_deflate_compress_bound(compressor.get(), body.size()), 0);
+  packed.resize(
+      libdeflate_deflate_compress(compressor.get(), body.data(), body.size(), packed.data(), packed.size()));
+  const std::string rest = wire::encode(release, static_cast<uint32_t>(body.size())) + packed;
+  return wire::encode(static_cast<uint32_t>(rest.size())) + rest;
+}
 
 void Post::listen(const std::string& address, std::function<Answer(const Call&)> answer) {
   answer_ = std::move(answer);

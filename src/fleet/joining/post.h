@@ -19,6 +19,8 @@ struct Release {
   Format fleet = 0;
 };
 
+std::string frame_of(Release release, std::string_view body);
+
 // The io_context must not run once it is gone.
 class Post {
  public:

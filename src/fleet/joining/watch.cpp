@@ -62,7 +62,7 @@ Changes Watch::due(const Edition& edition, Time now) const {
       changes.silent.push_back(page->name);
     } else if (page->has_members && silence >= kLost) {
       changes.lost.push_back(page->name);
-    } else if (!page->has_members && (has_left || silence >= kForgotten)) {
+    } else if (!page->has_members && !entry.planned && (has_left || silence >= kForgotten)) {
       changes.forgotten.push_back(page->name);
     }
   }

@@ -113,6 +113,9 @@ class Link : public LinkEnd::Listener {
   Time last_heard_;
   Time last_sent_;
   Time last_dial_;
+  // Since when the peer has taken each dial's connection and then closed it, as when its file lacks this
+  // node.
+  Time refused_since_ = kNever;
   Time probed_ = kLongAgo;
   bool awaits_echo_ = false;
   // As this link last measured it.

@@ -1,11 +1,41 @@
 #!/usr/bin/env node
 // A fleet that has [join] is started, grown, edited, moved to new addresses and shrunk as docs/operations.md says,
-// and keeps a gift throughout.
+// and keeps a gift throughout. Its probes, Prometheus's targets and both proxies' recipes follow it.
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { newId, play, run, until } from "../lab/case.mjs";
 import { Joinable } from "../lab/joinable.mjs";
-import { insist } from "../lab/platform.mjs";
+import { insist, request } from "../lab/platform.mjs";
+import { start } from "../lab/process.mjs";
+
+const ask = (machine, path) => request(`http://${machine.address}:6991${path}`);
+
+/** The alerts and the dashboard would stay empty for ever if a metric that they name were renamed. */
+async function unknownSeries(targets) {
+  const pages = await Promise.all(targets.map(({ targets: [at] }) => request(`http://${at}/metrics`)));
+  const series = pages.flatMap(({ data }) => String(data).match(/^duelcast_\S+/gm));
+  const known = new Set(series.flatMap((name) => [name, name.replace(/\{.*/, "")]));
+  const text = ["alerts.yml", "dashboard.json"].map((name) => fs.readFileSync(`packaging/${name}`, "utf8")).join();
+  return text.match(/duelcast_\w+(\{.*?\})?/g).filter((name) => !known.has(name));
+}
+
+/** nginx listens at 127.5.0.1:8000, and HAProxy only checks its file. */
+function followWithProxies({ folder, machines }) {
+  const follow = (name, edit, ...reload) => {
+    fs.writeFileSync(`${folder}/${name}.recipe`, edit(fs.readFileSync(`examples/proxies/${name}`, "utf8")));
+    const files = [`${folder}/${name}.recipe`, `${folder}/${name}`];
+    start("examples/proxies/follow-fleet", [machines[0].address, ...files, ...reload]);
+  };
+  const temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((kind) => `${kind}_temp_path ${kind};`);
+  const main = `daemon off; user root; pid nginx.pid; events {} http { ${temporary.join(" ")} include nginx.con[f]; }`;
+  fs.writeFileSync(`${folder}/main.conf`, main);
+  const nginx = ["-p", folder, "-c", "main.conf", "-e", "stderr"];
+  start("/usr/sbin/nginx", nginx);
+  const placed = (text) => text.replaceAll("/var/log/nginx", folder).replace("server {", "$& listen 127.5.0.1:8000;");
+  follow("nginx.conf", placed, "/usr/sbin/nginx", ...nginx, "-s", "reload");
+  const check = `/usr/sbin/haproxy -c -f ${folder}/haproxy.cfg && cp ${folder}/haproxy.cfg ${folder}/checked.cfg`;
+  follow("haproxy.cfg", (text) => text.replace(/bind .*/, "bind :8001"), "sh", "-c", check);
+}
 
 await play(async () => {
   const fleet = new Joinable();
@@ -32,10 +62,28 @@ await play(async () => {
     const { id } = await call(first, "POST", "battle-ids");
     await call(first, "PUT", `battles/${id}`, { hosts: [{ id: "a" }, { id: "b" }], voting_s: 600 });
 
-    const fresh = fleet.add();
+    followWithProxies(fleet);
+    const [fresh, ingest] = [fleet.add(), fleet.add()];
     const authorityOnFresh = () => fs.readFileSync(`${fleet.data(fresh)}/fleet.live/ca.crt`, "utf8");
     fleet.start(fresh);
-    await soon("the new machine serves", () => fleet.stateOf(fresh) === "serving");
+    fleet.start(ingest, ["--role", "ingest"]);
+    await soon("it is not ready at first", async () => (await ask(fresh, "/readyz")).status === 503);
+    for (const machine of [fresh, ingest])
+      await soon("it is ready", async () => (await ask(machine, "/readyz")).status === 200);
+    assert.equal(fleet.stateOf(fresh, fresh), "serving");
+    await soon(
+      "nginx leads to it",
+      async () => (await request("http://127.5.0.1:8000/m3-edge0/player/")).status === 200,
+    );
+    const checked = `${fleet.folder}/checked.cfg`;
+    await soon("HAProxy has it", () => fs.existsSync(checked) && /^backend m3-edge0/m.test(fs.readFileSync(checked)));
+    await soon("no more are wanted", async () =>
+      /^duelcast_fleet_wanted_machines 0$/m.test((await ask(fresh, "/metrics")).data),
+    );
+    const targets = (await ask(fresh, "/targets")).json;
+    assert.equal(targets.length, 5 + fleet.fileOn(fresh).node.length);
+    assert.deepEqual(await unknownSeries(targets), []);
+    fleet.stop(ingest, "SIGTERM");
     assert.equal(authorityOnFresh(), authority);
     const gift = await call(fresh, "POST", `battles/${id}/votes`, { id: newId(), host: "a", points: 7 });
     assert.equal(gift.verdict, "counted");
@@ -65,10 +113,8 @@ await play(async () => {
     await Promise.all([first, second, third].map((machine) => fleet.stop(machine)));
     await fleet.stop(fresh);
     fleet.start(fresh);
-    await soon("a machine restarts without a writer", async () => {
-      const answer = await fetch(`http://${fresh.address}:7000/player/`).catch(() => null);
-      return answer?.ok;
-    });
+    await soon("a machine restarts without a writer", async () => (await ask(fresh, "/readyz")).status === 200);
+    assert.doesNotMatch(String((await ask(fresh, "/metrics")).data), /wanted_machines/);
     for (const machine of [first, second, third]) machine.address = fleet.newAddress();
     for (const machine of [first, second, third]) fleet.start(machine);
     await soon("all are back", () => fleet.fileOn(fresh).node.every(({ address }) => !/^127.2.0.[123]$/.test(address)));

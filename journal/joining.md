@@ -1,0 +1,76 @@
+# Machines that join and leave
+
+**Problem.** The peak needs thousands of machines in the evening and a tenth at night, and an autoscaler can only start and stop machines. A trial of 0.10.0 on up to 28 machines found this:
+
+| Found | Figure |
+|---|---|
+| Growing and shrinking | Six manual steps each |
+| Dead machines that stay listed | With 63 of 70, joins took 1.2 s at the median and 7.8 s at worst. Marked as draining, they took 0.05 and 0.09 s |
+| 21 of 28 machines stop without an edit | Stalls of 8.3 s, and 2 of 14 closes were 60 s late. With a drain first, none of 17 |
+| New machines before the others have the file | 40 edges cost a stage member 140 refused handshakes a second, and 32% of a core |
+| Pods | They have no fixed address, and the file of 1,000 machines is larger than a Secret may be |
+
+Nodes already reloaded the file, and safety needed no current one. So the file got a writer and a courier, and no role, message or log changed.
+
+## Who decides an edition
+
+| Option | Why not, or why |
+|---|---|
+| An outside store | One more system to run. LiveKit's users lose their nodes when Redis is away |
+| Gossip, with no writer | Moving a member needs one history |
+| The supervisor beside a stage leader, with a majority's disks | The first design. A keeper on an old disk makes a majority with one that has missed an edition. It also has no writer while the stage cell waits for addresses that only a writer can give |
+| The project's replicated log, as a hidden cell | It has every rule for old disks. But its links go by address, so it cannot start once all pods have new ones, and it would need founding, carrying and a runbook of its own |
+| One round of Paxos for each edition, among the keepers that the edition before names | Chosen. It is 150 lines. Keepers change with any edition, with no joint phase, and know each other by name |
+
+For old disks, an edition names each keeper's *life*. A process that is named was running before that edition, so it remembers all votes on the next. Without a majority of those, all keepers must take part.
+The price: with one of three keepers dead, a second one's restart stops the writer, even a clean one. The stage's log hands its vote over in that case, and this does not.
+
+There is no election. All keepers hear all reports, each waits its turn, and Paxos settles a clash. So a new writer needs no time to learn who is alive. The operator's command is one more proposer, which saved a message and a queue.
+
+## The courier
+
+- **Differences are pages of text,** one for each machine. Typed records would have tied the messages to every new key of a node.
+- **Who is alive goes up as a bit for each machine,** 375 bytes for 3,000. The first design had parents name their silent children. That finds the children of a dead parent only in a second round, and the target was 30 s.
+- **Loads go up as a sum and a count,** and only their quotient is used. So a report that is lost or doubled when a parent changes does no harm.
+- **A machine overrides its own state** in the file of its nodes. That replaced "skip an edition that calls it silent", and also lets a machine that was leaving restart without a writer.
+
+## What the tests found
+
+- A second machine with a keeper's name, which could not reach the first, took the name. It was a keeper by its name, and judged the other's silence itself. A keeper at a new address now writes only if all have new ones.
+- When all keepers moved, a machine that knew only their old addresses waited for a random call, one in 10 s. Keepers now call the machines that they miss.
+- The random faults at first did **not** catch a planted bug, a quorum that ignores lives, in 70 seeds. Any machine passes an edition on, so a lagging keeper almost never stayed behind. With partitions that leave only a bare majority of keepers, 2 of 30 seeds catch it.
+- A planned machine was forgotten like any other, and came back without its planned nodes. Reading the manual showed that. Planned machines now stay listed.
+
+## Refused dials
+
+A refused node dialled every 0.3 s, since it could not tell a refusal from an outage. Telling it why would have needed a new handshake, which 0.10.0 lacks. But a dial that connects and is then closed is a refusal already.
+Such dials now slow to one in 2 s: 40 edges cost 20 refusals a second in place of 140.
+
+## Measured
+
+All runs shared a 32-core machine with other builds and tests, at a load of 55 to 120, and had four cores. So they are single runs on a busy machine.
+
+| `bench/run elastic` | Load | Outcome |
+|---|---|---|
+| `lost` | 16 battles | The cells were whole after 130 s. No check broke, also after two more machines were lost |
+| `growth` | 16 battles | **Failed.** The cores were full, and the clients' process stood still for up to 33 s. Six checks broke, and 9 of 105 closes were `forced`. `join_s` was 12.2 |
+| `vanish` | 16 battles | **Failed** in the same way, with pauses of up to 17 s. Four checks broke, and 5 of 98 closes were `forced` |
+| `growth` | 6 battles | `join_s` was 9.5, and 45 machines stopped within 4.8 s. **Two of 34 closes were 2.9 s late.** No other check broke |
+
+`join_s` includes the wait for a battle whose home is the new machine. By the editions, a machine serves 4.3 s after its start.
+
+| In the simulator | 320 machines | 1,280 | 3,000 |
+|---|---|---|---|
+| A node's links: mean, p99, most | 9.8, 51, 59 | 10.6, 54, 74 | |
+| A machine's packets a second: mean, p99, most | 203, 795, 850 | 217, 877, 1,182 | |
+| Bridges, and the longest gap between segments of 0.5 s | 0, 0.62 s | 0, 0.62 s | |
+| A courier's packets a second: mean, most | 9.1, 82 | | 10.0, 91 |
+| The most peers of a courier within 2 s | 20 | | 37 |
+
+The last row grows until the tree is full: at an edition a parent has its old children and its new ones. 1,600 seeds of an earlier mix of random faults had one history each.
+
+## Left out
+
+- The autoscaler is off in the chart, since it needs an adapter for external metrics that a cluster may lack.
+- Proxies follow by reloading. An address in the path would need no reload, but would let anyone choose where the proxy connects.
+- Cells do not scale by themselves, and the node secret cannot be rotated without a restart of all machines.
