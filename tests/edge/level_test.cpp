@@ -30,6 +30,16 @@ TEST(Levels, TurnNobodyAwayForAJamOrStallsAlone) {
   EXPECT_TRUE(gives_up(both, Comfort::newcomers) && gives_up(both, Comfort::lone_votes));
 }
 
+TEST(Levels, TurnNobodyAwayForPausesOfALoopThatHasTimeLeft) {
+  EXPECT_EQ(level_of({.lateness = 30ms, .idles = true}, Level::late), Level::stalling);
+}
+
+TEST(Levels, TakeThoseWhoResumeInARush) {
+  const Level level = from_calm({.lateness = 100ms, .rush = true, .neighbours_have_room = true});
+  EXPECT_TRUE(gives_up(level, Comfort::single_writes));
+  EXPECT_FALSE(gives_up(level, Comfort::resumes));
+}
+
 TEST(Levels, EndRunsOnlyAsTheLastResort) {
   const Signs over{.lateness = 100ms, .last_lateness = 100ms, .behind_for = 3s, .sinking = true};
   const auto ends_runs_unless = [&](auto change) {

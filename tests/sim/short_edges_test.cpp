@@ -136,6 +136,33 @@ TEST_F(ShortEdges, EndNoRunInAShortageOfUnderThreeSeconds) {
   EXPECT_EQ(total("runs_broken_total"), 0);
 }
 
+TEST_F(ShortEdges, KeepTheirFirstVotersLiveAndEndTheRightNumberInOneStep) {
+  seat(250);
+  tell_of_a_fault();
+  give_all(0.5);
+  cluster->run_for(5s);
+  const double ended = total("viewers_turned_out_total");
+  cluster->run_for(16s);
+  EXPECT_GT(ended, 0);
+  EXPECT_EQ(total("viewers_turned_out_total"), ended);
+  EXPECT_GT(live_for(5s, 250ms), 0.3 * static_cast<double>(people.size()));
+  for (size_t i = 0; i < people.size() / 10; ++i) {
+    if (is_spectator(i) || people[i]->lost_connections > 0) continue;
+    ASSERT_FALSE(std::ranges::any_of(people[i]->segments, &Layout::is_bridge, &Segment::layout)) << i;
+  }
+}
+
+// Each works for a fifth of the time, and waits for a core for nearly two thirds of it.
+TEST_F(ShortEdges, RefuseNobodyForWaitsThatMakeNobodyLate) {
+  seat(250);
+  give_all(5);
+  for (int turn = 0; turn < 500; ++turn, cluster->run_for(10ms)) {
+    for (const NodeId edge : edges) cluster->sim().stall(edge, 6300us);
+    if (turn >= 200 && turn % 10 == 0) cluster->add_viewer(turn / 10 % 2).join(battle, {});
+  }
+  EXPECT_EQ(total(R"(joins_total{outcome="refused"})"), 0);
+}
+
 // The length of a segment, and the percentage of their CPU that the edges keep.
 class FarTooShortEdges : public ShortEdges, public testing::WithParamInterface<std::tuple<int, int>> {};
 

@@ -126,6 +126,7 @@ void Sim::charge(NodeId id, size_t bytes) { find(id)->charge(bytes); }
 
 void Sim::stall(NodeId id, Duration span) {
   find(id)->occupy(span);
+  find(id)->stalled_ += span;
   after(0us, id, [this, id, span] { node(id).note_denied(span); });
 }
 

@@ -46,6 +46,7 @@ class SimProcess : public World, public std::enable_shared_from_this<SimProcess>
   // Takes the time that a message of this size costs the event loop.
   void charge(size_t bytes);
   void occupy(Duration taken);
+  Duration waited_for_core() override { return stalled_; }
   void change_fleet(FleetPtr fleet);
 
   Node& node() { return node_; }
@@ -77,6 +78,7 @@ class SimProcess : public World, public std::enable_shared_from_this<SimProcess>
   bool paused_ = false;
   bool stirred_ = false;
   Time busy_until_;
+  Duration stalled_{};
   Node node_;
   SimLinks links_;
   std::shared_ptr<void> logic_;

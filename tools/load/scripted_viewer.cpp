@@ -214,7 +214,8 @@ void ScriptedViewer::hold(const Action& action, const char* incident) {
 void ScriptedViewer::vote(Time now, const Action& action, const VoteId& id) {
   const bool burst = action.kind == Action::Kind::vote_burst;
   // Until its first picture a viewer has nothing to vote on.
-  if (dropped() || !served_ || (!burst && state_ == State::moving))
+  if (dropped() || !served_ || (context_.scenario.picture_first && !had_picture_) ||
+      (!burst && state_ == State::moving))
     return hold(action, "votes held until there was a picture");
   if (!burst && !may_vote(now)) return;
   const BattleNumber battle = burst ? action.battle : battle_;
@@ -331,6 +332,7 @@ void ScriptedViewer::on_run_ended(Time now, Code code, std::optional<BattleId> /
   if (code == Code::ok || state_ == State::moving) return;
   context_.note(
       fmt::format("{} {}ended as {}", wish_ ? "joins" : "runs", link_ ? "on bad links " : "", name_of(code)));
+  if (code == Code::overloaded) had_picture_ = false;
   state_ = State::awaiting_final;
   const bool closed = context_.elapsed(now) >= context_.plan[battle_].close;
   alarm_.set_by(move_on_at_ = closed ? now : now + kRejoinAfter);

@@ -12,8 +12,12 @@ constexpr double kAdmittedWhenFull = 0.02;
 constexpr double kAdmittedInDoubt = 0.08;
 constexpr double kLeastAdmitted = 50;
 constexpr double kAdmittedInOutage = 10;
+// So many get in while its viewers starve, if a neighbour has sent it some.
+constexpr double kAdmittedWithMovers = 400;
 // An edge has the packets for a further connection for each viewer that it has fewer than this.
 constexpr double kSmallAudience = 200;
+// Handshakes then take a twentieth of the loop at most.
+constexpr Duration kRestWhileStarving = 20ms;
 
 }  // namespace
 
@@ -28,7 +32,9 @@ Admission::Admission(Node& node, Overload& overload, const EdgeLoads& loads)
 }
 
 bool Admission::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {
-  if (runs > 0 && who == Newcomer::fresh && overload_.gives_up(Comfort::newcomers)) return false;
+  if (runs > 0 && who == Newcomer::fresh && overload_.gives_up(Comfort::newcomers) &&
+      !overload_.has_seats(runs))
+    return false;
   if (runs > 0 && who == Newcomer::resuming && overload_.gives_up(Comfort::resumes)) return false;
   const double slack = who == Newcomer::fresh ? 1 : kTakeoverSlack;
   const Settings& settings = node_.settings();
@@ -39,7 +45,7 @@ bool Admission::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {
 bool Admission::admit(uint32_t bits_per_s, Newcomer who) {
   if (who == Newcomer::resuming && loads_.expects_movers()) who = Newcomer::invited;
   const bool room = has_room(1, bits_per_s, who);
-  if (!room) turnstile_.note_refusal(node_.now());
+  room ? overload_.note_join() : turnstile_.note_refusal(node_.now());
   if (who != Newcomer::resuming && who != Newcomer::invited) return room;
   if (room) turnstile_.note_resume();
   overload_.note_resume();
@@ -55,6 +61,12 @@ double Admission::load() const {
 }
 
 std::optional<size_t> Admission::connections_per_s(int64_t away) const {
+  // Those whom its neighbours starve are about to race, all at once.
+  if (overload_.starves()) {
+    return static_cast<size_t>(loads_.expects_movers()
+                                   ? kAdmittedWithMovers
+                                   : std::max(kAdmittedInOutage, kAdmittedWhenFull * overload_.carriable()));
+  }
   if (!node_.in_doubt() && !overload_.signs().jammed)
     return is_door_free() ? std::nullopt : turnstile_.connections_per_s();
   const auto runs = static_cast<double>(runs_ + away);
@@ -63,6 +75,10 @@ std::optional<size_t> Admission::connections_per_s(int64_t away) const {
                             ? std::max(kLeastAdmitted, kAdmittedInDoubt * runs)
                             : kAdmittedInOutage;
   return static_cast<size_t>(std::max(ration, kSmallAudience - runs));
+}
+
+Duration Admission::door_rest() const {
+  return overload_.starves() ? kRestWhileStarving : is_door_free() ? 0us : turnstile_.rest();
 }
 
 void Admission::carry(int runs, int64_t bits_per_s) {

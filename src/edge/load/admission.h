@@ -35,7 +35,7 @@ class Admission {
   int64_t runs() const { return runs_; }
   // See Edge::connections_per_s. So many further viewers seem gone, and may be back.
   std::optional<size_t> connections_per_s(int64_t away) const;
-  Duration door_rest() const { return is_door_free() ? 0us : turnstile_.rest(); }
+  Duration door_rest() const;
 
   // A client that has been told no Ready has dialled in vain, as one that is refused has.
   void note_unwelcome() {

@@ -37,6 +37,7 @@ constexpr auto kRows = std::to_array<Row>({
     {"strained",  "x.xxxxx....."},
     {"behind",    "xxxxxxxxx..."},
     {"stretched", "xxxxxxx.xx.."},
+    {"rushed",    "xxxxxxx.xxx."},
     {"swamped",   "xxxxxxxxxxx."},
     {"over",      "xxxxxxxxxxxx"},
 });
@@ -57,6 +58,8 @@ constexpr Duration kHandingOnTakes = 2500ms;
 Level level_of(const Signs& signs, Level before) {
   // Pairs leave a player little slack.
   if (signs.lateness >= (signs.pairing ? kLateFrom : kBehindFrom)) {
+    // To refuse those who resume would cost more than to take them, and they would come again.
+    if (signs.rush && !signs.just_over) return Level::rushed;
     // Pairs would hide from an edge how many viewers it has to hand on.
     if (signs.neighbours_have_room && signs.behind_for < kHandingOnTakes && !signs.pairing &&
         !signs.votes_in_the_way)
@@ -72,14 +75,14 @@ Level level_of(const Signs& signs, Level before) {
   const bool full = signs.busy_share > kFullBusyShare || signs.need >= 1;
   const bool overfull = signs.choked || signs.busy_share > CpuLoad::kShort ||
                         (signs.busy_share > CpuLoad::kRelieved && signs.last_lateness >= kBehindFrom);
-  const bool late = signs.lateness >= (before >= Level::late ? kCaughtUp : kLateFrom) ||
+  const bool late = (!signs.idles && signs.lateness >= (before >= Level::late ? kCaughtUp : kLateFrom)) ||
                     (signs.stalls && (full || overfull));
   if (signs.votes_in_the_way || (signs.jammed && (full || overfull || late))) return Level::strained;
   if (late) return Level::late;
   if (overfull) return Level::overfull;
   if (full) return Level::full;
   if (signs.jammed) return Level::jammed;
-  if (signs.stalls) return Level::stalling;
+  if (signs.stalls || signs.lateness >= kLateFrom) return Level::stalling;
   return signs.busy_share > kBusyFrom ? Level::busy : Level::calm;
 }
 

@@ -20,6 +20,7 @@ enum class Level : uint8_t {
   strained,
   behind,
   stretched,
+  rushed,
   swamped,
   over
 };
@@ -55,10 +56,15 @@ struct Signs {
   // How late the viewers have been served of late, and at the last look.
   Duration lateness{};
   Duration last_lateness{};
-  // The share of the last second or so in which the loop was busy, without handshakes.
+  // The share of the last second or so in which the loop was busy, without handshakes. Waits for a core count
+  // only if the edge has been short of late: until then they take time that the loop does not need.
   double busy_share = 0;
+  // It has time left over even if they count, so any lateness comes from pauses and not from its work.
+  bool idles = false;
   // What the present runs and one more would cost, as a share of what leaves room for a finale.
   double need = 0;
+  // Many viewers have just joined, and the trouble that they make is new. Moves would only add to it.
+  bool rush = false;
   // It loses its core again and again, for long enough to make a segment late.
   bool stalls = false;
   // Its network loses packets or has a standing queue.
@@ -72,9 +78,9 @@ struct Signs {
   // It has ended runs in the last few seconds.
   bool just_over = false;
   bool neighbours_have_room = false;
-  // For how long it has refused those who resume.
+  // For how long it has been at `behind`, or late at a later level.
   Duration behind_for{};
-  // Most runs are about to lose their pictures.
+  // Those who are served last are about to lose their pictures.
   bool sinking = false;
 };
 

@@ -19,7 +19,10 @@ class LoopMeter {
 
   // All figures start at 0.
   explicit LoopMeter(const Node& node)
-      : was_busy_(node.busy()), was_sending_(node.busy_on_timers()), due_(node.now() + kLookEvery) {}
+      : was_busy_(node.busy()),
+        was_sending_(node.busy_on_timers()),
+        was_waiting_(node.world().waited_for_core()),
+        due_(node.now() + kLookEvery) {}
 
   // Call it when it is `due`. Viewers may have `waited` for their turns. Returns the time since the last
   // look.
@@ -37,17 +40,28 @@ class LoopMeter {
       share += weight * (to_seconds(more) / to_seconds(span) - share);
     };
     follow(busy_share_, node.busy() - std::exchange(was_busy_, node.busy()));
-    follow(sending_share_, node.busy_on_timers() - std::exchange(was_sending_, node.busy_on_timers()));
+    const Duration sending = node.busy_on_timers() - std::exchange(was_sending_, node.busy_on_timers());
+    follow(sending_share_, sending);
+    const double kept = 1 - std::min(to_seconds(span) / to_seconds(kMoment), 1.0);
+    moment_.sending = kept * moment_.sending + to_seconds(sending);
+    moment_.carried = kept * moment_.carried + to_seconds(written_in_pairs_);
+    const Duration waiting = node.world().waited_for_core();
+    follow(waiting_share_, waiting - std::exchange(was_waiting_, waiting));
     follow(carried_.singly, std::exchange(written_singly_, 0us));
     follow(carried_.in_pairs, std::exchange(written_in_pairs_, 0us));
+    follow(joins_per_s_, std::exchange(joins_, 0) * 1s);
     mean_runs_ += weight * (static_cast<double>(runs) - mean_runs_);
     return span;
   }
-  // A run with segments of that length has had a write.
-  void note_write(Duration period, bool suits_pairs) {
-    written_singly_ += period;
-    written_in_pairs_ += period * (suits_pairs ? 2 : 1);
+  // A run with segments of that length has had a write with so many pictures.
+  void note_write(Duration period, int pictures, bool suits_pairs) {
+    // In thirds of a lone picture's time. Where it is small, a second adds one, and a bridge or a Hold takes
+    // one.
+    const Duration cost = period * (!suits_pairs ? 3 * pictures : pictures > 0 ? 2 + pictures : 1);
+    written_singly_ += cost / 3;
+    written_in_pairs_ += cost / (suits_pairs ? 2 : 3);
   }
+  void note_join() { ++joins_; }
   // A tap has lain in its socket for so long.
   void note_unread(Duration unread) {
     unread_ += (std::min<Duration>(unread, 2 * deadline::kVoteAnswer) - unread_) / kLooksRemembered;
@@ -60,11 +74,19 @@ class LoopMeter {
   double busy_share() const { return busy_share_; }
   // The part of that which went to sending, and the runs that the edge had meanwhile.
   double sending_share() const { return sending_share_; }
+  // The part of the busy time in which the loop had a core.
+  double on_core() const {
+    return busy_share_ > 0 ? std::clamp(1 - waiting_share_ / busy_share_, 0.0, 1.0) : 1;
+  }
   double mean_runs() const { return mean_runs_; }
   Carried carried() const { return carried_; }
+  // How many runs the whole loop could send to in pairs, by what a write has cost in the last moment.
+  double most_now() const { return moment_.carried / std::max(moment_.sending, 1e-6); }
+  double joins_per_s() const { return joins_per_s_; }
 
  private:
   static constexpr Duration kLongWait = 400ms;
+  static constexpr Duration kMoment = 200ms;
   static constexpr int kLooksRemembered = 8;
   static constexpr int kBusyLooksRemembered = 20;
 
@@ -73,12 +95,20 @@ class LoopMeter {
   Duration unread_{};
   double busy_share_ = 0;
   double sending_share_ = 0;
+  double waiting_share_ = 0;
+  double joins_per_s_ = 0;
+  int joins_ = 0;
   double mean_runs_ = 0;
   Carried carried_;
+  struct {
+    double sending = 0;
+    double carried = 0;
+  } moment_;
   Duration written_singly_{};
   Duration written_in_pairs_{};
   Duration was_busy_;
   Duration was_sending_;
+  Duration was_waiting_;
   Time due_;
 };
 

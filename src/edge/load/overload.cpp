@@ -10,27 +10,41 @@ namespace {
 constexpr double kFullSendingShare = 0.65;
 // A rush is slowed down from this share of that on.
 constexpr double kCarefulAbove = 0.5;
-// All runs are paired within a quarter of a second. They part again the faster, the more time the loop has.
+// So many joins for each run are a rush, which is over after that time.
+constexpr double kRushPerS = 0.1;
+constexpr Duration kRushTakes = 2s;
+// Runs are paired the faster, the later the edge is, and at most all within a quarter of a second. They part
+// again the faster, the more time the loop has and the longer it has been on time.
 constexpr double kPairedPerS = 4;
-constexpr double kPartedPerS = 1.5;
+constexpr Duration kPairedFastestFrom = 150ms;
+constexpr double kPartedPerS = 0.5;
 // To the cost of a paired run.
 constexpr double kUnpairingAdds = 0.5;
 // A run that is paired has a write this often.
 constexpr Duration kLongestPair = 500ms;
-// An edge that ends runs keeps as many as would take this share of its loop to send. Input takes about an
-// eighth, and the rest is for catching up.
-constexpr double kKeptSendingShare = 0.72;
-// One that hands viewers on keeps no fewer than would take this share.
+constexpr double kMostRanked = 0.875;
+// Times what fits in pairs.
+constexpr double kFarTooMany = 1.5;
+// An edge that ends runs keeps as many as take this share of its loop. The rest is for catching up, and for
+// most of a finale.
+constexpr double kKeptShare = 0.85;
+// Until it has told the others it keeps fewer: by the first share if those are as many, and by the second at
+// most.
+constexpr double kLentForTelling = 0.12;
+constexpr double kMostLent = 0.33;
+// One that hands viewers on keeps no fewer than would take this share to send.
 constexpr double kRelievedSendingShare = 0.55;
 constexpr double kLeastShare = 0.01;
-// The shares of its runs that it keeps at a time, whatever that measure says.
-constexpr double kLeastKept = 0.15;
-constexpr double kMostKept = 0.9;
 constexpr Duration kLongestLook = 500ms;
-// So long into a shortage, the measures have forgotten the cost from before it.
-constexpr Duration kCostSettled = 500ms;
+// So long into a shortage, the measures have forgotten the cost from before it, and runs are paired.
+constexpr Duration kCostSettled = 1s;
+// The door takes a fifth of a second to shut, and a client races once its segment is 0.3 s late.
+constexpr Duration kStarvesFrom = 70ms;
 constexpr Duration kOverRemembered = 10s;
-// Whether the runs trail takes a look at each, so it is asked no more often.
+constexpr Duration kShortageRemembered = 30s;
+// While trouble lasts. A higher level is logged ten times as soon.
+constexpr Duration kLogEvery = 10s;
+// Whether the runs are sinking takes a look at many, so it is asked no more often.
 constexpr Duration kSoundEvery = 250ms;
 
 }  // namespace
@@ -39,16 +53,21 @@ Overload::Overload(Node& node, EdgeLoads& loads, Viewers viewers)
     : node_(node), loads_(loads), viewers_(std::move(viewers)) {
   gave_up_at_.fill(kLongAgo);
   loads.on_choked = [this] { review(); };
-  node.metrics().gauge("edge_level", "How loaded the edge is, from 0 for calm to 11 for ending runs",
+  node.metrics().gauge("edge_level", "How loaded the edge is, from 0 for calm to 12 for ending runs",
                        [this] { return static_cast<int>(level_); });
   node.metrics().gauge("edge_lateness_seconds",
                        "How late sends have been of late. From 0.025 on, joins are refused",
                        [this] { return to_seconds(meter_.lateness()); });
 }
 
+// A loop that waits for its core does more at each turn, so waits limit it only once they make it late.
+double Overload::counted_share() const {
+  return node_.now() < short_at_ + kShortageRemembered ? 1 : meter_.on_core();
+}
+
 // Handshakes and requests take only the time that is left over, so theirs is not counted.
 double Overload::sending_load() const {
-  return (meter_.sending_share() - handshake_share_) / kFullSendingShare;
+  return (meter_.sending_share() - handshake_share_) * counted_share() / kFullSendingShare;
 }
 
 // The measure trails a rush, so it is scaled to the runs of now. An edge that has had to hand viewers on
@@ -59,12 +78,38 @@ double Overload::need() const {
   return sending_load() * static_cast<double>(runs_ + 1) / std::max(meter_.mean_runs(), 1.0);
 }
 
-// Pairs make an edge seem to have room, and so does the first moment of a shortage.
+// Pairs make an edge seem to have room, and so does the first moment of a shortage. Waits for a core count
+// here, since they show that another machine would do better.
 double Overload::share_in_use() const {
   const bool lacks_room =
       node_.cpu().stalls() || loads_.choked() || gives_up(Comfort::open_door) || signs_.just_over;
-  return std::max({sending_load(), node_.cpu().share() / kFullBusyShare, shedding_.share(node_.now(), runs_),
+  return std::max({(meter_.sending_share() - handshake_share_) / kFullSendingShare,
+                   node_.cpu().share() / kFullBusyShare, shedding_.share(node_.now(), runs_),
                    lacks_room ? 1.0 : 0.0});
+}
+
+// A round of timers that is far too long would hold up the very look that could end it.
+bool Overload::takes_turns() const {
+  if (gives_up(Comfort::single_writes)) return true;
+  if (gives_up(Comfort::prompt_turns) && node_.now() < tapped_at_ + deadline::kSwitch) return true;
+  // Viewers who wait in line race away unbidden, so it bears rounds that grow slowly, and all while it hands
+  // on.
+  return measuring() && level_ != Level::behind &&
+         node_.now() >= meter_.due() + std::max(2 * kBehindFrom, 3 * signs_.last_lateness);
+}
+
+bool Overload::starves() const {
+  const bool too_many = signs_.just_over || static_cast<double>(runs_) > kKeptShare * meter_.most_now();
+  return viewers_.telling() || (signs_.last_lateness >= kStarvesFrom && too_many && !signs_.rush);
+}
+
+// Runs that are about to be paired will not be late for long.
+double Overload::ranked_share() const {
+  if (signs_.just_over) return 1;
+  return kMostRanked *
+         (static_cast<double>(runs_) > kFarTooMany * meter_.most_now() && gives_up(Comfort::single_writes)
+              ? 1
+              : paired_share_);
 }
 
 Duration Overload::own_delay(Duration unread) const {
@@ -116,6 +161,7 @@ void Overload::review() {
     meter_ = LoopMeter(node_);
     signs_ = {};
     paired_share_ = 0;
+    relieved_at_ = now;
     if (measures) jams_.skip_links();
     look_.set(measures ? meter_.due() : kNever);
   }
@@ -123,7 +169,10 @@ void Overload::review() {
   if (measures) {
     signs_.lateness = meter_.lateness();
     signs_.last_lateness = meter_.last_lateness();
-    signs_.busy_share = meter_.busy_share() - handshake_share_;
+    signs_.busy_share = (meter_.busy_share() - handshake_share_) * counted_share();
+    signs_.idles = meter_.busy_share() - handshake_share_ < CpuLoad::kRelieved;
+    signs_.rush = meter_.joins_per_s() > kRushPerS * static_cast<double>(runs_) && !loads_.choked() &&
+                  now < relieved_at_ + kRushTakes;
     signs_.need = need();
     signs_.jammed = jams_.jammed();
     signs_.choked = loads_.choked();
@@ -147,17 +196,32 @@ void Overload::look() {
   jams_.look_at_links(now);
   if (jams_.take_rush(runs_, LoopMeter::kLookEvery)) loads_.knock();
 
+  if (!gives_up(Comfort::kept_viewers)) relieved_at_ = now;
   signs_.neighbours_have_room = loads_.room() > 0;
   time_shortage(span);
   review();
   pace_pairs(span);
+  log_trouble();
   loads_.post_if_changed();
   viewers_.looked();
 }
 
+void Overload::log_trouble() {
+  if (level_ < Level::jammed || (level_ <= logged_level_ && node_.now() < logged_at_ + kLogEvery)) return;
+  if (node_.now() < logged_at_ + kLogEvery / 10) return;
+  logged_at_ = node_.now();
+  logged_level_ = level_;
+  spdlog::info(
+      "this edge is {}{}: {} runs, {} ms late, its loop {:.0f}% busy and {:.0f}% on a core, {:.0f}% of runs "
+      "paired",
+      name_of(level_), signs_.jammed && level_ != Level::jammed ? " and jammed" : "", runs_,
+      signs_.lateness / 1ms, 100 * meter_.busy_share(), 100 * meter_.busy_share() * meter_.on_core(),
+      100 * paired_share_);
+}
+
 void Overload::time_shortage(Duration span) {
   const Time now = node_.now();
-  if (!gives_up(Comfort::resumes) || signs_.lateness < kLateFrom) {
+  if (level_ < Level::behind || signs_.lateness < kLateFrom || viewers_.telling()) {
     signs_.behind_for = std::max(signs_.behind_for - 2 * span, 0us);
     if (signs_.behind_for == 0us) shortage_ = {};
     return;
@@ -165,24 +229,37 @@ void Overload::time_shortage(Duration span) {
   // A pause of the process is no shortage, however long.
   span = std::min(span, kLongestLook);
   signs_.behind_for += span;
+  if (signs_.behind_for >= kCostSettled) short_at_ = now;
   if (signs_.behind_for > kCostSettled) {
+    for (double* sum : {&shortage_.carried, &shortage_.sending, &shortage_.input_each, &shortage_.seconds})
+      *sum *= 1 - to_seconds(span) / to_seconds(kOverAfter);
     shortage_.carried += meter_.carried().in_pairs * to_seconds(span);
-    shortage_.sending += meter_.sending_share() * to_seconds(span);
+    shortage_.sending += (meter_.sending_share() - handshake_share_) * to_seconds(span);
+    shortage_.input_each += (meter_.busy_share() - meter_.sending_share()) * to_seconds(span) /
+                            static_cast<double>(std::max({runs_, connections_, int64_t{1}}));
+    shortage_.seconds += to_seconds(span);
   }
   if (signs_.behind_for < kOverAfter || now < sounded_at_ + kSoundEvery) return;
   sounded_at_ = now;
-  signs_.sinking = viewers_.trailing();
+  signs_.sinking = viewers_.sinking();
 }
 
 void Overload::pace_pairs(Duration span) {
-  const double spare = signs_.lateness < kLateFrom ? std::max(kFullBusyShare - signs_.busy_share, 0.0) : 0;
-  const double per_s = level_ >= Level::swamped ? kPairedPerS : -kPartedPerS * spare;
+  double per_s = 0;
+  if (level_ >= Level::rushed) {
+    pressed_at_ = node_.now();
+    if (signs_.lateness > kBehindFrom && signs_.last_lateness >= kLateFrom)
+      per_s = kPairedPerS * to_seconds(signs_.lateness - kBehindFrom) /
+              to_seconds(kPairedFastestFrom - kBehindFrom);
+  } else if (signs_.lateness < kLateFrom) {
+    const double spare = std::max(kFullBusyShare - signs_.busy_share, 0.0);
+    per_s = -kPartedPerS * spare * (1 + to_seconds(node_.now() - pressed_at_));
+  }
   paired_share_ = std::clamp(paired_share_ + per_s * to_seconds(span), 0.0, 1.0);
 }
 
 bool Overload::sheds_at_once() const {
-  return gives_up(Comfort::kept_viewers) && signs_.busy_share > CpuLoad::kRelieved &&
-         std::max(signs_.lateness, signs_.last_lateness) >= kBehindFrom;
+  return hands_on() && !signs_.idles && std::max(signs_.lateness, signs_.last_lateness) >= kBehindFrom;
 }
 
 size_t Overload::movers_due(int64_t staying) {
@@ -192,9 +269,10 @@ size_t Overload::movers_due(int64_t staying) {
   const double most = meter_.carried().singly / std::max(meter_.sending_share(), kLeastShare);
   const bool measured = !choked && sheds_at_once() && shedding_.share(now, runs_) > 0 &&
                         static_cast<double>(staying) < kFullBusyShare * most;
-  const double unpaired_share =
-      signs_.busy_share * (1 + (signs_.pairing ? kUnpairingAdds * paired_share_ : 0));
-  return shedding_.due(now, {.wanted = gives_up(Comfort::kept_viewers),
+  const double busy_share =
+      signs_.busy_share / (sheds_at_once() ? std::max(counted_share(), kLeastShare) : 1);
+  const double unpaired_share = busy_share * (1 + (signs_.pairing ? kUnpairingAdds * paired_share_ : 0));
+  return shedding_.due(now, {.wanted = hands_on(),
                              .busy_share = choked ? 1 : unpaired_share,
                              .late = choked || sheds_at_once(),
                              .staying = static_cast<double>(staying),
@@ -205,16 +283,24 @@ size_t Overload::movers_due(int64_t staying) {
 size_t Overload::endings_due() {
   if (!gives_up(Comfort::runs)) return 0;
   const auto runs = static_cast<double>(runs_);
-  // A late edge's clients keep it busy with races, so only the cost of a write tells what it could carry.
-  const double fitting = kKeptSendingShare * shortage_.carried / std::max(shortage_.sending, kLeastShare);
-  const double kept = std::clamp(fitting, kLeastKept * runs, kMostKept * runs);
-  spdlog::warn("this edge has been behind for seconds, and no neighbour has room: it ends {} of {} runs",
-               static_cast<size_t>(runs - kept), runs_);
-  // Telling those viewers takes time too, so a further round waits as long as the first.
+  // Those who get nothing make input too, which ends with their runs.
+  seats_ = kKeptShare * shortage_.carried /
+           (shortage_.sending + shortage_.carried * shortage_.input_each / shortage_.seconds);
+  const double kept = seats_ * (1 - std::min(kLentForTelling * (runs / seats_ - 1), kMostLent));
   signs_.behind_for = 0us;
+  signs_.sinking = false;
   shortage_ = {};
   review();
-  return static_cast<size_t>(runs - kept);
+  if (!(runs >= seats_ + 1)) return 0;
+  const auto count = static_cast<size_t>(runs - kept);
+  spdlog::warn("this edge has been behind for seconds, and no neighbour has room: it ends {} of {} runs",
+               count, runs_);
+  return count;
+}
+
+bool Overload::has_seats(size_t runs) const {
+  return signs_.just_over && signs_.lateness < kLateFrom && !viewers_.telling() &&
+         static_cast<double>(runs_ + static_cast<int64_t>(runs)) <= seats_;
 }
 
 }  // namespace duelcast

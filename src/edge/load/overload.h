@@ -14,10 +14,12 @@ class Overload {
  public:
   // What it needs to know of the viewers.
   struct Viewers {
-    // How long the first in line has waited for its turn.
+    // How long a seated viewer has waited for its turn.
     std::function<Duration()> waited;
-    // Whether most runs are about to lose their pictures.
-    std::function<bool()> trailing;
+    // See Signs::sinking.
+    std::function<bool()> sinking;
+    // Some have yet to be told that their runs have ended.
+    std::function<bool()> telling;
     // Is called after each look at the signs.
     std::function<void()> looked;
   };
@@ -42,10 +44,14 @@ class Overload {
   bool measuring() const { return look_.pending(); }
 
   // Whether viewers wait in line. An edge that is only handing them on has them do so for the sake of taps.
-  bool takes_turns() const {
-    return gives_up(Comfort::prompt_turns) &&
-           (gives_up(Comfort::single_writes) || node_.now() < tapped_at_ + deadline::kSwitch);
-  }
+  bool takes_turns() const;
+  // Whether some of them wait for longer than their players can.
+  bool starves() const;
+  // How many of its runs it could carry, if it had nothing else to do.
+  double carriable() const { return std::min(static_cast<double>(runs_), meter_.most_now()); }
+  // The share of the runs that go by seniority. The others share what time is left, so that a passing
+  // shortage makes each of them a little late, and costs none its pictures.
+  double ranked_share() const;
   // The share of the runs that get two segments in a write, while single writes are given up.
   double paired_share() const { return paired_share_; }
   // How many of the runs that are `staying` should go to a neighbour now.
@@ -54,6 +60,8 @@ class Overload {
   bool sheds_at_once() const;
   // How many runs must end now.
   size_t endings_due();
+  // Whether it has ended so many more than it had to, to gain the time for telling them, and has done that.
+  bool has_seats(size_t runs) const;
   // The share of its CPU or link that is in use, as it tells its neighbours. From 1 on it has no room.
   double share_in_use() const;
   // The share of the last second in which the loop was busy, handshakes included.
@@ -71,18 +79,24 @@ class Overload {
   void note_step() {
     if (!measuring() && (signs_.stalls || node_.cpu().stalls())) review();
   }
+  void note_join() { meter_.note_join(); }
   void note_resume();
   void note_tap(Duration unread);
   // See Jams::note_loss.
   void note_loss(Time now, double share);
-  void note_write(Duration period, bool suits_pairs) { meter_.note_write(period, suits_pairs); }
+  void note_write(Duration period, int pictures, bool suits_pairs) {
+    meter_.note_write(period, pictures, suits_pairs);
+  }
   void note_pair(Time now) { paired_at_ = now; }
 
  private:
+  bool hands_on() const { return gives_up(Comfort::kept_viewers) && !signs_.rush; }
+  double counted_share() const;
   double sending_load() const;
   double need() const;
   void review();
   void look();
+  void log_trouble();
   void time_shortage(Duration span);
   void pace_pairs(Duration span);
 
@@ -99,16 +113,27 @@ class Overload {
   int64_t connections_ = 0;
   double handshake_share_ = 0;
   double paired_share_ = 0;
+  // The runs that fitted when it last ended some.
+  double seats_ = 0;
   Time paired_at_ = kLongAgo;
+  // When it last gave up no viewer to its neighbours, when it was last late with turns and pairs, and when a
+  // shortage had last gone on for long.
+  Time relieved_at_ = kLongAgo;
+  Time pressed_at_ = kLongAgo;
+  Time short_at_ = kLongAgo;
   Time needed_time_at_ = kLongAgo;
-  // Over the present shortage: the runs that it has carried and the share of its loop that this took, each
-  // times the seconds.
+  // Over the present shortage: the runs that it has carried, the share of its loop that this took, and the
+  // share that input took for each connection, each times the seconds.
   struct {
     double carried = 0;
     double sending = 0;
+    double input_each = 0;
+    double seconds = 0;
   } shortage_;
   Time tapped_at_ = kLongAgo;
   Time sounded_at_ = kLongAgo;
+  Time logged_at_ = kLongAgo;
+  Level logged_level_ = Level::calm;
   Timer look_{node_, [this] { look(); }};
 };
 

@@ -45,11 +45,13 @@ Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Subsc
       counters(node.metrics()),
       overload(node, directions.loads(),
                {.waited = [this] { return turns_.waited(); },
-                .trailing = [this] { return relief_.trailing(); },
+                .sinking = [this] { return turns_.sinking(); },
+                .telling = [this] { return turns_.telling(); },
                 .looked =
                     [this] {
                       admission.adjust_door();
-                      relief_.relieve();
+                      relief_.hand_on();
+                      if (const size_t count = overload.endings_due(); count > 0) turns_.turn_out(count);
                     }}),
       admission(node, overload, directions.loads()),
       upstreams_(subscriber.upstreams()),

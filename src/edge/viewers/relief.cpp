@@ -12,15 +12,8 @@ namespace {
 constexpr Duration kOrderKept = 2s;
 // A viewer who is chosen goes after its next segment, or once its tap is answered.
 constexpr Duration kGoneWithin = deadline::kLongestSegment + deadline::kTapAtEdge;
-// A run that is served in time has had a picture whose cut is younger, even just before a pair.
-constexpr Duration kTrailing = 1100ms;
 
 }  // namespace
-
-void Relief::relieve() {
-  hand_on();
-  if (const size_t count = audience_.overload.endings_due(); count > 0) end_runs(count);
-}
 
 void Relief::note_mover() {
   ++audience_.counters.shed;
@@ -82,26 +75,6 @@ void Relief::hand_on() {
     note_mover();
     --due;
   }
-}
-
-bool Relief::trailing() const {
-  const Time now = audience_.node().now();
-  const auto trails = [now](const Viewer* viewer) {
-    return viewer->run() != nullptr && viewer->run()->behind(now) > kTrailing;
-  };
-  return 2 * std::ranges::count_if(std::views::values(audience_.viewers()), trails) > audience_.runs();
-}
-
-// Spectators go first, and then the newest. A host keeps the picture of her own battle.
-void Relief::end_runs(size_t count) {
-  std::vector<std::tuple<bool, Time, uint32_t>> order;
-  for (const auto& [number, viewer] : audience_.viewers()) {
-    if (const Run* run = viewer->run(); run != nullptr && !run->over() && !run->of_host())
-      order.emplace_back(run->of_spectator(), run->joined_at(), number);
-  }
-  std::ranges::sort(order, std::greater());
-  for (const auto& [spectator, joined_at, number] : std::span(order).first(std::min(count, order.size())))
-    audience_.find(number)->run()->turn_out();
 }
 
 }  // namespace duelcast

@@ -9,28 +9,23 @@ namespace duelcast {
 class Audience;
 class Run;
 
-// Picks the viewers whom a loaded edge hands on to its neighbours, and the runs that it ends if that is not
-// enough. Overload says how many.
+// Picks the viewers whom a loaded edge hands on to its neighbours. Overload says how many.
 class Relief {
  public:
   explicit Relief(Audience& audience) : audience_(audience) {}
 
   // Call it after each look at the signs.
-  void relieve();
+  void hand_on();
   // Whether the run is to go on at another edge, because this one's stalls have put it too far behind.
   bool hands_on(Time now, const Run& run);
   // The same for one that is to go at once, and take its open tap along.
   bool hands_on_with_tap(Time now, const Run& run);
   // It has just chosen viewers to go.
   bool handing_on(Time now) const;
-  // See Overload::Viewers.
-  bool trailing() const;
 
  private:
   void note_mover();
-  void hand_on();
   void order_movers();
-  void end_runs(size_t count);
 
   Audience& audience_;
   // The next one last.

@@ -49,6 +49,8 @@ class Run {
   void end(Code code, bool by_viewer = false);
   // Ends it as `overloaded`, so that others stay live. Its connection stays open for its votes.
   void turn_out();
+  // Its viewer's rank, in 256ths of the edge's. See Seniority.
+  void set_standing(uint8_t standing) { standing_ = standing; }
 
   const BattleId& battle_id() const { return join_.battle; }
   uint64_t token() const { return token_; }
@@ -209,8 +211,9 @@ class Run {
   Time counted_beat_;
   SizeChoice size_;
   Place place_{audience_.places};
-  // Its place among those who stop pooling their votes, or get pairs.
+  // Its place among those who stop pooling their votes.
   uint8_t turn_;
+  uint8_t standing_ = UINT8_MAX;
   Newcomer newcomer_;
   bool started_ = false;
   bool withheld_ = false;

@@ -22,7 +22,8 @@ Duration Run::hold_after() const {
 }
 
 // A run goes deep only once it needs to, and stays so while the edge's trouble keeps coming back. Half of the
-// runs begin their pairs at even indexes, which evens out the writes.
+// runs begin their pairs at even indexes, which evens out the writes. Pairs leave a player little slack, so
+// they go to those who are served first.
 void Run::mind_load(Time now) {
   const Overload& overload = audience_.overload;
   Pacer& pacer = outlet_.pacer();
@@ -37,8 +38,12 @@ void Run::mind_load(Time now) {
   const bool can_pair =
       may && suits_pairs() &&
       outlet_.silence() >= 2 * media().segment() + deadline::kHoldAfter + deadline::kLeastSlack;
+  const bool was_paired = paired_;
   paired_ = can_pair && overload.gives_up(Comfort::single_writes) &&
-            turn_ < (UINT8_MAX + 1) * overload.paired_share() && (paired_ || (*next_ + turn_) % 2 == 0);
+            standing_ < (UINT8_MAX + 1) * overload.paired_share() && (paired_ || (*next_ + turn_) % 2 == 0);
+  // A slot may lie a little later than the first segment came, which only single segments can afford.
+  if (paired_ && !was_paired)
+    slot_ = std::clamp(needed_at_ - deadline::kPlayerBuffer, slot_ - Beat::kMoment, slot_);
   pacer.set_deep(now, may && (paired_ || pacer.deep() || now > slot_ + kDeepFrom));
 }
 
@@ -46,12 +51,14 @@ void Run::mind_load(Time now) {
 Time Run::send_due(Time now) {
   audience_.overload.note_step();
   mind_load(now);
+  const uint64_t sent_before = audience_.counters.segments;
   Time wake = now;
   while (wake == now && !over_) wake = advance(now);
   const bool gathered = outlet_.write_gathered(now, [this] { return audience_.node().now(); });
   if (const Time beat = outlet_.last_beat();
       audience_.overload.measuring() && std::exchange(counted_beat_, beat) != beat)
-    audience_.overload.note_write(media().segment(), suits_pairs());
+    audience_.overload.note_write(media().segment(),
+                                  static_cast<int>(audience_.counters.segments - sent_before), suits_pairs());
   if (!gathered) return wake;
   if (paired_) audience_.overload.note_pair(now);
   mind_load(now);

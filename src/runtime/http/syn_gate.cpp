@@ -12,10 +12,20 @@ Descriptor tcp_socket(const boost::asio::ip::tcp::endpoint& endpoint) {
   return Descriptor(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
 
+uint32_t drops_of(int listener) {
+  std::array<uint32_t, SK_MEMINFO_VARS> counts{};
+  socklen_t size = sizeof counts;
+  ::getsockopt(listener, SOL_SOCKET, SO_MEMINFO, counts.data(), &size);
+  return counts[SK_MEMINFO_DROPS];
+}
+
 }  // namespace
 
 SynGate::SynGate(int listener, const boost::asio::ip::tcp::endpoint& endpoint)
-    : listener_(listener), sink_(tcp_socket(endpoint)), plug_(tcp_socket(endpoint)) {
+    : listener_(listener),
+      sink_(tcp_socket(endpoint)),
+      plug_(tcp_socket(endpoint)),
+      ignored_before_(drops_of(listener)) {
   const int on = 1;
   ::setsockopt(listener_, SOL_SOCKET, SO_REUSEPORT, &on, sizeof on);
   for (const int option : {SO_REUSEADDR, SO_REUSEPORT})
@@ -51,11 +61,6 @@ void SynGate::let_in(double share) const {
   ::setsockopt(listener_, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program);
 }
 
-uint32_t SynGate::ignored() const {
-  std::array<uint32_t, SK_MEMINFO_VARS> counts{};
-  socklen_t size = sizeof counts;
-  ::getsockopt(sink_.get(), SOL_SOCKET, SO_MEMINFO, counts.data(), &size);
-  return counts[SK_MEMINFO_DROPS];
-}
+uint32_t SynGate::ignored() const { return drops_of(sink_.get()) + drops_of(listener_); }
 
 }  // namespace duelcast::http

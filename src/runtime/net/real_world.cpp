@@ -11,6 +11,7 @@
 #include "base/crypto.h"
 #include "base/hash.h"
 #include "runtime/net/machine_clocks.h"
+#include "runtime/node/mixing_threads.h"
 
 namespace duelcast {
 namespace {
@@ -40,6 +41,8 @@ Time RealWorld::now() { return Time(read_clock(CLOCK_MONOTONIC_RAW)) + missed.to
 
 Duration RealWorld::halted() { return machine_halted(); }
 
+Duration RealWorld::waited_for_core() { return node_.busy() - read_clock(CLOCK_THREAD_CPUTIME_ID); }
+
 Boot RealWorld::boot() {
   static const uint64_t id = [] {
     std::string text;
@@ -68,7 +71,7 @@ uint64_t RealWorld::random() {
 
 void RealWorld::work(Workers workers, std::function<void()> job, std::function<void()> done) {
   Pool& pool = pool_of(workers);
-  const size_t mixing = node_.settings().mixer_threads;
+  const size_t mixing = mixing_threads(node_);
   const size_t size = workers == Workers::mixing  ? mixing
                       : workers == Workers::spare ? kSparesPerMixingThread * mixing
                                                   : 1;

@@ -38,6 +38,7 @@ class RealWorld : public World {
   size_t queued(NodeId to) override { return links_.queued(to); }
   bool healthy(NodeId peer) override { return links_.healthy(peer); }
   size_t cores() override { return core_use_.cores(); }
+  Duration waited_for_core() override;
   void work(Workers workers, std::function<void()> job, std::function<void()> done) override;
   void mix_briefly(std::function<void()> job, std::function<void()> done) override;
 

@@ -72,6 +72,8 @@ class World {
 
   // That this process may run on.
   virtual size_t cores() { return SIZE_MAX; }
+  // The part of Node::busy in which the loop had no core.
+  virtual Duration waited_for_core() { return 0us; }
   // Runs `job` on a worker thread, and then `done` on the node's thread. A job touches no node state.
   virtual void work(Workers workers, std::function<void()> job, std::function<void()> done) = 0;
   // For a mixing job that is not worth the trip to a worker. The node's own thread may run it, between
