@@ -1,4 +1,4 @@
-// usage: shortage_bench [thin|tls [CAPACITY]]
+// usage: shortage_bench [thin|tls [CAPACITY [LOAD crowd|loss]]]
 #include <fmt/format.h>
 
 #include "common/play.h"
@@ -10,7 +10,7 @@ namespace {
 constexpr std::array kLoads = {1.25, 1.5, 2.0, 4.0};
 // What each of the two edges is held to. A whole core then carries four times the capacity, with room to
 // spare.
-constexpr double kEdgeCores = 0.2;
+constexpr double kEdgeCores = 0.15;
 constexpr double kSearchStep = 1.2;
 constexpr int kFewestViewers = 50;
 constexpr int kShortFromS = 5;
@@ -100,6 +100,7 @@ Report offer(const Profile& profile, int capacity, double load, bool loses_cores
   }
   Report figures = {{"live_share", std::max(live, 0.0) / capacity},
                     {"lost_votes", run["/promises/votes/violations"] + run["/votes_unanswered"]},
+                    {"passed", run["/passed"]},
                     {"generator_late_s", run["/generator/lateness/p99_s"]}};
   // With hardly anybody waiting, the few dials are those of others.
   if (waiting_s > (1 - kRecovered) * offered * (kShortUntilS - kLiveFromS))
@@ -119,17 +120,23 @@ Report offer(const Profile& profile, int capacity, double load, bool loses_cores
 // Each key is the worst of all runs.
 Report measure(std::span<char* const> words) {
   Report worst;
-  for (const Profile& profile : {Profile{"thin", "thin", 2000}, Profile{"tls", "full", 300}}) {
+  for (const Profile& profile : {Profile{"thin", "thin", 4000}, Profile{"tls", "full", 300}}) {
     if (!words.empty() && words[0] != profile.name) continue;
     const int capacity = words.size() > 1 ? std::stoi(words[1]) : find_capacity(profile);
     if (capacity < kFewestViewers)
       throw std::invalid_argument(fmt::format("a capacity is at least {}", kFewestViewers));
+    if (words.size() > 2) {
+      const std::string_view way = words.size() == 4 ? words[3] : "";
+      if (way != "crowd" && way != "loss")
+        throw std::invalid_argument("a load comes by `crowd` or by `loss`");
+      return offer(profile, capacity, std::stod(words[2]), way == "loss");
+    }
     worst[profile.name + "_capacity"] = capacity;
     for (const double load : kLoads) {
       for (const bool loses_cores : {false, true}) {
         for (const auto& [key, figure] : offer(profile, capacity, load, loses_cores)) {
           double& kept = worst.try_emplace(key, figure).first->second;
-          kept = key == "live_share" ? std::min(kept, figure) : std::max(kept, figure);
+          kept = key == "live_share" || key == "passed" ? std::min(kept, figure) : std::max(kept, figure);
         }
       }
     }

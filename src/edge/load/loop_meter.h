@@ -57,7 +57,7 @@ class LoopMeter {
   void note_write(Duration period, int pictures, bool suits_pairs) {
     // In thirds of a lone picture's time. Where it is small, a second adds one, and a bridge or a Hold takes
     // one.
-    const Duration cost = period * (!suits_pairs ? 3 * pictures : pictures > 0 ? 2 + pictures : 1);
+    const Duration cost = period * (pictures == 0 ? 1 : suits_pairs ? 2 + pictures : 3 * pictures);
     written_singly_ += cost / 3;
     written_in_pairs_ += cost / (suits_pairs ? 2 : 3);
   }

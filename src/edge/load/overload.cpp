@@ -22,12 +22,15 @@ constexpr double kPartedPerS = 0.5;
 constexpr double kUnpairingAdds = 0.5;
 // A run that is paired has a write this often.
 constexpr Duration kLongestPair = 500ms;
+// Until the edge has ended runs.
 constexpr double kMostRanked = 0.875;
 // Times what fits in pairs.
 constexpr double kFarTooMany = 1.5;
 // An edge that ends runs keeps as many as take this share of its loop. The rest is for catching up, and for
 // most of a finale.
 constexpr double kKeptShare = 0.85;
+// Of its runs, whatever one measure says.
+constexpr double kLeastKept = 0.15;
 // Until it has told the others it keeps fewer: by the first share if those are as many, and by the second at
 // most.
 constexpr double kLentForTelling = 0.12;
@@ -56,7 +59,7 @@ Overload::Overload(Node& node, EdgeLoads& loads, Viewers viewers)
   node.metrics().gauge("edge_level", "How loaded the edge is, from 0 for calm to 12 for ending runs",
                        [this] { return static_cast<int>(level_); });
   node.metrics().gauge("edge_lateness_seconds",
-                       "How late sends have been of late. From 0.025 on, joins are refused",
+                       "How late sends have been of late. From 0.025 on, a busy edge refuses joins",
                        [this] { return to_seconds(meter_.lateness()); });
 }
 
@@ -106,10 +109,9 @@ bool Overload::starves() const {
 // Runs that are about to be paired will not be late for long.
 double Overload::ranked_share() const {
   if (signs_.just_over) return 1;
-  return kMostRanked *
-         (static_cast<double>(runs_) > kFarTooMany * meter_.most_now() && gives_up(Comfort::single_writes)
-              ? 1
-              : paired_share_);
+  const bool far_too_many =
+      gives_up(Comfort::single_writes) && static_cast<double>(runs_) > kFarTooMany * meter_.most_now();
+  return kMostRanked * (far_too_many ? 1 : paired_share_);
 }
 
 Duration Overload::own_delay(Duration unread) const {
@@ -284,8 +286,8 @@ size_t Overload::endings_due() {
   if (!gives_up(Comfort::runs)) return 0;
   const auto runs = static_cast<double>(runs_);
   // Those who get nothing make input too, which ends with their runs.
-  seats_ = kKeptShare * shortage_.carried /
-           (shortage_.sending + shortage_.carried * shortage_.input_each / shortage_.seconds);
+  const double share_each = shortage_.sending / shortage_.carried + shortage_.input_each / shortage_.seconds;
+  seats_ = std::max(kLeastKept * runs, kKeptShare / share_each);
   const double kept = seats_ * (1 - std::min(kLentForTelling * (runs / seats_ - 1), kMostLent));
   signs_.behind_for = 0us;
   signs_.sinking = false;

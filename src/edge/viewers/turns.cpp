@@ -63,6 +63,8 @@ Duration Turns::waited() const {
 
 bool Turns::sinking() {
   const Time now = audience_.node().now();
+  // Runs also trail for want of segments, which no ending would mend.
+  if (waited() < deadline::kPlayerBuffer) return false;
   if (now >= ranked_at_ + kRanksKept) rank();
   int surplus = 0;
   for (const auto& seat : seniority_.order().subspan(seniority_.order().size() * last_line() / kLines)) {

@@ -1,0 +1,56 @@
+# A short edge serves by seniority
+
+## The problem
+
+[The first floor](overload-levels.md#the-floor) passed in the simulator, but real edges that lost their cores kept [almost no viewer live](shortage-bench.md). We read two throttled edges' metrics each second, with thin media on loopback. There were four causes.
+
+| Cause | How it showed |
+|---|---|
+| The lack was shared evenly | A viewer is live only if it never stalls. With 4,150 runs on 0.2 cores, an edge sent nearly all segments and ended no run. But it was 0.15 s late in the storm, so everybody stalled once, and 2 of 8,294 were live |
+| The starved race | At four times the capacity, 7,400 connections entered the edges' accept queues in the first second. To accept and close them took over 2 s of all the CPU that was left |
+| Those whose runs have ended do not know it | To tell one costs about 40 µs with its Leave, so 6,000 take 1.7 s of a 0.15 core. Until then they vote, tap and race. In the finale, input took 70% of the loop |
+| A late edge looks at itself too seldom | Each round of timers was over three times as long as the last: 0.1, 0.35 and 0.9 s. The level changed only between them |
+
+## The rule
+
+A senior viewer never waits for a junior one. So the edge needs no measure to keep the right number live in the first 3 s, in which it may end no run. After those it ends, in one step, all but the runs that take 85% of its loop by their measured cost.
+The rest follows from the causes:
+
+- The door shuts once the edge is 70 ms late with more runs than fit, which is before the first race. A short accept queue holds back what the gate lets through.
+- It ends up to a third too many, tells them in the time that this frees, and seats that third again from the waiting line.
+- A round that is three times as late as the last is cut short, and goes on in turns.
+- The most senior runs are paired first. A player that gets pairs bears only 50 ms of jitter, as it runs fast while the second segment waits. The junior runs meet the jitter, so they keep single segments and 300 ms for as long as the CPU allows.
+
+## What each step gained
+
+Each row is one run, and adds to those above. Two edges had 0.15 cores each from 5 s on, with 16,800 viewers, or 17,600 in the last row. The host was busy with builds, so the runs had real-time priority on four cores, and a segment's cost still varied by a fifth.
+About 4,400 pass the service bar there, which was not searched for.
+
+| Step | Live from 10 to 30 s |
+|---|---|
+| Before, with 12,000 viewers on 0.12 cores each | 0 |
+| Seniority and a cut by cost, with the same | 841 |
+| A gate once the edge is swamped, with 16,000 on 0.125 cores. It came too late, and opened again | 0, 5 and 140 |
+| The short accept queue. Those who were turned out stayed quiet, as they now do in the waiting line | 2,810 and 2,165 |
+| With the real waiting line, and a round of timers that was not cut short while a neighbour seemed to have room | 1 and 1,266 |
+| The gate shuts at 70 ms, and stays shut while the edge tells. 141 to 196 connections got in. The first run lost everybody in a pause of the host at 28 s | 4 and 2,538 |
+| A third is lent for the telling, and seated again | 3,532 |
+
+With 6,220 viewers on 0.2 cores each, which needs pairs and no ending, 4,088 were live with pairs at random. With the most senior paired first, 4,269 were beside the builds, and 5,934 at real-time priority. So that step's own gain is not shown.
+
+## Admission
+
+An edge refused joins with 0.45 of a core in use and 0.3 of waits, 5 ms late. A benchmark could not seat 16,600 viewers on four cores. A loop that waits does more at each turn, so waits now count only for 30 s after the edge has been late for a second.
+They still count in the room that it offers, since they show that another machine would do better. Lateness in a loop that is idle for 30% of the time comes from pauses, and refuses nobody.
+
+When an edge is lost as a battle ends, the survivors are full for a second or two. They handed viewers to each other and refused those who resumed, which made it last. In such a rush of joins they now do neither, for up to 2 s.
+
+## What failed
+
+- **Counting every write as a pair's.** Bridges and Holds take half as long, so the edge kept 3,100 runs where 2,000 fitted.
+- **Keeping no more than it was carrying.** In the simulator a flood of input then left 52 of 600 runs.
+- **Telling in one turn of 16, or of 4.** The first took over 20 s. The second took the pictures of a third of those who were kept, for 5 s.
+- **Seniority from the first moment.** With 0.7 of the CPU, the last eighth got bridges before the pairs had begun. So runs that are about to be paired share the lack.
+- **Knowing a rush by the cost of a write.** That measure jumps while an edge hands viewers on. The rate of joins does not.
+- **Turns on an edge that is handing on,** again: its viewers raced away, and 143 of 600 stayed where 290 fit.
+- **The starving door's ration for movers too.** Viewers whom two short edges had traded at the start stayed outside for over a second.
