@@ -43,7 +43,7 @@ A child goes on running when its node freezes, and its reports would tell the pa
 | Which of her devices is heard | The highest rank, from her joining. A redial repeats it | The feed's seat alone: a host on OBS talks from a page that has no seat |
 | Between nodes | Their link, which has no segments | UDP would need keys of its own. The price is that a loss between regions holds packets up, which has not been measured |
 
-The stage's close calls every watcher of a battle, and takes a watcher's lost session for lost voters. So it now leaves ingest nodes out.
+The stage's close calls every watcher of a battle, and takes a watcher's lost session for lost voters. With an ingest node among them, that node's crash delayed a simulated close by 60 s. So the close now leaves ingest nodes out.
 
 ## Delay
 
@@ -74,13 +74,17 @@ Her full picture is too large for the call, and encoding a small one would make 
 
 ## Figures
 
-`bench/run call` on four cores of a machine whose other cores were all busy. Each line is one run. Delays are medians in ms.
+`bench/run call` on four cores of a machine whose other cores were all busy. Each figure is one run, and delays are medians in ms.
 
-| Part | Duelcast | MediaMTX 1.17.1 |
-|---|---|---|
-| Clean | 53 | |
-| Bad path | 147, with 0.33% concealed | 444, with 0.23% |
-| Narrow path | 123 | |
-| Beside chunks, unpaced | 167 | |
-| Heard again | 0.54 to 1.09 s | |
-| Cores for each of six | 0.032 | 0.049 |
+| Part | Duelcast | MediaMTX 1.17.1 | Must, and goal |
+|---|---|---|---|
+| Clean | 53, 55 | 53 | 80, 60 |
+| Bad path | 147, 145, with 0.33 and 0.18% concealed | 444, 425, with 0.23 and 0.05% | 200, 150 |
+| Narrow path, where no picture fits | 123, 119 | Under 70% of the beeps came | 250, 180 |
+| Beside chunks, unpaced | 167, 178 | | |
+| The same, paced | 131 | | |
+| Heard again, the worst of eight, in s | 1.09, 1.12. After a kill it took from 0.52 | | 2, 1.2 |
+| Cores for each of six | 0.032, 0.032 | 0.049, 0.051 | 0.05, 0.025 |
+| Delay in the call of six | 89, 87 | 82, 83 | |
+
+The goal for cores is missed. The prototype took 0.019 for each of two or three hosts, in one process. Where the rest goes has not been profiled. All six talk all the time here, so Opus's silence suppression would gain nothing in this figure, though much in a real call.
