@@ -46,6 +46,17 @@ Decoding became a job of its own. Before, the first layout's thread decoded whil
 Now a cut's *chores* run first, one for each host and one for the sound. In a run with two mixers of four threads, one made 1,016 segments of the battle and the other 16. A stream is charged 1.8 times a lone chunk of its size, as measured.
 A chore that catches up runs on a spare thread, and its time is not taken for slowness. It begins when the first rendition is admitted, and not only with the next cut.
 
+Real nodes with four OBS-like hosts and two mixers all ran on four cores of a machine at a load of 50 to 70. No quiet machine was free.
+
+| Seconds without a picture | Keyframes every 2 s, which should take 0.6 | Every 250 frames, which should take 2 |
+|---|---|---|
+| The first viewer, 8 tries | 0.22 to 0.43 | 0.47 to 0.93, and once 2.33 after a refused join |
+| A mixer's death, 5 tries | 0.35 to 0.59 | 0.24 to 1.13 |
+| The first viewer in `bench/run feeds cold`, with the early start, 5 tries | 0.17 to 0.44 | 0.46 to 0.89 |
+| A mixer's death there, 5 tries | 0.27 to **0.65**, with two over 0.6 | 0.25 to 0.90 |
+
+The films differ between the halves, so the early start's gain is not shown. The slow deaths were not traced. A mixer that has just started must also start decoders and fault in their memory.
+
 ## Pictures stay in the sandbox's memory
 
 FFmpeg decodes into slots of the shared memory, and each job names the slots that the node still reads. A hostile decoder can change pixels under the reader, but no size or address.
