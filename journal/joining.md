@@ -56,8 +56,14 @@ All runs shared a 32-core machine with other builds and tests, at a load of 55 t
 | `growth` | 16 battles | **Failed.** The cores were full, and the clients' process stood still for up to 33 s. Six checks broke, and 9 of 105 closes were `forced`. `join_s` was 12.2 |
 | `vanish` | 16 battles | **Failed** in the same way, with pauses of up to 17 s. Four checks broke, and 5 of 98 closes were `forced` |
 | `growth` | 6 battles | `join_s` was 9.5, and 45 machines stopped within 4.8 s. **Two of 34 closes were 2.9 s late.** No other check broke |
+| `growth` | 6 battles | It could not be run: no battle had its home on the third new machine within 60 s. The part now adds 40 battles while it times joins |
+| `growth` | 6 battles | It held. `join_s` was 6.7, the stop took 5.0 s, and the latest close was 0.28 s late |
+| `growth` | 6 battles, seed 2 | `join_s` was 5.9. **One of 33 closes was 5.4 s late,** as the machines stopped |
+| `vanish` | 6 battles | It held. The last slow join began 11.9 s after the loss. The p95 was 0.07 s before and 0.03 s after |
 
-`join_s` includes the wait for a battle whose home is the new machine. By the editions, a machine serves 4.3 s after its start.
+So a close can still be late when many machines leave at once. The one with logs "awaited quiet after m10-relay0 fell silent". A guess, not tried: a machine's nodes all get SIGTERM together, so its relay is gone while its edges still have voters.
+
+By the editions, a machine serves 4.3 s after its start.
 
 | In the simulator | 320 machines | 1,280 | 3,000 |
 |---|---|---|---|

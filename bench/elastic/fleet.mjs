@@ -3,7 +3,7 @@ import fs from "node:fs";
 import { now, range, run, sleep, until } from "../../tests/bugs/lab/case.mjs";
 import { firewall } from "../../tests/bugs/lab/firewall.mjs";
 import { Joinable } from "../../tests/bugs/lab/joinable.mjs";
-import { sign } from "../../tests/bugs/lab/platform.mjs";
+import { insist, sign } from "../../tests/bugs/lab/platform.mjs";
 import { Socket } from "../../tests/bugs/lab/socket.mjs";
 import { check } from "../../tests/checker/check.mjs";
 import { Play } from "../../tests/checker/play.mjs";
@@ -26,6 +26,7 @@ export class LoadedFleet extends Joinable {
   spans = [];
   /** Each has when it began, the `ms` until its first picture, and the `host` of the edge that sent that. */
   joins = [];
+  #standing = [];
 
   /** The platform's name leads to the lasting machines that run. Directions lead on from there. */
   all() {
@@ -60,10 +61,27 @@ export class LoadedFleet extends Joinable {
     await sleep(10_000);
   }
 
+  /** Meanwhile there are so many battles that any new machine is the home of some. */
+  async withManyBattles(action) {
+    const call = (method, path, body) => insist(this.urls, method, path, { body, token: this.key });
+    const media = { codec: "synthetic", segment_ms: 500, fps: 4, rungs_kbit: [20, 30, 40, 50] };
+    for (const _ of range(40)) {
+      const { id } = await call("POST", "battle-ids");
+      await call("PUT", `battles/${id}`, { hosts: [{ id: "a" }, { id: "b" }], voting_s: 600, media });
+      this.#standing.push(id);
+    }
+    const outcome = await action();
+    const standing = this.#standing.splice(0);
+    await sleep(2000);
+    for (const id of standing) await call("POST", `battles/${id}/end`);
+    return outcome;
+  }
+
   async #sendNewcomers() {
     for (let n = 0; !this.play.stopping; await sleep(NEWCOMER_GAP_MS)) {
-      const battles = [...this.play.live.values()].filter((b) => b.newest?.countdown > 8 && b.newest.phase < 3);
-      if (battles.length > 0) this.play.spawn(this.#timeJoin(this.play.dice.pick(battles).id, n++));
+      const running = [...this.play.live.values()].filter((b) => b.newest?.countdown > 8 && b.newest.phase < 3);
+      const battles = [...running.map((b) => b.id), ...this.#standing];
+      if (battles.length > 0) this.play.spawn(this.#timeJoin(this.play.dice.pick(battles), n++));
     }
   }
 

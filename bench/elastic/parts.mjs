@@ -41,7 +41,11 @@ const joinsBetween = (from, to) =>
 
 const PARTS = {
   async growth() {
-    const times = [await timeOneMore(), await timeOneMore(), await timeOneMore()];
+    const times = await fleet.withManyBattles(async () => [
+      await timeOneMore(),
+      await timeOneMore(),
+      await timeOneMore(),
+    ]);
     let longestStop = 0;
     const cycles = Number(process.env.CYCLES ?? 1);
     for (const _ of range(cycles)) {
@@ -97,4 +101,6 @@ await fleet.begin(Number(process.env.SEED ?? 1));
 const [held, figures] = await PARTS[part]();
 const verdict = await fleet.judge(part);
 console.log(JSON.stringify({ ...figures, ...verdict }));
-process.exit(held && verdict[`${part}_broken`].length === 0 ? 0 : 1);
+// The checker excuses a late close beside any pause of its own.
+const onTime = part !== "growth" || verdict.growth_latest_close_s <= 1;
+process.exit(held && onTime && verdict[`${part}_broken`].length === 0 ? 0 : 1);
