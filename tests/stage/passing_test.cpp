@@ -33,6 +33,9 @@ class Passing : public Studio {
 
   // Every tile can be decoded from what its cut has, and needs nothing of a private time.
   void check_cuts() {
+    for (const Frame& frame : frames(battle)) {
+      for (const auto& [from, until] : blanked) ASSERT_FALSE(frame.made() > from && frame.made() < until);
+    }
     for (const auto& seen : cuts(battle)) {
       const Tile& tile = seen.cut->tiles[0];
       if (tile.chunk.empty() || !link_of(seen.cut->media, tile.chunk.view()).follows) continue;
@@ -68,8 +71,17 @@ TEST_F(Passing, StopsWhileSheIsBlanked) {
   ASSERT_TRUE(passes_within(4s));
   blank_for(5s);
   EXPECT_GE(transcoded("blanked"), 18);
-  EXPECT_TRUE(comes_on(battle, "obs", 1s));
+  EXPECT_TRUE(comes_on(battle, "obs", 2s));
   EXPECT_TRUE(passes_within(3s));
+  check_cuts();
+}
+
+TEST_F(Passing, ShowsNoChunkOfABlankedTimeThatIsOnItsWayAtTheUnblanking) {
+  ASSERT_TRUE(passes_within(4s));
+  for (Duration time = 1s; time < 1250ms; time += 10ms) {
+    blank_for(time);
+    ASSERT_TRUE(comes_on(battle, "obs", 2s));
+  }
   check_cuts();
 }
 

@@ -61,7 +61,9 @@ class ShardState::Applier {
       if (staged != nullptr) {
         close_futile_lobby(*staged);
         check_heard(*staged, step.command);
+        const HostSet blanked = blanked_hosts(staged->battle);
         run_in_order(*staged, step);
+        renew_encoders_feeds(*staged, blanked & ~blanked_hosts(staged->battle));
         run_on_devices(*staged, step.command);
       }
       result = staged != nullptr ? &staged->battle : &create(step).battle;
@@ -532,6 +534,26 @@ class ShardState::Applier {
     };
     rules_.has_revisions ? staged.revisions.guard(staged.battle, step.command, step.seen, step.leader, run_it)
                          : run_it();
+  }
+
+  static HostSet blanked_hosts(const Battle& battle) {
+    HostSet hosts = 0;
+    for (size_t host = 0; host < battle.hosts.size(); ++host)
+      hosts |= battle.hosts[host].blanked ? only_host(host) : 0;
+    return hosts;
+  }
+
+  // What she sent while she was blanked may still be anywhere on its way. Her node opens a new feed, which
+  // gets only what she sends from then on.
+  void renew_encoders_feeds(Staged& staged, HostSet unblanked) {
+    for (size_t host = 0; host < staged.battle.hosts.size(); ++host) {
+      const std::optional<Seat> seat = staged.battle.hosts[host].seat;
+      if (!has_host(unblanked, host) || !seat || !staged.timeline.seats[*seat].feed.of_encoder) continue;
+      const Feed feed = staged.timeline.seats[*seat].feed;
+      staged.timeline.ended_tickets[host] = feed.ticket;
+      staged.timeline.vacate(*seat);
+      end_feed(feed, Code::superseded);
+    }
   }
 
   void run_on_devices(Staged& staged, const command::Command& command) {

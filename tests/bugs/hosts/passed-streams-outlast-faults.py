@@ -101,11 +101,12 @@ def case(fleet):
         say(host["id"], "was missing from and for", gaps, "s, with faults at", [round(at, 1) for at in struck.values()])
         if min(times) < created - 2 * STEP:
             return False, f"{host['id']} was shown as she was {created - min(times):.1f} s before the battle"
-        if not CONTROL and not any(abs(at - struck[blank]) < 2 and gap >= BLANKED - STEP for at, gap in gaps):
+        # A frame's brightness says that it was sent within a step from then, and may be a step off.
+        if not CONTROL and any(struck[blank] + 1 < at < struck[blank] + BLANKED - 2 * STEP for at in times):
             return False, f"{host['id']} was shown as she was while she was blanked"
         if back := [(one, next) for one, next in zip(times, times[1:]) if next < one - 1.5 * STEP]:
             return False, f"{host['id']}'s picture went back in time: {back}"
-        if sum(gap for _, gap in gaps) > BLANKED + 6:
+        if sum(gap for _, gap in gaps) > BLANKED + 8:
             return False, f"{host['id']} was missing for too long"
     return True, f"{ingest.metric('ingest_chunks_passed_total'):.0f} chunks were passed in {ended:.0f} s"
 
