@@ -27,6 +27,11 @@ Passing also gained 0.6 dB for the median layout. Both are built, since transcod
 
 ## What went wrong
 
+- **Frames of a blanked time were shown,** as in 0.10.0. A model-made trial found 13 to 16 frames from before each unblanking, and 2.1 s of them after a stall. They were transcoded ones that were on their way, which the rules for streams do not touch.
+  Tagging each chunk with the moderation that it was made under would need a round trip too. Instead the shard now ends an encoder's feed at her unblanking, and the new feed is guarded like a battle's start. The same trial then found no frame in six kinds of blanking.
+  Unmuting is as before, since a new feed would cost her picture for a second. So are browsers and apps.
+- The real case's first two checks of the blanking failed falsely on a busy machine, as each guessed how long a frame takes to its cut. With the new feed it needs no such guess.
+- Opus at complexity 4 failed the test of a pure tone, so it stays at 5.
 - A sender that repeats its sequence header before each keyframe would never have passed in the first draft, which took the header for a flaw of the group before.
 - The first real case was transcoded for "its picture must be reshaped", and rightly: ffmpeg's `scale` had given the test's film pixels that were not square.
-- The first runs with a crowd measured no extra cost. A mixer of four threads has no room for the high effort beside ten layouts, so the crowd now watches alone.
+- The benchmark first played a crowd too, but on a busy machine 0.10.0's mixer never gave it the high effort. Crowded layouts have 0.5% of the peak's pixels, and their high effort adds about 600 cores, so the extrapolation leaves it out.

@@ -28,8 +28,6 @@ AUDIENCE = {
     (3, 2): 2,
     (7, 2): 1,
 }
-# So many more viewers give that layout the high effort.
-CROWD, CROWDED = 250, (0, 1)
 # More than any measured slope. It is charged for more bits, and never paid for fewer.
 DB_FOR_TWICE_THE_BITS = 4
 
@@ -68,14 +66,6 @@ def costs(program, peak):
         time.sleep(6)
         tail = show.cores(20)
         judge = record(show)
-        show.dismiss()
-        show.admit([CROWDED])
-        time.sleep(5)
-        alone = show.cores(8)
-        show.admit([CROWDED] * CROWD)
-        need(lambda: show.mixers[0].metric("high_effort_mixed_total"), "the crowd gets the high effort")
-        time.sleep(2)
-        crowded = show.cores(8)
     pixels = {layout: tool("layout", *layout)["pixels"] for layout in AUDIENCE}
     run = {
         "idle_ingest": idle["ingest"] / HOSTS,
@@ -84,12 +74,11 @@ def costs(program, peak):
         "tail": sum(tail.values()),
         "peak": peak["feeds"] * tail["ingest"] / HOSTS
         + peak["watched_feeds"] * tail["decoders"] / HOSTS
-        + peak["pixels"] * tail["mixer"] / sum(pixels.values())
-        + peak["crowded_pixels"] * (crowded["mixer"] - alone["mixer"]) / pixels[CROWDED],
+        + peak["pixels"] * tail["mixer"] / sum(pixels.values()),
     }
     say(
         program,
-        *({key: round(value, 4) for key, value in each.items()} for each in (run, unwatched, tail, alone, crowded)),
+        *({key: round(value, 4) for key, value in each.items()} for each in (run, unwatched, tail)),
     )
     return run | {"layouts": judge()}
 

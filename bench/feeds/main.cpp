@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <set>
 
 #include "base/files.h"
 #include "common/distortion.h"
 #include "common/media/h264/geometry.h"
 #include "common/report.h"
 #include "common/screening.h"
-#include "contracts/placement/fleet.h"
 #include "load/tastes.h"
 
 namespace duelcast::bench {
@@ -30,15 +30,12 @@ Report count_peak() {
   Report report;
   for (size_t rank = 0; rank < ranks.size(); ++rank) {
     const size_t hosts = 2 + host_mix.draw(random);
-    std::map<Layout, size_t> audiences;
+    std::set<Layout> watched;
     for (auto left = std::lround(ranks.share(rank) * peak.viewers.count); left > 0; --left)
-      ++audiences[tastes.for_join(hosts, random)];
+      watched.insert(tastes.for_join(hosts, random));
     report["feeds"] += static_cast<double>(hosts);
-    if (!audiences.empty()) report["watched_feeds"] += static_cast<double>(hosts);
-    for (const auto& [layout, viewers] : audiences) {
-      report["pixels"] += pixels_of(layout);
-      if (viewers >= Settings().crowd_viewers) report["crowded_pixels"] += pixels_of(layout);
-    }
+    if (!watched.empty()) report["watched_feeds"] += static_cast<double>(hosts);
+    for (const Layout layout : watched) report["pixels"] += pixels_of(layout);
   }
   return report;
 }
@@ -66,6 +63,7 @@ Report judge(const std::string& recording, Layout layout, std::span<char*> camer
   size_t number = 0;
   double bytes = 0;
   std::array<size_t, kSeats> last{};
+  std::array<int64_t, kSeats> last_squares{};
   decode_file(recording, [&](const AVFrame& shown) {
     const size_t own = number++;
     if (own < kFirst || own >= kFirst + kJudged) return;
@@ -82,10 +80,11 @@ Report judge(const std::string& recording, Layout layout, std::span<char*> camer
         }
         return best;
       };
-      // The films run forwards and then backwards, so the search starts afresh now and then.
-      const Distortion best = own % (12 * kStep) == kFirst % (12 * kStep)
-                                  ? best_of(0, camera.size())
-                                  : best_of(last[tile.seat] + camera.size() + kStep - 3, 7);
+      Distortion best = best_of(last[tile.seat] + camera.size() + kStep - 3, 7);
+      // The films run forwards and then backwards, so it may have followed a frame's twin.
+      if (best.squares > last_squares[tile.seat] * 3 / 2 || own % (12 * kStep) == 0)
+        best = best_of(0, camera.size());
+      last_squares[tile.seat] = best.squares;
       all.squares += best.squares;
       all.pixels += best.pixels;
     }

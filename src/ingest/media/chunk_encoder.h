@@ -21,7 +21,8 @@ class ChunkEncoder {
   Bytes stream_chunk(const Take& take, const Bytes& sound);
 
   Media media_;
-  sound::HostTrackEncoder sound_;
+  // Below this, pure tones suffer. Above it, Opus adds only an analysis that serves low bitrates.
+  sound::HostTrackEncoder sound_{5};
   // Of pictures with those bounds.
   h264::Rect bounds_;
   std::string parameter_sets_;

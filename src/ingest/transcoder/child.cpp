@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "base/allocator.h"
 #include "common/media/feed_size.h"
 #include "common/media/sandbox/sandbox.h"
 #include "ingest/media/chunker.h"
@@ -140,6 +141,7 @@ void run_transcoder() {
   // A machine that runs out of memory then ends a transcoder, and no node.
   std::ofstream("/proc/self/oom_score_adj") << 1000;
   av::silence_log();
+  keep_freed_memory();
   Channel node{Descriptor(transcoding::kControlSocket)};
   try {
     enter_sandbox();

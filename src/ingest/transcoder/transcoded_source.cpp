@@ -68,10 +68,13 @@ void TranscodedSource::pulse() {
   constexpr Duration kEvery = 250ms;
   // Pulses are counted and not timed, so that a pause of the whole machine ends no stream.
   constexpr int kMostUnanswered = 10s / kEvery;
-  pulse_.set_in(kEvery);
+  // All of a node's senders share one wake-up.
+  pulse_.set_in(kEvery * 3 / 2 - (now().time_since_epoch() + kEvery / 2) % kEvery);
   ++unanswered_pulses_;
   if (unanswered_pulses_ > kMostUnanswered) return transcoder_->stop();
   pipe_->check_on_sender();
+  // While her bytes come, the transcoder needs no other sign of her.
+  if (now() < transcoder_->heard() + kEvery && unanswered_pulses_ % (1s / kEvery) != 0) return;
   transcoder_->order(transcoding::Pulse{(now() - pipe_->answered()).count()});
 }
 

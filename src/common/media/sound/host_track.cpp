@@ -13,6 +13,7 @@ constexpr int kPacketSamples = 20 * kSamplesPerMs;
 constexpr int kLongestPacket = 120 * kSamplesPerMs;
 constexpr int kShortestPacket = 10 * kSamplesPerMs;
 constexpr int kHostBitsPerS = 64'000;
+constexpr int kOpusDefaultComplexity = 9;
 
 template <class Packet>
 struct HostTrack {
@@ -41,10 +42,11 @@ HostTrack<std::string_view> read_host_track(const Media& media, std::string_view
 
 OpusEncoder* encoder_in(std::vector<uint8_t>& state) { return reinterpret_cast<OpusEncoder*>(state.data()); }
 
-std::vector<uint8_t> new_state() {
+std::vector<uint8_t> new_state(int complexity) {
   std::vector<uint8_t> state(opus_encoder_get_size(1));
   opus_encoder_init(encoder_in(state), kSampleRate, 1, OPUS_APPLICATION_RESTRICTED_LOWDELAY);
   opus_encoder_ctl(encoder_in(state), OPUS_SET_BITRATE(kHostBitsPerS));
+  opus_encoder_ctl(encoder_in(state), OPUS_SET_COMPLEXITY(complexity));
   return state;
 }
 
@@ -57,7 +59,7 @@ std::string packet_of(std::vector<uint8_t>& state, const int16_t* samples) {
 
 }  // namespace
 
-Bytes make_host_track(const Samples& span) { return HostTrackEncoder().encode(span); }
+Bytes make_host_track(const Samples& span) { return HostTrackEncoder(kOpusDefaultComplexity).encode(span); }
 
 Bytes HostTrackEncoder::encode(const Samples& span) {
   constexpr size_t kOverlap = kLeadIn + kLeadOut;
@@ -66,8 +68,8 @@ Bytes HostTrackEncoder::encode(const Samples& span) {
     for (early_ += span.size() - kOverlap; early_ >= kPacketSamples; early_ -= kPacketSamples)
       packets_.pop_front();
   } else {
-    *this = {};
-    state_ = new_state();
+    *this = HostTrackEncoder(complexity_);
+    state_ = new_state(complexity_);
   }
   last_span_ = span;
   size_t at = packets_.size() * kPacketSamples - early_;

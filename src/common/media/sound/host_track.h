@@ -13,9 +13,13 @@ Bytes make_host_track(const Samples& span);
 // new, which is half by default.
 class HostTrackEncoder {
  public:
+  // As Opus takes it, from 0 to 10.
+  explicit HostTrackEncoder(int complexity) : complexity_(complexity) {}
+
   Bytes encode(const Samples& span);
 
  private:
+  int complexity_;
   // Opus's, which may be copied as it lies in memory.
   std::vector<uint8_t> state_;
   Samples last_span_;
