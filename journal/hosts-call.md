@@ -70,6 +70,7 @@ Her full picture is too large for the call, and encoding a small one would make 
 
 - Firefox counts no frames for a video element that plays a stream, so its tiles stayed covered. The page now goes by the connection's statistics.
 - Firefox dials no address on loopback, whatever its preference of that name says, so it cannot join the call of `duelcast up`.
+- GStreamer repeats its parameter sets before each slice of a keyframe. The demuxer cut the frame there, so the feed was always transcoded. They are now left out.
 - The benchmark first killed the node that *had* two callers. After a freeze that is the old one, whose connections take 15 s to end.
 
 ## Figures

@@ -206,6 +206,13 @@ TEST_F(Recorder, JoinsAFrameWhosePacketsComeOutOfOrder) {
   EXPECT_TRUE(recorder.take_wish_for_keyframe(now + 2s));
 }
 
+TEST_F(Recorder, LeavesOutParameterSetsBetweenTheSlicesOfAFrame) {
+  take(1, 0, kKeySlice + "top");
+  take(2, 0, std::string{0x67} + "sps");
+  take(3, 0, kKeySlice + "bottom", true);
+  EXPECT_THAT(stream, HasSubstr("top\0\0\0\1"s + kKeySlice + "bottom"));
+}
+
 TEST_F(Recorder, TellsOfALossThatWasNotRepairedAndAsksForAKeyframe) {
   take(1, 0, kKeySlice + "key", true);
   take(3, 1, kPiece + kSliceEnds + "rest", true);

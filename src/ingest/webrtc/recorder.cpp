@@ -27,6 +27,8 @@ constexpr std::string_view kStartCode{"\0\0\0\1", 4};
 constexpr uint32_t kSeveralUnits = 24;
 constexpr uint32_t kPieceOfUnit = 28;
 constexpr uint32_t kKeyframeSlice = 5;
+constexpr uint32_t kSequenceSet = 7;
+constexpr uint32_t kPictureSet = 8;
 
 Duration span_of(int64_t ticks, call::Kind kind) {
   return Duration(av_rescale(ticks, 1'000'000, kTicksPerS[kind]));
@@ -127,6 +129,9 @@ void Recorder::add_to_frame(std::string_view payload) {
     append(frame_ += kStartCode, head, 1);
   };
   const auto add_unit = [&](std::string_view unit) {
+    // GStreamer repeats the parameter sets before each slice of a keyframe, and a demuxer would cut it there.
+    const uint32_t type = number_at(unit, 0, 1) & 31U;
+    if (has_keyframe_ && (type == kSequenceSet || type == kPictureSet)) return;
     begin_unit(number_at(unit, 0, 1));
     frame_ += part_of(unit, 1);
   };
