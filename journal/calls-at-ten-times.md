@@ -46,8 +46,15 @@ A profile of the first 1.5 s had a third of the edges' time in clearing pages, a
 
 The cores were full at the start of each run, so these do not say what an idle machine gives. The changes were not timed apart.
 
-The rest is probably [the window's](vote-window.md) own start, which 0.3.0 did not have. This is reasoned. Each of an edge's 36 lines needs about 35 kB, begins with 4 kB and doubles every 70 ms, so it has caught up after about 0.4 s, and those are 4% of the votes.
-A window that quadruples while answers take under a quarter of its target would halve that.
+On 32 idle cores those two changed nothing. There the cause is [the window's](vote-window.md) own start, which 0.3.0 did not have. Each of an edge's 36 lines needs about 35 kB, begins with 4 kB and doubles every 70 ms.
+
+| 3 million votes a second for 10 s, in turns | p99, s | The slowest sampled batch after the first 0.6 s |
+|---|---|---|
+| Before | 0.48, 0.32, 0.33 | |
+| With both changes | 0.36, 0.36, 0.35 | 0.11 s |
+| And a first window of 32 kB | 0.12, 0.14, 0.15 | 0.12 s |
+
+The larger first window was only a trial. It puts eight times as much on a way that is slow or dead, and five tests of that failed. [`finale-leap.patch`](finale-leap.patch) leaps only after a first quick answer. It passes them and the simulator, and has yet to be timed.
 
 ## What is left
 

@@ -92,6 +92,8 @@ In the last profile the roster's own code has about 85 ns. The rest is the kerne
 | 15,000 viewers move to the next battle, on a stage 20 times slower | 0.16 s | 0.53 s | None | Passed |
 | 30,000 do, which fills the edges and the generator | 0.20 s | 3.9 s | None | Failed |
 
+On 32 idle cores, 40 battles with 40,000 viewers closed at once on a stage 7 times slower. With eight edges and with four, the run passed: the close was 0.07 and 0.06 s late, joins took 0.07 s, and there was no missed cut or bridge.
+
 ## A member's shards
 
 On 64 machines, busy members had handed their shards to the one that seemed idle, shortly before all battles closed. No measure of the present load foresees that. So a member is now handed no more logs than each must lead while only a majority runs, unless their leader cannot go on.
