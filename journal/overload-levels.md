@@ -63,6 +63,8 @@ With the mean cost of the whole shortage, the survivors served first and 3 s bet
 
 ## What is left
 
+[Seniority](seniority.md) has since replaced this floor, and its entry has what is left now.
+
 - In the simulator, edges that lose half their CPU at 500 ms still lose nearly everybody. Racing viewers fill the loop there, since its handshakes do not wait for spare time as the server's do. `FarTooShortEdges` marks that case.
 - With other seeds, `FarTooShortEdges` at 250 ms failed 3 of 8 plays, and the test of pairs 1 of 8. Neither was traced.
 - Admission still counts waits for a core as busy time, and a client whose dials are ignored still dials every 2 s.

@@ -54,3 +54,41 @@ When an edge is lost as a battle ends, the survivors are full for a second or tw
 - **Knowing a rush by the cost of a write.** That measure jumps while an edge hands viewers on. The rate of joins does not.
 - **Turns on an edge that is handing on,** again: its viewers raced away, and 143 of 600 stayed where 290 fit.
 - **The starving door's ration for movers too.** Viewers whom two short edges had traded at the start stayed outside for over a second.
+
+## The benchmark
+
+d5eca86d played the eight thin runs of `bench/run shortage` side by side, on four cores each of a 32-core EPYC VM with no other work, three times. In the first round the host kept the VM's cores waiting for 25 s, and in the others for under 1 s.
+
+**The capacity was not found.** In that first round no run from 3,600 to 6,200 viewers passed on edges that were short from the start, so the shares go by 3,600. But 4,500 passed twice as a loss. If that is the capacity, all shares are a fifth lower.
+
+| Offered | `live_share` | `recovery_s` | `dials_per_waiting_viewer_s` |
+|---|---|---|---|
+| 1.25 times, by a crowd | 0.81, 0.89, 0.78 | | 0.00, 0.05, 0.05 |
+| 1.5 | 0.79, 0.94, 0.83 | | 0.10, 0.02, 0.18 |
+| 2 | 0.69, 0.81, 0.80 | | 0.33, 0.35, 0.35 |
+| 4 | 0.46, 0.69, 0.64 | | 0.40, 0.39, 0.33 |
+| 1.25 times, by lost cores | 0.58, 0.97, 0.99 | 0, 0, 0 | Nobody waited |
+| 1.5 | 0.30, 0.59, 0.80 | 2, 0, 0 | 0.15, and then nobody waited |
+| 2 | 0.69, 0.96, 0.92 | 3, 3, 2 | 0.06, 0.04, 0.02 |
+| 4 | 0.76, 0.90, 0.85 | 5, 4, 5 | 0.15, 0.06, 0.11 |
+
+No vote was lost, and the generator was at most 4 ms late. So no load makes the edges collapse, and they are back within 5 s. **But the aim of 0.85 is missed at every load in at least one round.**
+A crowd kept 0.84 to 1.05 [before](shortage-bench.md), on 0.2 cores and by a capacity without pairs, so the two do not compare. A loss there is not ruled out.
+
+The [scenario of the cliff](overload-levels.md#what-each-change-gained-by-itself) ran once in each row, beside other work unless it says otherwise:
+
+| Share of the calm CPU | Bridges, % | Stalls, % | Runs ended | Close late, s | `switch` broken |
+|---|---|---|---|---|---|
+| 0.8 | 0.05 | 1.2 | **456** | 16.6 | 0 |
+| 0.7 | 0 | 1.1 | 0 | Under 1 | 0 |
+| 0.7, in the VM's first round | Under 0.1 | Under 3 | **183** | 1.7 | 0 |
+| 0.45 | 0.6 | 3.6 | 6,048 | 15.9 | 11, where there were 1,136 |
+
+## What is left
+
+- **Seniority ends runs sooner than even sharing did,** which ended none at 0.8 or 0.7. The last eighth can bear only an eighth of the backlog that all could. A larger share would bear more, and keep fewer live.
+- **Near the capacity, paired viewers stall.** A throttle hands out its time every 50 ms, which is all the slack that they have. Input is read ahead of them, though it could wait for longer than they can. Reading it after the paired runs is the next thing to try.
+- A large crowd costs more live viewers than a loss of cores does. That was not traced.
+- Once runs have ended, a close can be 16 s late. That was not traced either.
+- In the simulator, edges with under half their CPU still keep too few, since its handshakes do not wait for spare time.
+- Only lateness ends runs, so a shortage of packets or bytes ends none. The benchmark plays neither, and its `tls` profile has not been run.

@@ -32,4 +32,6 @@ The first build had 4 violations of `votes` or unanswered votes, with a crowd of
 A crowd no longer takes the seated viewers' pictures. But edges that lose their cores at twice the capacity keep nearly all their viewers, and nearly all of those stall too much. At four times they are not back within 20 s.
 The dials are far over the aim of 0.3. They count all of TCP's resends too, so they are an upper bound. None of the three was traced.
 
+The edges now get 0.15 cores, since with pairs four times their capacity no longer fitted two whole cores. [Later runs](seniority.md#the-benchmark) have that.
+
 The `tls` profile has not been run. Shortages of packets and of bytes are not built.
