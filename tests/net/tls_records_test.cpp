@@ -46,6 +46,16 @@ TEST(TlsRecords, CarryEverySizeBothWaysAcrossKeyUpdates) {
   }
 }
 
+TEST(TlsRecords, UseAes128UnlessTheClientPrefersChaCha) {
+  const auto chosen = [](const char* offered) {
+    TlsPair pair{TlsPair::Kit(Side::server, offered)};
+    return std::string(SSL_get_cipher_name(pair.peer.handle()));
+  };
+  EXPECT_EQ(chosen("TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256:TLS_AES_128_GCM_SHA256"),
+            "TLS_AES_128_GCM_SHA256");
+  EXPECT_EQ(chosen("TLS_CHACHA20_POLY1305_SHA256:TLS_AES_128_GCM_SHA256"), "TLS_CHACHA20_POLY1305_SHA256");
+}
+
 TEST(TlsRecords, UncommonSessionsStayWithOpenSsl) {
   const std::vector<std::function<void(SSL_CTX*)>> choices = {
       [](SSL_CTX* peer) { SSL_CTX_set_max_proto_version(peer, TLS1_2_VERSION); },

@@ -26,6 +26,11 @@ TlsContext make_context(const std::shared_ptr<bool>& wants_passphrase = std::mak
   // A client offers a key for the first, and P-384 costs both ends ten times as much. An OpenSSL that lacks
   // one of these keeps its own list.
   if (SSL_CTX_set1_groups_list(context->native_handle(), "X25519:P-256:P-384:P-521") != 1) ERR_clear_error();
+  // AES-128 matches the strength of those keys, and takes a fifth less time than AES-256. A phone that has no
+  // AES instructions asks for ChaCha first, and gets it.
+  SSL_CTX_set_ciphersuites(context->native_handle(),
+                           "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_options(context->native_handle(), SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
   return context;
 }
 

@@ -1,0 +1,40 @@
+# Cheaper viewers
+
+The aim was 1.1 times 0.10.0's viewers a core, both thin and at full bitrates with TLS. **It has not been shown for either.** The comparison on a quiet machine was lost with the guided build, below.
+
+## Where the cores go
+
+These are single profiles of `peak.toml` cut to 21 s, with 500 ms segments, on four cores that compilers shared. Figures are thousandths of a core.
+
+| | 16,000 thin viewers | 2,400 at full bitrates with TLS |
+|---|---|---|
+| Edges' sends, with the readers' TCP | 402 | 176 |
+| Edges' `TCP_INFO` | 74 | 23 |
+| Edges' other time in the kernel | 89 | 164 |
+| Edges' own code | 262 | 249 |
+| The cipher, at edges and in all nodes | | 83 and 132 |
+| Mixers, and of that the scenario's fixed price | 493 and 361 | 254 and 74 |
+| The stage, and of that its first touch of memory | 70 | 369 and 126 |
+| The generator | 443 | 576 |
+
+The thin floor is the sends and the fixed price, 763 of about 1,470. No function of an edge has more than 14, and the first few are first touches of cold memory. So 1.1 needs a third of all the nodes' own code.
+
+## What was tried
+
+| Change | By itself | Kept |
+|---|---|---|
+| [Twice the viewers of a battle on each edge](even-machines.md) | By the model, over a third fewer of wide battles' renditions at edges and relays. Not timed | Yes |
+| [Chunks in pieces](chunk-pieces.md) | The stage holds 7/9 and copies 2/3 of the bytes. With thin media it took a tenth more CPU, in one run | Yes |
+| AES-128 first. OpenSSL's clients, and so all links and the generator, had chosen AES-256 | Ten rounds in place of 14, on a tenth of the nodes' time: about 2%. Not timed | Yes |
+| One HMAC context for each thread | 0.5 µs in place of 2.0, in a join of about 150. It would keep keys in memory | No |
+| Streams' deadlines on whole milliseconds | At most 12 of the 1,470. It moved a fault story's 7 s to 7.1 | No |
+| Fewer readings of the clock | They take 17, spread over dozens of callers | Not built |
+| The kernel's TLS | This kernel lacks it | |
+| A build guided by two short load runs, with link-time optimisation | g++ 12 had not finished two of the link's partitions after 15 minutes, on either of two machines | No |
+
+A guided build without that optimisation is the next thing to try. It is the only change in sight that touches all of the own code.
+
+## Bridges while viewers are seated
+
+Seating is not their cause. On 64 machines, each took 5,000 dials a second with no more bridges than its stalling viewers explain. They came 5 to 15 s later, when machines that had lost their cores handed viewers on.
+One machine with 2.6 idle cores got 12,800 dials in a second, sent 25,000 bridges, and handed on 10,600 viewers itself. Takers are chosen by each edge's room, but a machine of six edges is full when each is half busy.
