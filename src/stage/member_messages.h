@@ -2,6 +2,7 @@
 #pragma once
 
 #include "contracts/messages/stage.h"
+#include "stage/chunks/pieces.h"
 #include "stage/results/results.h"
 #include "stage/state/digest.h"
 
@@ -127,7 +128,30 @@ struct ChunkAnswered {
   Bytes chunk;
 };
 
-using ChunkCopies = Batch<240, CopyChunk, ChunkHeld>;
-using ChunkSearches = Batch<241, AskChunk, ChunkAnswered>;
+struct CopyPiece {
+  static constexpr Format kSince = 11;
+  uint64_t number = 0;
+  Digest digest;
+  Piece piece;
+  uint32_t window_ms = 0;
+};
+struct PieceHeld {
+  static constexpr Format kSince = 11;
+  uint64_t number = 0;
+};
+struct AskPiece {
+  static constexpr Format kSince = 11;
+  Digest digest;
+  uint8_t piece = 0;
+};
+// The one that was asked for if the sender has the chunk, and otherwise its own. It also answers AskChunk.
+struct PieceAnswered {
+  static constexpr Format kSince = 11;
+  Digest digest;
+  Piece piece;
+};
+
+using ChunkCopies = Batch<240, CopyChunk, ChunkHeld, CopyPiece, PieceHeld>;
+using ChunkSearches = Batch<241, AskChunk, ChunkAnswered, AskPiece, PieceAnswered>;
 
 }  // namespace duelcast::stage

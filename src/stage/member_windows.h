@@ -36,6 +36,15 @@ class MemberWindows {
            });
   }
 
+  // Whether its answers come, but take much longer than those of two others, as behind a queue.
+  bool trails(NodeId member) const {
+    const Time now = node_.now();
+    const Duration over = windows_.at(member).delay(now) - deadline::kLateMember;
+    return over > 0us && std::ranges::count_if(windows_, [&](const auto& other) {
+                           return node_.healthy(other.first) && 2 * other.second.delay(now) < over;
+                         }) >= 2;
+  }
+
  private:
   Node& node_;
   std::map<NodeId, PeerWindow> windows_;

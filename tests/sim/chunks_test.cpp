@@ -86,7 +86,7 @@ class Chunks : public testing::TestWithParam<uint64_t>, protected Cluster {
 
   BattleId battle;
   SimViewer* viewer = nullptr;
-  // The first majority keeps the battle's chunks.
+  // In the order in which they would lead the battle's shard.
   std::vector<NodeId> members;
 };
 
@@ -179,7 +179,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Chunks, testing::Range<uint64_t>(1, 21));
 
 using ChunkCosts = Chunks;
 
-TEST_P(ChunkCosts, AreAMajorityOfCopiesForAWindowAndNoDisk) {
+TEST_P(ChunkCosts, AreTheLeastThatOutlastsAMinorityForAWindowAndNoDisk) {
   BattleSpec spec = thin_battle();
   spec.media.rung_bits_per_s = {100'000, 200'000, 400'000, 800'000};
   start(spec);
@@ -188,7 +188,8 @@ TEST_P(ChunkCosts, AreAMajorityOfCopiesForAWindowAndNoDisk) {
   // Two hosts send four chunks a second.
   const double per_second = 4.0 * static_cast<double>(spec.media.segment_budget(kRungs - 1));
   EXPECT_LT(total("log_written_bytes_total") - written, 0.05 * 20 * per_second);
-  const double seconds_held = total("stage_chunk_bytes") / per_second / static_cast<double>(minority() + 1);
+  const double copies = members.size() == 5 ? 1 + 4.0 / 3 : 2;
+  const double seconds_held = total("stage_chunk_bytes") / per_second / copies;
   EXPECT_THAT(seconds_held, testing::AllOf(testing::Gt(14), testing::Lt(19)));
   viewer->close();
   viewer->run_ends.clear();

@@ -56,6 +56,8 @@ void ChunkCopier::on_peer_reset(NodeId peer) {
     const ChunkStore::Members rest = ~store_.place_of(copying.log, peer);
     copying.sent &= rest;
     copying.holders &= rest;
+    copying.pieces_sent &= rest;
+    copying.piece_holders &= rest;
   }
 }
 
@@ -64,20 +66,33 @@ void ChunkCopier::take(NodeId from, CopyChunk copy) {
   outbox_.send(from, ChunkHeld{copy.number});
 }
 
-void ChunkCopier::take(NodeId from, const ChunkHeld& held) {
+void ChunkCopier::take(NodeId from, CopyPiece copy) {
+  store_.hold(copy.digest, std::move(copy.piece), copy.window_ms * 1ms);
+  outbox_.send(from, PieceHeld{copy.number});
+}
+
+ChunkCopier::Copying* ChunkCopier::note_answer(NodeId from, uint64_t number) {
   windows_.answered(from);
   if (!copying_.empty()) advance_.set_soon();
-  const uint64_t later = last_number_ - held.number;
-  if (later >= copying_.size()) return;
-  Copying& copying = copying_[copying_.size() - 1 - later];
-  copying.holders |= store_.place_of(copying.log, from) & copying.sent;
+  const uint64_t later = last_number_ - number;
+  return later < copying_.size() ? &copying_[copying_.size() - 1 - later] : nullptr;
+}
+
+void ChunkCopier::take(NodeId from, const ChunkHeld& held) {
+  if (Copying* copying = note_answer(from, held.number))
+    copying->holders |= store_.place_of(copying->log, from) & copying->sent;
+}
+
+void ChunkCopier::take(NodeId from, const PieceHeld& held) {
+  if (Copying* copying = note_answer(from, held.number))
+    copying->piece_holders |= store_.place_of(copying->log, from) & copying->pieces_sent;
 }
 
 void ChunkCopier::advance() {
   for (; !copying_.empty() && over(copying_.front()); copying_.pop_front()) {
     const Copying& copying = copying_.front();
     backlog_ -= copying.message.chunk.size();
-    if (replica_.leads(copying.log)) copying.done(copying.holders.count() >= store_.spares());
+    if (replica_.leads(copying.log)) copying.done(secure(copying));
   }
   for (Copying& copying : copying_) {
     if (copying.since > node_.now()) return advance_.set(copying.since);
@@ -86,23 +101,52 @@ void ChunkCopier::advance() {
   if (!copying_.empty()) advance_.set_in(deadline::kLateMember / 2);
 }
 
-bool ChunkCopier::over(const Copying& copying) const {
-  const bool stale = copying.sent.none() && node_.now() >= copying.since + deadline::kStageAnswer;
-  return stale || copying.holders.count() >= store_.spares() || !replica_.leads(copying.log);
+bool ChunkCopier::secure(const Copying& copying) const {
+  return copying.holders.count() >= store_.spares() || (copying.holders | copying.piece_holders).all();
 }
 
-// Sending a chunk elsewhere adds nothing, so only a copy beyond the needed ones draws on the budget.
+bool ChunkCopier::over(const Copying& copying) const {
+  const bool stale =
+      (copying.sent | copying.pieces_sent).none() && node_.now() >= copying.since + deadline::kStageAnswer;
+  return stale || secure(copying) || !replica_.leads(copying.log);
+}
+
+// Members that get no whole chunk still get their pieces, or they would fetch them.
 void ChunkCopier::send(Copying& copying) {
   const std::vector<NodeId>& members = store_.others(copying.log);
-  // One member alone has kept the chunk waiting here for half of the time that it has.
-  const bool overdue = copying.holders.count() + 1 == store_.spares() &&
-                       node_.now() >= copying.since + deadline::kStageAnswer / 2;
   ChunkStore::Members in_reach;
   ChunkStore::Members prompt;
   for (size_t place = 0; place < members.size(); ++place) {
     in_reach[place] = node_.healthy(members[place]);
     prompt[place] = in_reach[place] && !windows_.lags(members[place]);
+    // Every chunk would wait for it, and add to its queue.
+    if (store_.splits() && windows_.trails(members[place])) prompt[place] = false;
   }
+  // A minority has kept the chunk waiting here for half of the time that it has.
+  const bool late = node_.now() >= copying.since + deadline::kStageAnswer / 2;
+  const bool overdue = late && (copying.holders.count() + 1 == store_.spares() ||
+                                copying.piece_holders.count() >= store_.spares());
+  if (!store_.splits() || overdue || copying.sent.any() || !(prompt | copying.piece_holders).all())
+    send_wholes(copying, in_reach, prompt, overdue);
+  if (store_.splits()) send_pieces(copying, prompt & ~copying.sent & ~copying.pieces_sent);
+}
+
+void ChunkCopier::send_pieces(Copying& copying, ChunkStore::Members to) {
+  const std::vector<NodeId>& members = store_.others(copying.log);
+  const auto& [number, digest, chunk, window_ms] = copying.message;
+  for (size_t place = 0; place < members.size(); ++place) {
+    if (!to[place] || !windows_.open(members[place])) continue;
+    Piece piece = Piece::of(chunk, store_.piece_at(copying.log, place));
+    copying.pieces_sent[place] = true;
+    windows_.send(members[place], piece.bytes.size());
+    outbox_.send(members[place], CopyPiece{number, digest, std::move(piece), window_ms});
+  }
+}
+
+// Sending a chunk elsewhere adds nothing, so only a copy beyond the needed ones draws on the budget.
+void ChunkCopier::send_wholes(Copying& copying, ChunkStore::Members in_reach, ChunkStore::Members prompt,
+                              bool overdue) {
+  const std::vector<NodeId>& members = store_.others(copying.log);
   const size_t bytes = copying.message.chunk.size();
   size_t expected = (copying.holders | (copying.sent & prompt)).count();
   for (size_t place = 0; place < members.size() && expected < store_.spares(); ++place) {
@@ -110,7 +154,9 @@ void ChunkCopier::send(Copying& copying) {
     const bool open = windows_.open(members[place]);
     if (open || !overdue) ++expected;
     if (!open) continue;
-    if ((copying.holders | (copying.sent & in_reach)).count() >= store_.spares()) {
+    const ChunkStore::Members wholes = copying.holders | (copying.sent & in_reach);
+    if (wholes.count() >= store_.spares() ||
+        (wholes | copying.piece_holders | (copying.pieces_sent & in_reach)).all()) {
       if (!budget_.take(node_.now(), bytes)) return;
       ++extra_;
     }

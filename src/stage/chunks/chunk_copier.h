@@ -6,9 +6,10 @@
 
 namespace duelcast::stage {
 
-// Copies a leader's new chunks to as many other members as the cell can lose. Those are the next in line to
-// lead the log, and a further one stands in for each that is out of reach or lags. Chunks wait here while a
-// member's window is full.
+// Makes a leader's new chunks outlast the loss of any minority. In a cell of five, each other member gets a
+// Piece. In a smaller cell, or if one of them is out of reach or lags, as many as the cell can lose get the
+// whole chunk. Those are the next in line to lead the log, and a further one stands in for each that fails.
+// Chunks wait here while a member's window is full. See journal/chunk-pieces.md.
 class ChunkCopier : public Part {
  public:
   ChunkCopier(Node& node, const Replica& replica, ChunkStore& store);
@@ -32,14 +33,23 @@ class ChunkCopier : public Part {
     Time since;
     ChunkStore::Members sent;
     ChunkStore::Members holders;
+    ChunkStore::Members pieces_sent;
+    ChunkStore::Members piece_holders;
   };
 
   void take(NodeId from, CopyChunk copy);
+  void take(NodeId from, CopyPiece copy);
   void take(NodeId from, const ChunkHeld& held);
+  void take(NodeId from, const PieceHeld& held);
+  // Null if that copy is over.
+  Copying* note_answer(NodeId from, uint64_t number);
   Time next_start();
   void advance();
+  bool secure(const Copying& copying) const;
   bool over(const Copying& copying) const;
   void send(Copying& copying);
+  void send_wholes(Copying& copying, ChunkStore::Members in_reach, ChunkStore::Members prompt, bool overdue);
+  void send_pieces(Copying& copying, ChunkStore::Members to);
 
   const Replica& replica_;
   ChunkStore& store_;

@@ -31,7 +31,7 @@ void ChunkShare::review() {
 }
 
 void ChunkShare::want(uint64_t serial, ChunkNumber number, const Digest& digest) {
-  if (!store_.keeps(log_) || store_.find(digest) != nullptr) return;
+  if (!store_.lacks_share(log_, digest)) return;
   wanted_.emplace_back(serial, number);
   fill_.set_soon();
 }
@@ -41,7 +41,7 @@ void ChunkShare::fill() {
   for (; !wanted_.empty() && replica_.current(log_) && store_.has_room(); wanted_.pop_front()) {
     const auto [serial, number] = wanted_.front();
     const Staged* staged = state_.find(serial);
-    if (staged != nullptr && store_.seek(log_, *staged, number) == ChunkStore::Whereabouts::sought)
+    if (staged != nullptr && store_.seek_share(log_, *staged, number) == ChunkStore::Whereabouts::sought)
       sought_.push_back(*staged->timeline.digest(number));
   }
   if (!wanted_.empty()) fill_.set_in(deadline::kLateMember);

@@ -5,8 +5,8 @@
 
 namespace duelcast::stage {
 
-// Keeps a member's store in step with one shard. A member that keeps the shard's chunks fetches those that it
-// has missed, as after a restart.
+// Keeps a member's store in step with one shard. The member fetches what it has missed of its share, as after
+// a restart.
 class ChunkShare : public Observer {
  public:
   ChunkShare(Node& node, const Replica& replica, ChunkStore& store, LogNumber log, const ShardState& state);

@@ -31,7 +31,7 @@ ChunkStore::ChunkStore(Node& node, std::function<void()> settled, std::function<
   spares_ = cell.members.size() / 2;
   for (LogNumber log = 0; log < cell.logs; ++log) {
     std::vector<NodeId>& order = others_.emplace_back(raft::preference_for(cell, log));
-    keeps_.push_back(std::ranges::count(std::span(order).first(spares_ + 1), node.id()) > 0);
+    ranks_.push_back(std::ranges::find(order, node.id()) - order.begin());
     std::erase(order, node.id());
   }
   node.on<ChunkSearches>([this](NodeId from, ChunkSearches batch) {
@@ -41,9 +41,15 @@ ChunkStore::ChunkStore(Node& node, std::function<void()> settled, std::function<
 }
 
 void ChunkStore::hold(const Digest& digest, Bytes chunk, Duration window) {
+  hold(digest, Piece{kWhole, 0, std::move(chunk)}, window);
+}
+
+void ChunkStore::hold(const Digest& digest, Piece piece, Duration window) {
   Held& held = held_[digest];
-  held_bytes_ += chunk.size() - held.chunk.size();
-  held = {std::move(chunk), std::max(held.until, expire_later(digest, window))};
+  held.until = std::max(held.until, expire_later(digest, window));
+  if (held.piece.number == kWhole) return;
+  held_bytes_ += piece.bytes.size() - held.piece.bytes.size();
+  held.piece = std::move(piece);
   if (lost_.erase(digest) > 0 || sought(digest)) advance_.set_soon();
 }
 
@@ -54,20 +60,44 @@ void ChunkStore::renew(const Digest& digest, Duration window) {
 
 const Bytes* ChunkStore::find(const Digest& digest) const {
   const auto found = held_.find(digest);
-  return found != held_.end() ? &found->second.chunk : nullptr;
+  return found != held_.end() && found->second.piece.number == kWhole ? &found->second.piece.bytes : nullptr;
+}
+
+bool ChunkStore::holds(const Digest& digest, bool whole) const {
+  return whole ? find(digest) != nullptr : held_.contains(digest);
+}
+
+bool ChunkStore::lacks_share(LogNumber log, const Digest& digest) const {
+  return (splits() || ranks_[log] <= spares_) && !held_.contains(digest);
+}
+
+bool ChunkStore::can_have(const Digest& digest) const {
+  return (held_.contains(digest) && !lost_.contains(digest)) || sought(digest);
 }
 
 ChunkStore::Whereabouts ChunkStore::seek(LogNumber log, const BattleState& battle, ChunkNumber chunk) {
+  return seek(log, battle, chunk, /*whole=*/true);
+}
+
+ChunkStore::Whereabouts ChunkStore::seek_share(LogNumber log, const BattleState& battle, ChunkNumber chunk) {
+  return seek(log, battle, chunk, /*whole=*/!splits());
+}
+
+ChunkStore::Whereabouts ChunkStore::seek(LogNumber log, const BattleState& battle, ChunkNumber chunk,
+                                         bool whole) {
   const Digest* named = battle.timeline.digest(chunk);
   if (named == nullptr) return Whereabouts::lost;
   const Digest& digest = *named;
-  if (held_.contains(digest)) return Whereabouts::here;
+  if (holds(digest, whole)) return Whereabouts::here;
   if (lost_.contains(digest)) return Whereabouts::lost;
-  if (sought(digest)) return Whereabouts::sought;
-  Search search{log, battle.battle.spec.media.max_chunk_bytes(), battle.battle.window()};
+  if (const auto found = searches_.find(digest); found != searches_.end()) {
+    found->second.whole |= whole;
+    return Whereabouts::sought;
+  }
+  Search search{log, battle.battle.spec.media.max_chunk_bytes(), battle.battle.window(), whole};
   budget_.earn(search.bytes);
   if (!advance(digest, search)) return Whereabouts::lost;
-  searches_.emplace(digest, search);
+  searches_.emplace(digest, std::move(search));
   open_.push_back(digest);
   advance_.set_by(node_.now() + deadline::kLateMember / 2);
   return Whereabouts::sought;
@@ -90,23 +120,65 @@ void ChunkStore::on_peer_reset(NodeId peer) {
   }
 }
 
-void ChunkStore::take(NodeId from, const AskChunk& ask) {
-  const Bytes* chunk = find(ask.digest);
-  outbox_.send(from, ChunkAnswered{ask.digest, chunk != nullptr ? *chunk : Bytes()});
+void ChunkStore::take(NodeId from, const AskPiece& ask) {
+  if (ask.piece >= Piece::kCount) throw Refusal(Code::malformed, "a chunk has no such piece");
+  answer(from, ask.digest, ask.piece);
 }
 
-void ChunkStore::take(NodeId from, ChunkAnswered answer) {
+void ChunkStore::answer(NodeId to, const Digest& digest, uint8_t piece) {
+  const auto found = held_.find(digest);
+  if (found == held_.end()) return outbox_.send(to, ChunkAnswered{digest});
+  const Piece& held = found->second.piece;
+  if (held.number != kWhole) return outbox_.send(to, PieceAnswered{digest, held});
+  if (piece != kWhole) return outbox_.send(to, PieceAnswered{digest, Piece::of(held.bytes, piece)});
+  outbox_.send(to, ChunkAnswered{digest, held.bytes});
+}
+
+ChunkStore::Search* ChunkStore::note_answer(NodeId from, const Digest& digest) {
   windows_.answered(from);
   if (!open_.empty()) advance_.set_soon();
-  const auto found = searches_.find(answer.digest);
-  if (!answer.chunk.empty() && Digest::of(answer.chunk, answer.digest.salt) == answer.digest) {
+  const auto found = searches_.find(digest);
+  if (found == searches_.end()) return nullptr;
+  found->second.awaited &= ~place_of(found->second.log, from);
+  return &found->second;
+}
+
+void ChunkStore::hold_if_sound(const Digest& digest, Bytes chunk, Duration window) {
+  if (chunk.empty() || Digest::of(chunk, digest.salt) != digest) return;
+  ++fetched_;
+  hold(digest, std::move(chunk), window);
+}
+
+// It may come after its search has been given up.
+void ChunkStore::take(NodeId from, ChunkAnswered answer) {
+  const Search* search = note_answer(from, answer.digest);
+  hold_if_sound(answer.digest, std::move(answer.chunk),
+                search != nullptr ? search->window : node_.settings().cut_window);
+}
+
+void ChunkStore::take(NodeId from, PieceAnswered answer) {
+  Search* search = note_answer(from, answer.digest);
+  if (search == nullptr) return;
+  if (answer.piece.number == ranks_[search->log]) {
+    // The sender has the chunk, which may be wanted by now.
+    search->asked &= ~place_of(search->log, from);
     ++fetched_;
-    // It may come after its search has been given up.
-    hold(answer.digest, std::move(answer.chunk),
-         found != searches_.end() ? found->second.window : node_.settings().cut_window);
-  } else if (found != searches_.end()) {
-    found->second.awaited &= ~place_of(found->second.log, from);
+    hold(answer.digest, std::move(answer.piece), search->window);
+  } else if (std::ranges::count(search->pieces, answer.piece.number, &Piece::number) == 0) {
+    search->pieces.push_back(std::move(answer.piece));
   }
+}
+
+// Returns for how many more answers the search should wait at once, which is none once it has succeeded.
+size_t ChunkStore::piece_together(const Digest& digest, Search& search) {
+  if (holds(digest, search.whole)) return 0;
+  const auto own = held_.find(digest);
+  const size_t count = search.pieces.size() + (own != held_.end() ? 1 : 0);
+  if (count < Piece::kNeeded) return count == 0 ? 1 : Piece::kNeeded - count;
+  std::vector<Piece> pieces = std::exchange(search.pieces, {});
+  if (own != held_.end()) pieces.push_back(own->second.piece);
+  hold_if_sound(digest, join(std::span(pieces).first(Piece::kNeeded)), search.window);
+  return holds(digest, search.whole) ? 0 : 1;
 }
 
 void ChunkStore::advance_all() {
@@ -121,10 +193,11 @@ void ChunkStore::advance_all() {
   if (ended > 0 || (was_held_up && !held_up_)) settled_();
 }
 
-// Members are asked one after another, so that the chunk seldom comes twice. One that is in reach is waited
-// for however slow it is, and a further one is asked meanwhile only if it lags.
+// No more members are asked at once than must answer, so that the chunk seldom comes twice. One that is in
+// reach is waited for however slow it is, and a further one is asked meanwhile only if it lags.
 bool ChunkStore::advance(const Digest& digest, Search& search) {
-  if (held_.contains(digest)) return false;
+  const size_t needed = piece_together(digest, search);
+  if (needed == 0) return false;
   const std::vector<NodeId>& members = others_[search.log];
   Members in_reach;
   Members prompt;
@@ -132,23 +205,26 @@ bool ChunkStore::advance(const Digest& digest, Search& search) {
     in_reach[place] = node_.healthy(members[place]);
     prompt[place] = in_reach[place] && !windows_.lags(members[place]);
   }
-  if ((search.awaited & prompt).any()) return true;
-  const bool awaits = (search.awaited & in_reach).any();
-  Members choices = prompt & ~search.asked;
-  if (choices.none() && awaits) return true;
-  if (choices.none()) choices = in_reach & ~search.asked;
-  if (choices.none()) {
-    ++given_up_;
-    lost_.insert(digest);
-    expire_later(digest, search.window);
-    return false;
+  const size_t bytes = search.whole && needed == 1 ? search.bytes : search.bytes / Piece::kNeeded;
+  while ((search.awaited & prompt).count() < needed) {
+    const size_t awaited = (search.awaited & in_reach).count();
+    Members choices = prompt & ~search.asked;
+    if (choices.none() && awaited < needed) choices = in_reach & ~search.asked;
+    if (choices.none() && awaited > 0) return true;
+    if (choices.none()) {
+      ++given_up_;
+      lost_.insert(digest);
+      expire_later(digest, search.window);
+      return false;
+    }
+    const size_t next = std::countr_zero(choices.to_ulong());
+    if (!windows_.open(members[next])) return held_up_ = true;
+    if (awaited >= needed && !budget_.take(node_.now(), bytes)) return true;
+    search.asked[next] = search.awaited[next] = true;
+    windows_.send(members[next], bytes);
+    search.whole ? outbox_.send(members[next], AskChunk{digest})
+                 : outbox_.send(members[next], AskPiece{digest, ranks_[search.log]});
   }
-  const size_t next = std::countr_zero(choices.to_ulong());
-  if (!windows_.open(members[next])) return held_up_ = true;
-  if (awaits && !budget_.take(node_.now(), search.bytes)) return true;
-  search.asked[next] = search.awaited[next] = true;
-  windows_.send(members[next], search.bytes);
-  outbox_.send(members[next], AskChunk{digest});
   return true;
 }
 
@@ -172,7 +248,7 @@ void ChunkStore::expire() {
     lost_.erase(digest);
     const auto found = held_.find(digest);
     if (found == held_.end() || found->second.until > node_.now()) continue;
-    held_bytes_ -= found->second.chunk.size();
+    held_bytes_ -= found->second.piece.bytes.size();
     held_.erase(found);
   }
   if (!expiries_.empty()) expire_.set(expiries_.top().first + kExpireEvery);

@@ -321,7 +321,7 @@ Index CutServer::kept_from(const BattleId& id) const {
   if (!has_playlists && first.drawable && !uses_.chunks.lost_any()) return oldest;
   const auto lacks = [&](ChunkNumber chunk) {
     const Digest* digest = timeline.digest(chunk);
-    return digest == nullptr || (uses_.chunks.find(*digest) == nullptr && !uses_.chunks.sought(*digest));
+    return digest == nullptr || !uses_.chunks.can_have(*digest);
   };
   // The cuts are looked at from the newest back, and an older one's path mostly lies within that.
   std::array<Path, kSeats> whole;
