@@ -38,3 +38,22 @@ The whole peak came after the fit, so it is the only test of it. Its machines lo
 - The first fit was 17 to 29% low on the links of 14 machines. Only ten of them had a stage member, and a feed crosses about three times more from the others.
 - It was 25% low for the stage at full bitrates. We had put too much on each chunk, and too little on each byte.
 - No run parts an edge's cost for a plain byte from that for a send. That figure is a guess at half of TLS's.
+
+## The second fit
+
+The model was 18% low for 0.10.0's quarter of the peak, and a quarter low for its edges. Two later runs agreed with that one, so the first fit's machines were probably faster. It also knew only one length of segment.
+An edge took 49 µs a second for a viewer at 500 ms and 86 at 250, so a viewer now has a cost of its own beside its segments'.
+
+| Run on 62 machines | Edge | Relay | Mixer | Stage | All cores | Links |
+|---|---|---|---|---|---|---|
+| A quarter, 0.10.0 | 1.01 | 0.96 | 1.04 | 0.85 | 1.00 | 0.89 |
+| Its finale | 0.98 | 0.81 | 1.02 | 0.82 | 0.96 | 0.86 |
+| The same, half seated | 1.01 | 1.41 | 1.14 | 0.57 | 1.01 | 1.13 |
+| Half seated at 250 ms | 1.02 | 1.43 | 1.30 | 0.81 | 1.07 | 1.01 |
+| A quarter on six edges, before its first vote | 1.00 | 0.94 | 0.90 | 1.13 | 1.00 | About 0.4 |
+| The top battle on six edges | 0.97 | 1.07 | 0.73 | 0.69 | 0.96 | Not compared |
+| Its finale | 1.02 | 0.90 | 0.73 | 0.69 | 1.02 | Not compared |
+| TLS at full bitrates on 16 machines, dfaf50a6 | 1.05 | 1.87 | 1.16 | 1.00 | 1.10 | 0.94 |
+
+**These are the spans that it was fitted to, so nothing has tested it yet.** No run at 250 ms seated everybody, and half seated is taken as half the battles. The tally's cores are a whole run's mean, or an idle tally's.
+The runs on six edges lost 1.2 cores a machine to other tenants, and had handed half their shards on. The first fit's thin runs have left the test, as their edges took a quarter less.

@@ -22,13 +22,16 @@ Each row is the mean of four to ten draws. The last column takes 1.8 cores as fi
 | One edge on each machine | 1.15 | 63 | |
 | Fewer viewers on a machine for battles with fewer hosts | 1.38 | 29 | |
 | By load: 25% over the mean gives way every time | 1.14 | 22 | 5.9 |
-| **By load: 10% over** | **1.07** | **22** | **6.0** |
+| By load: 10% over | 1.07 | 22 | 6.0 |
 | The same, but never for battles that are on every machine | 1.11 | 22 | 6.0 |
 | The same, with loads five times as old | 1.15 | 22 | 6.1 |
-| By load, and twice the viewers on each edge | 1.11 | 14 | 6.1 |
+| **By load, and twice the viewers on each edge** | **1.11** | **14** | **6.1** |
+| Three times, with loads twice as old | 1.20 | 10 | 6.6 |
 
 Every rule that knows no loads only trades evenness for bytes. With the loads, the battles that are on several machines anyway fill the gaps, and one newcomer in nine is sent elsewhere.
 We had feared that the top battle's finale would then crush the light machines. Leaving such battles out gained nothing.
+
+Some of that evenness is then spent on fewer renditions: a battle now takes another edge for each 562 viewers. Its machines and its edges each fetch over a third fewer. Beyond that, wide battles reach too few machines to fill the gaps.
 
 Not built:
 
@@ -47,12 +50,12 @@ In the simulator, 64 machines of six edges seated the peak's audiences in 20 s, 
 | | Fullest | Lightest | A machine of half the speed, among 32 |
 |---|---|---|---|
 | Without | 43,500 | 21,400 | 39,400 |
-| **10% over** | **31,900** | **27,400** | **Under 21,000** |
+| 10% over | 31,900 | 27,400 | Under 21,000 |
 | 5% over | 31,200 | 28,800 | Under 21,000 |
 | Twice the viewers on each edge, without | 46,400 | 14,100 | 40,700 |
-| The same, 10% over | 34,500 | 18,300 | 26,300 |
+| **The same, by load** | **34,100 or 34,500** | **18,300 or 19,600** | **About 26,000** |
 
-The steeper rule would swing more if loads lag, as they do in a rush.
+The last row's two figures are for 10% and 5%. The steeper rule would swing more if loads lag, as they do in a rush.
 
 **A fleet run does not show this rule at work.** Its viewers live in their edge's part and ignore directions to other machines, since following them would open connections between all parts.
 So the generator plans their seats with the same `Balance`, in twenty waves with loads that are two waves old. That is less even than the edges are in the simulator, and knows nothing of slow machines.

@@ -15,16 +15,18 @@ constexpr double kTasteSkew = 1.5;
 constexpr std::array kHostMix = {0.3, 0.1, 0.35, 0.05, 0.2};
 
 // Seconds of CPU, fitted to the runs in journal/capacity-model.md.
-constexpr double kEdgeSend = 16.5e-6;
+// A viewer's reports and pings come as often with any length of segment.
+constexpr double kEdgeViewer = 12e-6;
+constexpr double kEdgeSend = 18.5e-6;
 constexpr double kEdgeFetch = 18e-6;
-constexpr double kEdgeVote = 20e-6;
+constexpr double kEdgeVote = 26e-6;
 constexpr double kEdgeGbit = 0.1;
-constexpr double kEdgeTlsGbit = 0.21;
-constexpr double kRelaySend = 10e-6;
-constexpr double kMixerSegment = 24e-6;
+constexpr double kEdgeTlsGbit = 0.18;
+constexpr double kRelaySend = 15e-6;
+constexpr double kMixerSegment = 34e-6;
 constexpr double kMixerGbit = 0.4;
 // Of each member of a cell.
-constexpr double kStageChunk = 15e-6;
+constexpr double kStageChunk = 21e-6;
 constexpr double kStageGbit = 0.66;
 constexpr double kTallyBattle = 28e-6;
 constexpr double kTallyVote = 0.36e-6;
@@ -40,13 +42,15 @@ constexpr double kIdleTally = 0.067;
 
 // How often a feed's bytes cross to another machine, with the log's entries for them.
 constexpr double kFeedCrossings = 2.2;
+// A cell of five sends four thirds of each chunk in place of two copies.
+constexpr double kSavedByPieces = 2.0 / 3;
 // Beyond that, from a home without a stage member.
 constexpr double kStagelessCrossings = 3;
 // The same for a rendition and each further machine that has its viewers. Relays pass on what their own
 // machine does not watch, and viewers who were handed on are outside their battle's edges.
 constexpr double kRenditionCrossings = 1.22;
 // On its way to its lane, in the log's copies, and for its answer.
-constexpr double kVoteGbit = 1.05e-6;
+constexpr double kVoteGbit = 1.25e-6;
 
 std::vector<double> skewed_shares(size_t count) {
   std::vector<double> shares;
@@ -135,7 +139,8 @@ Needs needs_of(const WantedLoad& load, const Settings& settings, const FleetShap
 
   Needs needs;
   needs.cores[Role::edge] =
-      load.viewers * (per_s * kEdgeSend + stream_gbit * (load.handshake_ms > 0 ? kEdgeTlsGbit : kEdgeGbit)) +
+      load.viewers * (kEdgeViewer + per_s * kEdgeSend +
+                      stream_gbit * (load.handshake_ms > 0 ? kEdgeTlsGbit : kEdgeGbit)) +
       streams.at_edges * per_s * kEdgeFetch + load.votes_per_s * kEdgeVote + real(shape.edges) * kIdleEdge;
   needs.cores[Role::relay] = streams.relayed * per_s * kRelaySend + real(shape.relays) * kIdleRelay;
   needs.cores[Role::mixer] =
@@ -153,7 +158,8 @@ Needs needs_of(const WantedLoad& load, const Settings& settings, const FleetShap
   if (machines > 1) {
     const double stageless = std::max(1 - members * real(shape.stage_cells) / homes, 0.0);
     needs.between_machines_mbit_per_s =
-        1000 * (feeds_gbit * (kFeedCrossings + stageless * kStagelessCrossings) +
+        1000 * (feeds_gbit * (kFeedCrossings - (shape.cell_size == 5 ? kSavedByPieces : 0) +
+                              stageless * kStagelessCrossings) +
                 streams.crossing * stream_gbit * kRenditionCrossings + load.votes_per_s * kVoteGbit);
   }
   return needs;

@@ -405,7 +405,7 @@ TEST_F(FleetCommand, APlanLeavesRoomForTheHandshakesOfLostViewers) {
   // 9,500 viewers turn to two thirds of the edges, and there is a spare.
   EXPECT_EQ(edges_for(three + " --segment-ms 500 --plain"), 4);
   EXPECT_EQ(edges_for(three + " --segment-ms 500"), 11);
-  EXPECT_EQ(edges_for(three + " --plain"), 5);
+  EXPECT_EQ(edges_for(three + " --plain"), 6);
   EXPECT_EQ(edges_for(three), 11);
   EXPECT_GE(edges_for(zoned), 11);
   for (const auto& [key, edges] : {std::pair{"ec -pkeyopt ec_paramgen_curve:P-256", 7}, {"rsa:3072", 30}}) {

@@ -11,7 +11,8 @@ namespace duelcast {
 namespace {
 
 // A battle takes about this part of each of its edges, so that many battles even out the edges' loads.
-constexpr double kEdgeShare = 1.0 / 64;
+// With smaller parts more machines fetch its renditions. See journal/even-machines.md.
+constexpr double kEdgeShare = 1.0 / 32;
 // Of an edge's bitrate, if all its viewers took the highest rung. Each further edge fetches the renditions
 // again.
 constexpr double kBitrateShare = 0.5;
