@@ -52,3 +52,5 @@ The five namespaces again, with 500 ms segments, on four busy cores. Each is one
 
 So small battles send 0.72 as much. Pieces travel with the log's entries, and add no packets. Together with [fewer renditions](even-machines.md), the model gives a healthy fleet at the peak about 0.7. No fleet has shown that yet.
 Packets did not fall, and lone packets cost these machines more than bytes do.
+
+`peak-faults.toml` at 0.0004 with cells of five passed its one run. Taps that a fault hit took 1.04 s, and 0.09% of the segments were bridges. A failover at full bitrates has not been timed.
