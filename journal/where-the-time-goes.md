@@ -64,6 +64,21 @@ The slow votes are those of the two seconds in which the faults came, at 32 and 
 Taps took 0.41 s as a rule and 0.55 s for the slowest 1%, or 1.23 s at the worse of the two faults. The nodes used 12.2 cores: edges 7.9, mixers 2.4, the stage 0.8, and the tally and relays 0.5 each.
 Half the cores were idle, yet single edges were over 93% busy just after the second fault.
 
+## The top battle on 64 machines
+
+0a6da387 played `top-battle-machines.toml` unscaled at 500 ms, with 1.1 million viewers on 64 machines of 8 cores. It [failed](whole-peak.md#a-quarter-of-the-peak-with-the-numbered-roster).
+
+| Phase | Half | 90% | Last | The limit | Computing | Sending | Waiting | Stolen | The last machine |
+|---|---|---|---|---|---|---|---|---|---|
+| Seat the viewers of called battles | 3.6 s | 5.0 s | 8.1 s | 1 s | 40% | 4% | 50% | 6% | The same one in both |
+| Seat those of timed battles | 4.3 s | 4.9 s | 10.6 s | 1 s | 15% | 22% | 49% | 14% | |
+| Play | 45.0 s | 45.0 s | 45.0 s | 45 s | 11% | 25% | 50% | 14% | All at once |
+| Get the finals | 1.5 s | 1.7 s | 1.7 s | 0.8 s | 6% | 17% | 67% | 10% | |
+| Save the records, merge, trade and judge | 0.8 s | 1.3 s | 2.2 s | Not counted | | | | | |
+
+Disks took at most 0.5%. A tap took 0.56 s as a rule and 0.83 s for the slowest 1%, which is the least that can be. The slowest 1% of votes took 12.5 s while half the cores were idle.
+Three of the four machines with the slowest votes lost 3.7 to 4.1 cores to other tenants.
+
 ## What it says
 
 The machines were busy, and did not wait for each other or for disks. Half of the busy time is the kernel's, which is nearly all sockets. So the way on is fewer and cheaper sends for each viewer.

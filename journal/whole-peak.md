@@ -250,3 +250,27 @@ One machine has one stage cell and no tunnel, and loses a fifth of its edges whe
 8. Does a stage member still fall behind when 9,600 battles close at once, or when the top battle's audience moves on?
 9. What fills a machine's tunnel, by kind of message?
 10. What else fails `peak-machines.toml` at 0.24 and `top-battle-machines.toml`, at 500 ms?
+
+**Both runs failed, and the first collapsed.** The build was 0a6da387, on the 64 fastest of 68 machines. The two cost 57 core-hours with the start.
+Other tenants took 1.2 of the mean machine's 8 cores, where earlier fleets had lost 0.4, and 1.8 to 4.4 cores of 20 machines.
+
+| At 500 ms, p99 | Tap | Join | Vote | Final | `gapless`, `switch` broken | Runs ended | Viewers a core |
+|---|---|---|---|---|---|---|---|
+| `peak-machines.toml` at 0.24 | Refused | 81 s | 71 s | Never | 1,567,097 and 33,825 | 685,701 | 9,200 |
+| `top-battle-machines.toml` | 0.9 s, and 1.5 s if a fault hit it | 0.78 s | 12.5 s | 15.1 s | 437 and 669 | 0 | 11,100 |
+
+The top battle's 30.6 million votes were exact. Its votes of the finale's first seconds waited up to 17 s, though the mean machine had 2.9 cores busy, and the close waited for them.
+In the peak 3,459 checks found no final by the run's end, and 443 a `forced` one. The generator was 3.2 s and 0.1 s late.
+
+The peak's 1.92 million viewers were all seated, and it began to sink at time 0, half a minute before its first fault. [Robbed machines](robbed-machines.md) has the cause.
+
+| The mean machine at | -16 s | 0 s | 12 s | 24 s | 45 s | 80 s |
+|---|---|---|---|---|---|---|
+| Viewers | 30,000 | 29,600 | 28,500 | 27,400 | 15,300 | 13,600 |
+| Busy cores | 4.6 | 5.3 | 5.8 | 5.7 | 5.8 | 5.4 |
+| Packets sent to other machines, a second | 11,300 | 16,000 | 21,800 | 24,300 | 29,900 | 35,800 |
+| Its edges' links | 372 | 405 | 537 | 610 | 850 | 1,166 |
+| Periods that its stage member missed, a second | 0 | 0 | 20 | 29 | 128 | 126 |
+
+Question 8 has no answer, since the run never reached a healthy close. To question 9, a calm machine sent 200 Mbit/s: 56 of segments, 49 of chunks' spare copies, 38 of cuts and 11 of feeds.
+Of its 11,300 packets a second, 3,500 were the tunnel's own, 2,500 acknowledgements, 1,500 pings and 1,000 segments.

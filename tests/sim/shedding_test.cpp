@@ -32,6 +32,20 @@ TEST_F(Delivery, EdgesThatRunShortOfCpuTogetherShedNobody) {
   EXPECT_EQ(shed_by_overloaded(cluster->with_role(Role::edge)), 0);
 }
 
+TEST_F(Delivery, AnEdgeShedsNobodyToAnIdleOneOnAFullMachine) {
+  start({.edges = 3, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+  crowd(900);
+  const auto edges = cluster->with_role(Role::edge);
+  const auto viewers_of = [&](NodeId edge) { return cluster->sim().node(edge).metrics().value("viewers"); };
+  const double before = viewers_of(edges[1]);
+  cluster->sim().hardware(edges[1]).machine_share = 0.92;
+  cluster->run_for(2s);
+  EXPECT_GT(shed_by_overloaded(std::span(edges).first(1)), 20);
+  cluster->run_for(3s);
+  EXPECT_EQ(viewers_of(edges[1]), before);
+  EXPECT_EQ(cluster->total(Role::edge, "viewers"), 900);
+}
+
 TEST_F(Delivery, AnEdgeShedsNobodyToEdgesAtTheirViewerLimit) {
   start({.edges = 8,
          .relays = 1,

@@ -69,7 +69,10 @@ struct Blame {
 }  // namespace
 
 EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
-    : Part(node), own_(std::move(own)), post_(node, [this] { post(); }) {
+    : Part(node),
+      // Viewers who are sent to a full machine make all its nodes late, however little each of them does.
+      own_([&node, own = std::move(own)] { return std::max(own(), node.world().machine_share()); }),
+      post_(node, [this] { post(); }) {
   node.on<PostLoad>([this](NodeId from, PostLoad post) {
     if (std::ranges::count(peers_, from) == 0) return;
     posts_[from] = post.permille ? *post.permille / 1000.0 : kClosed;

@@ -4,6 +4,7 @@
 
 #include "runtime/net/core_use.h"
 #include "runtime/net/links.h"
+#include "runtime/net/machine_use.h"
 #include "runtime/net/naps.h"
 
 namespace duelcast {
@@ -36,6 +37,7 @@ class RealWorld : public World {
   size_t lost_packets() override { return links_.lost_packets(); }
   size_t doubtful_resends() override { return links_.doubtful_resends(); }
   size_t queued(NodeId to) override { return links_.queued(to); }
+  double machine_share() override { return machine_use_.share(now()); }
   bool healthy(NodeId peer) override { return links_.healthy(peer); }
   size_t cores() override { return core_use_.cores(); }
   Duration waited_for_core() override;
@@ -63,6 +65,7 @@ class RealWorld : public World {
   Duration longest_turn_{};
   net::Naps naps_;
   net::CoreUse core_use_;
+  net::MachineUse machine_use_;
   // The last turn ended for want of input.
   bool caught_up_ = false;
 };

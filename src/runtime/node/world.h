@@ -70,6 +70,8 @@ class World {
   // Of the open links: the resends that could be needless when they were made. Simulated TCP has none.
   virtual size_t doubtful_resends() { return 0; }
 
+  // The share of this machine's cores that is taken, by anybody. See net::MachineUse.
+  virtual double machine_share() { return 0; }
   // That this process may run on.
   virtual size_t cores() { return SIZE_MAX; }
   // The part of Node::busy in which the loop had no core.
