@@ -16,3 +16,9 @@
 - **Failed attempts:** staying shut until the returns had stopped, and knocking to get more returns. Neither helped, by a measure that wrongly took a deaf edge for an open one, so that says little.
   The earlier finding that the share of resent packets is no guide holds only for the sum over all links, in which the busiest link drowns the rest.
 - **Cost:** one `getsockopt` for each open link and second. While two of an edge's links lose packets, about 70 more pings a second.
+
+## Two looks in place of three
+
+That would give way at most a second sooner, which was not timed. It passed all the simulator's tests and the seeds up to 1,200 that disturb the network. In six reshuffles of `ALossyEdge.*` none failed, against one with three looks.
+It is left out, since it met no real TCP. A short blackout that straddles a look loses packets in two, and every edge would then give way to neighbours that it remembers as sound.
+Giving way at once needs looks that are shorter than a post's second, and a sign that packets get through between the losses.

@@ -41,3 +41,5 @@ Each of these was run once, with 100 viewers unless it says otherwise. The figur
 | It also dials only once the probe is answered | 0.1 | Yes | 24, 59 |
 
 The last cut the viewers' requests to a third or less, and still did not heal. It would also notice later that a dark network is back, so the client is unchanged.
+
+[The back-off of viewers who wait](../waiting-line.md) does not help here, since all of these have an open vote. With it, 28 of 100 were back after 12 s in one run of the large crowd.
