@@ -59,7 +59,7 @@ The last three waited for edges that were too starved to answer calls, and never
 | 4 times, by lost cores | 1.88, 0.74 | 0 |
 
 The line and the back-off were not measured apart. In the last row the edges' floor failed, so most viewers were racing and not waiting, and they were not back within 20 s.
-A second run, once newcomers no longer went round, gave 0.37 and 0.38 for crowds of 2 and 4 times, and lost no vote. So the round was not the cause of what is over 0.3. Our guess is the first attempts of those whom the door ignores, which keep their whole life. It was not traced.
+A second run, once newcomers no longer went round, gave 0.37 and 0.38 for crowds of 2 and 4 times, and lost no vote. At 4 times by lost cores it gave 0.05, and all were back after 3 s. That build also judged a lossy edge after two looks. So the round was not the cause of what is over 0.3. Our guess is the first attempts of those whom the door ignores, which keep their whole life. It was not traced.
 
 ## What is left
 
