@@ -67,12 +67,13 @@ By the editions, a machine serves 4.3 s after its start.
 
 | In the simulator | 320 machines | 1,280 | 3,000 |
 |---|---|---|---|
-| A node's links: mean, p99, most | 9.8, 51, 59 | 10.6, 54, 74 | |
-| A machine's packets a second: mean, p99, most | 203, 795, 850 | 217, 877, 1,182 | |
-| Bridges, and the longest gap between segments of 0.5 s | 0, 0.62 s | 0, 0.62 s | |
+| A node's links: mean, p99, most | 9.8, 51, 59 | 10.6, 54, 74 | 11.2, 57, 89 |
+| A machine's packets a second: mean, p99, most | 203, 795, 850 | 217, 877, 1,182 | 227, 850, 1,242 |
+| Bridges, and the longest gap between segments of 0.5 s | 0, 0.62 s | 0, 0.62 s | 0, 0.62 s |
 | A courier's packets a second: mean, most | 9.1, 82 | | 10.0, 91 |
 | The most peers of a courier within 2 s | 20 | | 37 |
 
+The worst node has 1.5 times the links in a fleet of nine times the size, and that was not traced. The nodes of 3,000 machines take 22 minutes and 10 GB to simulate.
 The last row grows until the tree is full: at an edition a parent has its old children and its new ones. 1,600 seeds of an earlier mix of random faults had one history each.
 
 ## Left out
