@@ -35,3 +35,33 @@ Passing also gained 0.6 dB for the median layout. Both are built, since transcod
 - A sender that repeats its sequence header before each keyframe would never have passed in the first draft, which took the header for a flaw of the group before.
 - The first real case was transcoded for "its picture must be reshaped", and rightly: ffmpeg's `scale` had given the test's film pixels that were not square.
 - The benchmark first played a crowd too, but on a busy machine 0.10.0's mixer never gave it the high effort. Crowded layouts have 0.5% of the peak's pixels, and their high effort adds about 600 cores, so the extrapolation leaves it out.
+
+## The result
+
+`bench/run feeds costs`, three rounds in turn with 0.10.0, on four cores of a machine with a load of 60 to 100. The hosts sent RTMP. It includes the mixers' gains.
+
+| | 0.10.0 | Now | Ratio in each round |
+|---|---|---|---|
+| A host's cores at ingest | 0.229 | 0.021 | 0.086, 0.094, 0.099 |
+| The same with no battle | 0.108 | 0.019 | 0.19, 0.17, 0.10 |
+| All nodes, unwatched | 1.13 | 0.177 | 0.150, 0.160, 0.127 |
+| All nodes, with 20 viewers | 1.57 | 0.80 | 0.47, 0.52, 0.57 |
+| The peak, extrapolated | 68,400 | 37,300 | 0.51, 0.55, 0.60 |
+
+The median layout gained 1.3 dB, and 0.9 in the worst round. Three layouts showed 5 to 8 dB, probably as a shrunken feed's crop shifts in 0.10.0. Three others lay between -0.4 and 0.1 dB.
+From a frame's sending to its segment's arrival took 0.62, 0.66 and 0.72 s, against 0.64, 0.82 and 0.84 s, in a separate probe.
+
+`cold`, with five tries each on the same busy machine: with keyframes every 2 s a first viewer waited 0.17 to 0.44 s, and a mixer's death cost 0.27 to 0.65 s, which misses the aim of 0.6 s twice.
+With 250 frames both stayed under 0.9 s, but one join of an earlier run was refused once and took 2.33 s.
+
+| Step, in single runs | A passed host's cores at ingest |
+|---|---|
+| Passing, with a resting decoder | 0.033 to 0.036 |
+| One Opus encoder across overlapping spans, and the port's thread writing straight to the transcoder | 0.026 to 0.028. By threads, the first saved 0.005 and the second 0.003 |
+| Opus at complexity 5, freed memory kept, and one pulse a second | 0.021. These were not measured apart |
+
+## What is left
+
+- Of an unwatched battle's 0.18 cores, 0.08 are the two cells' and the idle nodes'. A third of ingest's is its event loop, which wakes 300 times a second. Longer naps would save much of that, but the hosts' call crosses the same loop.
+- Sound is decoded between battles too, since its length corrects her clock.
+- Neither SRT's cost nor that of a transcoded host was measured on real nodes. The capacity model's 0.2 cores for the latter is computed from the study's probe of the lean encoder. Nor was the saving of a browser's uplink measured again: the study found 0.70 to 0.78 of the bits on a weak one.
