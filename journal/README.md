@@ -26,6 +26,8 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Sharing short mixers](fair-mixing.md)
 - [Effort follows the audience](effort.md)
 - [An H.264 encoder of our own](lean-encoder.md)
+- [Decoding hosts' streams](decoding-streams.md)
+- [How near scaling and encoding are to their floor](mixing-floor.md)
 - [A review of chains and the lean encoder](review-of-chains.md)
 - [Sound](sound.md)
 - [The panel and the player's page](the-panel.md)
@@ -33,8 +35,11 @@ All reviews and studies that the entries mention were made by models. A *study* 
 ## Hosts
 
 - [Chunks in the log, or beside it](chunk-replication.md)
+- [A cell of five holds pieces of each chunk](chunk-pieces.md)
 - [A battle is led from its home](chunks-at-home.md)
 - [The hosts' way in](ingest.md)
+- [Passing hosts' video through](passing-through.md)
+- [The hosts' call, and WHIP](hosts-call.md)
 - [Which of a host's devices is live](which-device-is-live.md)
 - [SRT in a sandbox](srt-sandbox.md)
 - [Live sources](live-sources.md)
@@ -107,10 +112,12 @@ All reviews and studies that the entries mention were made by models. A *study* 
 
 - [Placing nodes and battles on a ring](ring-placement.md)
 - [A home machine for each battle](homes.md)
+- [Wide battles' newcomers go to the lighter machines](even-machines.md)
 - [Surviving the loss of a zone](zones.md)
 - [Regions in the server](regions.md)
 - [What grew with the fleet](fleet-growth.md)
 - [Reading a large fleet file](large-fleet-files.md)
+- [The fleet file gets a writer and a courier](joining.md)
 
 ## Faults and overload
 
@@ -121,10 +128,13 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Work waits where it is](flows.md)
 - [A full edge](overload.md)
 - [Overload has one owner, and a floor](overload-levels.md)
+- [A short edge serves by seniority](seniority.md)
+- [A waiting line at a full edge](waiting-line.md)
 - [How a shortage is measured](shortage-bench.md)
 - [When a finale jams an edge](jams.md)
 - [Load follows capacity](load-follows-capacity.md)
 - [A machine whose cores are stolen](stolen-cores.md)
+- [A few robbed machines must not sink the fleet](robbed-machines.md)
 
 ## Speed and scale
 
@@ -133,6 +143,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [The figures that the manual of 0.3.0 gave](figures-0.3.0.md)
 - [More viewers on a core](wake-ups.md)
 - [The peak's CPU: mostly cold memory and the kernel](cold-memory.md)
+- [Where a viewer's CPU goes, and what did not help](cheaper-viewers.md)
 - [The capacity model](capacity-model.md)
 - [Many machines](many-machines.md)
 - [Fleet runs](fleet-runs.md)
