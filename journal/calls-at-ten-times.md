@@ -54,7 +54,7 @@ On 32 idle cores those two changed nothing. There the cause is [the window's](vo
 | With both changes | 0.36, 0.36, 0.35 | 0.11 s |
 | And a first window of 32 kB | 0.12, 0.14, 0.15 | 0.12 s |
 
-The larger first window was only a trial. It puts eight times as much on a way that is slow or dead, and five tests of that failed. [`finale-leap.patch`](finale-leap.patch) leaps only after a first quick answer. It passes them and the simulator, and has yet to be timed.
+The larger first window was only a trial. It puts eight times as much on a way that is slow or dead, and five tests of that failed. [`finale-leap.patch`](finale-leap.patch) leaps only after a first quick answer. It passes them and the simulator, but gave 0.35, 0.26 and 0.18 s in three runs by itself, so it is not in force.
 
 ## What is left
 
