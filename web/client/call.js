@@ -149,7 +149,7 @@ export class Call {
     return new Promise((resolve, reject) => {
       this.#dialer = new Dialer({
         edges: () => this.#edges.urls,
-        attempt: (edge, signal) => this.#edges.ask(edge, path, signal, request),
+        attempt: (edge, signal, renewTurn) => this.#edges.attempt(edge, path, signal, renewTurn, request),
         won: (answer, edge) => {
           this.#edges.current = edge;
           resolve(answer);
@@ -186,7 +186,7 @@ export class Call {
       try {
         const path = `connections/${line.id}?after=${revision}`;
         /** @type {State} */
-        const state = await (await this.#edges.ask(edge, path, AbortSignal.timeout(STATE_MS))).json();
+        const state = await (await this.#edges.attempt(edge, path, AbortSignal.timeout(STATE_MS))).json();
         if (line === this.#lines.inUse && state.revision !== revision) this.#take(line, state);
         revision = state.revision;
       } catch (error) {

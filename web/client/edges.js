@@ -177,7 +177,7 @@ export class Edges {
       const dialer = new Dialer({
         edges: () => this.urls,
         trySpare: (signal, abroad) => this.trySpare(signal, abroad),
-        attempt: (edge, signal, renewTurn) => this.#attempt(edge, path, signal, renewTurn),
+        attempt: (edge, signal, renewTurn) => this.attempt(edge, path, signal, renewTurn),
         pace: (dialledAt) => (this.canWait(dialledAt) ? "patient" : "usual"),
         needsWholeLives: true,
         won: finish,
@@ -194,17 +194,22 @@ export class Edges {
    * @param {string} path
    * @param {AbortSignal} signal
    * @param {() => void} renewTurn
+   * @param {RequestInit} [change] For a request that is not a GET.
    */
-  async #attempt(edge, path, signal, renewTurn) {
+  async attempt(edge, path, signal, renewTurn = () => {}, change = undefined) {
     if (this.#hung) {
       await this.#signOfLife(edge, signal);
       signal.throwIfAborted();
       renewTurn();
     }
-    signal.addEventListener("abort", () => {
+    const noteHang = () => {
       this.#hung = true;
-    });
-    return this.ask(edge, path, signal);
+    };
+    signal.addEventListener("abort", noteHang);
+    const answer = this.ask(edge, path, signal, change);
+    const response = await answer.finally(() => signal.removeEventListener("abort", noteHang));
+    this.#release();
+    return response;
   }
 
   /**
@@ -294,6 +299,7 @@ export class Edges {
 
   close() {
     for (const cancel of this.#cancellations) cancel();
+    this.#release();
     this.stopRenewing();
   }
 }
