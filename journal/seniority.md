@@ -53,6 +53,7 @@ When an edge is lost as a battle ends, the survivors are full for a second or tw
 - **Seniority from the first moment.** With 0.7 of the CPU, the last eighth got bridges before the pairs had begun. So runs that are about to be paired share the lack.
 - **Knowing a rush by the cost of a write.** That measure jumps while an edge hands viewers on. The rate of joins does not.
 - **Turns on an edge that is handing on,** again: its viewers raced away, and 143 of 600 stayed where 290 fit.
+- **Cutting a round short on an edge that has begun to hand on,** but is not yet behind. `ASlowEdge.SpreadsWhat*` at 250 ms then failed 18 of 72 reshuffles, as up to 79 of 600 viewers raced away unbidden. Longer slices left 3 failures, and whole rounds none.
 - **The starving door's ration for movers too.** Viewers whom two short edges had traded at the start stayed outside for over a second.
 
 ## The benchmark

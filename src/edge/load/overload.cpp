@@ -97,7 +97,9 @@ bool Overload::takes_turns() const {
   if (gives_up(Comfort::prompt_turns) && node_.now() < tapped_at_ + deadline::kSwitch) return true;
   // Viewers who wait in line race away unbidden, so it bears rounds that grow slowly, and all while it hands
   // on.
-  return measuring() && level_ != Level::behind &&
+  const bool has_movers =
+      hands_on() && signs_.neighbours_have_room && shedding_.share(node_.now(), runs_) > 0;
+  return measuring() && level_ != Level::behind && !has_movers &&
          node_.now() >= meter_.due() + std::max(2 * kBehindFrom, 3 * signs_.last_lateness);
 }
 
