@@ -274,3 +274,11 @@ The peak's 1.92 million viewers were all seated, and it began to sink at time 0,
 
 Question 8 has no answer, since the run never reached a healthy close. To question 9, a calm machine sent 200 Mbit/s: 56 of segments, 49 of chunks' spare copies, 38 of cuts and 11 of feeds.
 Of its 11,300 packets a second, 3,500 were the tunnel's own, 2,500 acknowledgements, 1,500 pings and 1,000 segments.
+
+## The quarter again
+
+Since that run, [a short edge serves by seniority](seniority.md), [offers no room that its machine lacks](robbed-machines.md), and [cells send pieces of chunks](chunk-pieces.md).
+On one quiet machine with the default segments, a116c0fd passed `peak-machines.toml` at 0.01 three times of three, and `peak-slow.toml` and `peak-faults.toml` once each. One run at 500 ms failed, as votes took 1.55 s.
+No rehearsal reproduces the collapse, so this needs the 64 machines:
+
+11. Do the seated viewers of `peak-machines.toml` at 0.24 and 500 ms now stay live beside robbed machines, and what fails next?
