@@ -31,6 +31,8 @@ Each row is one run on 32 quiet cores, with the kernel's grouping by session tur
 
 At 0.015 it passed with neither and with both. **The rehearsal does not collapse,** so it shows little. It has no tunnels and one stage cell, all its machines are neighbours, and a kernel can move work away from a thief that it sees.
 
+On 64 machines that lost as many cores as before, [the next run](whole-peak.md#the-quarter-again) kept all its viewers. It had other changes too.
+
 ## Not built
 
 A stream that is late pings its upstream up to 33 times a second, for however long that lasts. In the collapse that made 4,200 of a machine's 36,000 packets a second, and acknowledgements for them. Its looks are about a tenth of a dark edge's CPU.

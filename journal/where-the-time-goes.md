@@ -79,7 +79,21 @@ Half the cores were idle, yet single edges were over 93% busy just after the sec
 Disks took at most 0.5%. A tap took 0.56 s as a rule and 0.83 s for the slowest 1%, which is the least that can be. The slowest 1% of votes took 12.5 s while half the cores were idle.
 Three of the four machines with the slowest votes lost 3.7 to 4.1 cores to other tenants.
 
+## A quarter of the peak on 64 machines
+
+f54846d6 played `peak-machines.toml` at 0.24 and 500 ms, with 1.92 million viewers. It [failed](whole-peak.md#the-quarter-again).
+
+| Phase | Half | 90% | Last | The limit | Computing | Sending | On disk | Waiting | Stolen |
+|---|---|---|---|---|---|---|---|---|---|
+| Seat the viewers of called battles | 7.7 s | 9.2 s | 21.2 s | 1 s | 24% | 19% | 2% | 37% | 18% |
+| Seat those of timed battles | 5.7 s | 12.6 s | 22.1 s | 1 s | 19% | 32% | 2% | 32% | 16% |
+| Play | 59.9 s | 60.0 s | 60.0 s | 60 s | 21% | 35% | 2% | 26% | 16% |
+| Get the finals | 15.0 s | 15.3 s | 15.3 s | 0.8 s | 11% | 22% | 2% | 50% | 16% |
+| Save the records, merge, trade and judge | 1.8 s | 2.0 s | 3.1 s | Not counted | | | | | |
+
+The nodes used 181 cores, where the floor of 20,600 viewers a core is 93. Edges had 120 of them, mixers 37 and the stage 14. A tap took 0.54 s as a rule and 0.98 s for the slowest 1%, and a vote 4.1 s for the slowest 1%.
+The finals have no tail, and half the cores were idle: all machines waited for the same late closes. So the next gain there is in what a close waits for, and not in CPU.
+
 ## What it says
 
-The machines were busy, and did not wait for each other or for disks. Half of the busy time is the kernel's, which is nearly all sockets. So the way on is fewer and cheaper sends for each viewer.
-Only a run on many machines can show a tail.
+In the small runs, the machines were busy, and did not wait for each other or for disks. Half of the busy time is the kernel's, which is nearly all sockets. So the way on is fewer and cheaper sends for each viewer.

@@ -282,3 +282,22 @@ On one quiet machine with the default segments, a116c0fd passed `peak-machines.t
 No rehearsal reproduces the collapse, so this needs the 64 machines:
 
 11. Do the seated viewers of `peak-machines.toml` at 0.24 and 500 ms now stay live beside robbed machines, and what fails next?
+
+**It no longer collapses, but it still failed.** The build was f54846d6, and the run cost 39 core-hours with the start. Other tenants took 1.3 cores of the mean machine, as much as before, and 4.9 of the worst.
+
+| p99 | Tap | Join | Vote | Final | `gapless`, `switch` broken | Runs ended | Stalled | Viewers a core |
+|---|---|---|---|---|---|---|---|---|
+| Before | Refused | 81 s | 71 s | Never | 1,567,097 and 33,825 | 685,701 | 48% | 9,200 |
+| Now | 1.17 s, and 1.5% refused if a fault hit them | 1.06 s | 4.1 s | 30.5 s | 212,614 and 886 | 0 | 2.2% | 10,600 |
+
+All 1.92 million viewers kept their pictures until the last close, and the 8.5 million votes were exact. The generator was 37 ms late, within its limit. `bitrate` broke 19 times, all while cores were stolen.
+The mean machine had 4.5 cores busy and 20,400 packets a second both ways, where it had 5.8 and 53,000. The changes came together, and the machines differ from run to run, so no single change's gain is known.
+
+What fails now, the worst first:
+
+- **Doors hold closes.** 1,392 of 11,438 closes were over a second late, and one by 55 s. For 610 of those that were over 3 s late, the last cause in the log is an edge that turned clients away.
+  Each such moment begins the 4.5 s of quiet again, and a wide battle nearly always has an edge on a robbed machine. 541 closes were later than their spells allow.
+- **The last close fills a stage member's loop,** which answers question 8. From 60 to 68 s the busiest used 0.8 to 1.0 of a core, and members missed up to 1,080 periods a second. The machine that missed the most had four cores idle.
+  Over four fifths of the broken `gapless` came from 61 s on.
+- **Votes are slow.** The slowest 1% took 1.0 s even in calm seconds, and up to 4.2 s in the finale. That was not traced.
+- Edges still handed on 850,000 viewers, and one machine had three quarters of the broken `switch`.
