@@ -76,6 +76,16 @@ d5eca86d played the eight thin runs of `bench/run shortage` side by side, on fou
 No vote was lost, and the generator was at most 4 ms late. So no load makes the edges collapse, and they are back within 5 s. **But the aim of 0.85 is missed at every load in at least one round.**
 A crowd kept 0.84 to 1.05 [before](shortage-bench.md), on 0.2 cores and by a capacity without pairs, so the two do not compare. A loss there is not ruled out.
 
+Whole rounds for an edge that has begun to hand on were then timed in turn with the commit before, on a quiet machine of the same kind. No vote was lost, and recovery took 5 s at most.
+Two of the runs at 1.5 times passed the service bar with 5,400 viewers. If that is the capacity, all shares here are a third lower.
+
+| `live_share`, by 3,600 | a116c0fd | f54846d6 |
+|---|---|---|
+| 1.5 times, by lost cores | 0.71, 0.63, 0.68 | 0.73, 0.36, 0.59 |
+| 2 | 0.85, 1.01, 0.70 | 0.99, 0.67, 0.88 |
+| 4 | 0.92, 0.99, 0.83 | 0.79, 0.95, 0.88 |
+| 4 times, by a crowd | 0.65, 0.55, 0.59 | 0.73, 0.76, 0.78 |
+
 The [scenario of the cliff](overload-levels.md#what-each-change-gained-by-itself) ran once in each row, beside other work unless it says otherwise:
 
 | Share of the calm CPU | Bridges, % | Stalls, % | Runs ended | Close late, s | `switch` broken |
