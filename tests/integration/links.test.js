@@ -7,7 +7,7 @@ import { fileURLToPath } from "node:url";
 
 const root = fileURLToPath(new URL("../..", import.meta.url));
 const pages = ["README.md", "CHANGELOG.md"];
-for (const folder of ["bench", "docs", "scenarios", "src", "tests", "tools"]) {
+for (const folder of ["bench", "docs", "examples/proxies", "scenarios", "src", "tests", "tools"]) {
   const names = readdirSync(join(root, folder), { recursive: true });
   pages.push(...names.filter((name) => name.endsWith(".md")).map((name) => join(folder, name)));
 }

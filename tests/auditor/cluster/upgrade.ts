@@ -23,8 +23,8 @@ function codecVersionAfter(before: number): number {
 }
 
 function readManual() {
-  const manual = readFileSync(new URL("../../../docs/operations.md", import.meta.url), "utf8");
-  const blocks = manual.split("### An upgrade")[1].matchAll(/```sh\n(.*?)```/gs);
+  const manual = readFileSync(new URL("../../../docs/upgrading.md", import.meta.url), "utf8");
+  const blocks = manual.matchAll(/```sh\n(.*?)```/gs);
   const [forward, back, finalize] = [...blocks].map((block) => block[1]);
   return { forward, back, finalize };
 }

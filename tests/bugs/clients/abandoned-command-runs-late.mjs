@@ -1,5 +1,5 @@
 #!/usr/bin/env tests/bugs/clients/in-namespace
-// The platform calls through the nginx recipe of docs/operations.md, as printed. One edge is paused for some seconds.
+// The platform calls through the nginx recipe of examples/proxies, as printed. One edge is paused for some seconds.
 // A moderator shows a host again, and then hides her. Both calls are answered 200, one after the other.
 // CONTROL=1 leaves out the pause. VIA=example uses the client of examples/backend in place of nginx (needs `npm ci`).
 import { Cluster, control, main, sleep } from "./lab.mjs";

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Follows "Backups" in docs/operations.md: backs up each machine in turn between battles, restores one, then all."""
+"""Follows "Backups" in docs/runbook.md: backs up each machine in turn between battles, restores one, then all."""
 import os, re, subprocess, time
 from rig import CONTROL, MachineFleet, main, points
 
-MANUAL = open("docs/operations.md").read().split("### Backups")[1]
+MANUAL = open("docs/runbook.md").read().split("## Backups")[1]
 BACK_UP, RESTORE = (block.splitlines() for block in re.findall(r"```sh\n(.*?)```", MANUAL, re.S)[:2])
 
 

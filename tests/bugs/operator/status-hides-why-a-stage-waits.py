@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A stage cell waits for the operator, and `status` must give the words that "A cell waits" in docs/operations.md goes by.
+"""A stage cell waits for the operator, and `status` must give the words that "A cell waits" in docs/runbook.md goes by.
 
 WAY=history: two members of three are restored from a time that the cell gave up. CONTROL=1: no battle ends meanwhile.
 WAY=damage: a cell of one has lost entries. CONTROL=1: its battles had no gifts.
