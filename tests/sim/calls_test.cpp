@@ -231,13 +231,13 @@ TEST(Close, HasAFirstVoteThatMeetsFullDoorsWithoutALoss) {
   EXPECT_KNOWN_BUG(EXPECT_TRUE(contest.cluster.gift_answers.at(gift).saved()), "saved");
 }
 
-// An edge is lost, and another's door is full for the next 10 s.
+// An edge is lost, and the doors of three of the other five are full for the next 10 s.
 class AFullDoor : public testing::Test {
  protected:
   AFullDoor() {
     contest.run_to(kVoting - 2s);
     cluster.crash(node_id("edge0"));
-    fill_door(cluster, node_id("edge1"));
+    for (const char* edge : {"edge1", "edge2", "edge3"}) fill_door(cluster, node_id(edge));
   }
 
   void expect_wait() {
@@ -276,8 +276,45 @@ TEST_F(AFullDoor, HoldsTheCloseForAnAudienceOverHls) {
 
 // The sender of a first vote over HTTP is in no roster.
 TEST_F(AFullDoor, HoldsTheCloseIfNoOtherIsOpen) {
-  for (const char* edge : {"edge2", "edge3", "edge4", "edge5"}) fill_door(cluster, node_id(edge));
+  for (const char* edge : {"edge4", "edge5"}) fill_door(cluster, node_id(edge));
   expect_wait();
+}
+
+// For 10 s it ignores a crowd, and the battle's voters with it.
+void shut_door(Cluster& cluster, NodeId edge) {
+  cluster.edge(edge)->shut_until = cluster.now() + 10s;
+  fill_door(cluster, edge);
+}
+
+constexpr Shape kSevenMachines{
+    .edges = 14, .relays = 7, .mixers = 7, .stage_cells = 1, .tally_cells = 1, .machines = 7};
+
+TEST(ShutDoors, HoldNoCloseWhileMostAreOpen) {
+  for (const Shape& shape : {kSixEdges, kSevenMachines}) {
+    Contest contest(1, 0s, shape);
+    const std::vector<NodeId> edges = contest.cluster.with_role(Role::edge);
+    contest.run_to(kVoting - 2s);
+    contest.cluster.crash(edges[0]);
+    for (size_t place = 1; place < edges.size() / 2; ++place) shut_door(contest.cluster, edges[place]);
+    EXPECT_NEAR(contest.judge() / 1ms, kClose / 1ms, 300) << edges.size();
+  }
+}
+
+TEST(ShutDoors, LoseNoTimelyVoteHoweverManyTheyAre) {
+  uint64_t seed = 0;
+  for (const Shape& shape : {kSixEdges, kSevenMachines}) {
+    for (size_t shut = 1; shut < shape.edges; shut += shape.edges / 6) {
+      for (const Duration when : {kVoting - 1s, kVoting + 3500ms}) {
+        SCOPED_TRACE(fmt::format("{} of {} at {} ms", shut, shape.edges, when / 1ms));
+        Contest contest(++seed, 4s, shape);
+        const std::vector<NodeId> edges = contest.cluster.with_role(Role::edge);
+        contest.run_to(when);
+        contest.cluster.crash(edges[0]);
+        for (size_t place = 1; place <= shut; ++place) shut_door(contest.cluster, edges[place]);
+        contest.judge();
+      }
+    }
+  }
 }
 
 void jam(Cluster& cluster, NodeId edge) {

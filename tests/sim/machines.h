@@ -18,6 +18,8 @@ struct EdgeProcess {
 
   Edge edge;
   Allowance door;
+  // It ignores every dial until then.
+  Time shut_until = kLongAgo;
   std::vector<std::shared_ptr<Pipe>> pipes;
 };
 

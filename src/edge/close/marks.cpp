@@ -17,7 +17,8 @@ calls::Mark Marks::mark_for(const calls::Call& call) {
   // Their next votes would come here, and need the time to move if this edge is lost.
   Crowd* const crowd = uses_.voters.find(call.battle);
   const bool has_voters = watched || (crowd != nullptr && crowd->has_voters());
-  const bool well = !votes.stalled && !uses_.draining() && now > shut_ + deadline::kCallEvery;
+  const bool well =
+      !votes.stalled && !uses_.draining() && now > doors_.turned_away_at() + deadline::kCallEvery;
   // A full network may hold up too few voters for the close to miss them. One that was long over when the
   // battle came here has held up none.
   const Time jam = uses_.overload.jams().links_jammed_at();
@@ -31,7 +32,7 @@ calls::Mark Marks::mark_for(const calls::Call& call) {
       .lost = call.stamp_of(std::max(votes.returned, jammed), now),
       .blame = {jammed > votes.returned ? calls::Blame::Cause::jam : calls::Blame::Cause::returned,
                 node_.id()},
-      .full = call.stamp_of(turned_away_, now),
+      .full = call.stamp_of(doors_.kept_out_at(), now),
       .door = node_.id(),
       .stake = votes.oldest != kNever || (has_voters && !call.overdue),
       .well = well,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/votes/call_post.h"
+#include "edge/close/doors.h"
 #include "edge/close/voters.h"
 #include "edge/load/overload.h"
 #include "edge/votes/voting.h"
@@ -22,10 +23,7 @@ class Marks {
 
   Marks(Node& node, Uses uses);
 
-  // The door has ignored or refused a client. It counts those only some time later.
-  void turned_away() {
-    (node_.hearing().heard_again(node_.now() - 500ms) ? turned_away_ : shut_) = node_.now();
-  }
+  void turned_away() { doors_.turned_away(); }
 
  private:
   // One battle's marks that said `well`.
@@ -39,9 +37,7 @@ class Marks {
 
   Uses uses_;
   Node& node_;
-  Time turned_away_ = kLongAgo;
-  // The same while it was coming back from an outage. It is then no worse than one that is still cut off.
-  Time shut_ = kLongAgo;
+  Doors doors_{node_};
   absl::flat_hash_map<BattleId, Streak> streaks_;
   Time swept_ = kLongAgo;
   CallPost post_;

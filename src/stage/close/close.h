@@ -11,9 +11,9 @@ namespace duelcast::stage {
 // From zero on it calls the battle's watchers, and waits until their marks have reached the *deadline*. That
 // is the scheduled close, unless there was a *loss*: votes went back to their senders, a watcher with a stake
 // was lost, the battle could take no votes, or a change of leader hid such things. Senders then need time to
-// find a way. So the deadline ends a quiet time with no loss and no full door, in which a *witness* was well
-// throughout. Any of the edges that the home's viewers fall back on will do. The battle's voters must also
-// have been heard to the end, or have gone: see Attendance. journal/calls.md has the reasons.
+// find a way. So the deadline ends a quiet time with no loss and no client kept out, in which a *witness* was
+// well throughout. Any of the edges that the home's viewers fall back on will do. The battle's voters must
+// also have been heard to the end, or have gone: see Attendance. journal/calls.md has the reasons.
 class Close {
  public:
   struct Schedule {

@@ -1,0 +1,42 @@
+# Which shut doors hold a close
+
+## The problem
+
+On 64 machines, 1,392 of 11,438 closes were over a second late, and one by 55 s. For 610 of those that were over 3 s late, the last cause in the log was an edge that turned clients away.
+Within a minute of a loss or an overload, any such moment at any edge of the battle began the 4.5 s of quiet again. A wide battle is on hundreds of edges, and always has had a loss.
+
+The logs name 2 to 8 such edges a second during the run, and 55 to 65 of 362 in the two seconds after the last close. They bunch by machine. The worst seven neighbouring machines had 19 of their 42 edges named.
+A log names only the door that came last, so these are lower bounds.
+
+## What a shut door costs a voter
+
+With a vote open, a client gives an edge 0.6 s at most and dials the next, of five named ones and eight spares. So a door that ignores it is no worse than a dead edge, and the close has never waited for every dead edge.
+The 4.5 s allow for five turns. A rationed door also lets 50 clients a second in, or more.
+
+## The options
+
+| The close waits | Why not |
+|---|---|
+| Only while a voter is unheard | The old rule for overloads. A large audience always has one, and a first gift is in no roster |
+| Only while a voter who was handed on or stranded has arrived nowhere | The same. Some of those have closed their apps, and look just like one who is kept out |
+| While a share of the battle's edges is shut, counted in the marks | It hides a small region whose edges are all shut. And a small battle calls too few edges for a share |
+| While half of a neighbourhood is shut | The 64 machines came close to that with a sixth of their edges shut, and one neighbourhood holds all wide battles |
+| **While two thirds of a neighbourhood are shut or down** | Chosen |
+
+Five named edges lie on five of seven neighbouring machines, so it takes about two thirds of those machines' edges to shut them all. An edge whose door turns clients away tells those edges twice a second, and says nothing otherwise.
+In a wide battle the named edges are drawn from the whole fleet. But then every neighbourhood reports, and one of them passes two thirds well before the fleet does.
+A witness now also needs an open door. That covers a small battle whose five edges are all gone or shut amid open ones.
+
+## What it gains
+
+In the simulator, 126 voters tapped on 42 edges of 21 machines. Three edges died between 3 s before zero and 2 s after, and random others ignored every dial for 10 s. Each share had 20 seeds, with screens 0.5 s and 4 s behind.
+
+| Edges shut or dead | 15% | 25% | 35% | 45% | 55% | 65% |
+|---|---|---|---|---|---|---|
+| Closes that waited for the doors, of 20. The old rule waits at any share | 0 | 0 | 1 | 3 | 17 | 20 |
+| Timely votes lost | 0 | 0 | 0 | 0 | 0 | 0 |
+
+## What is left
+
+The rule rests on chance where the named edges are drawn. With a quarter of all doors wholly shut, one mover in 16,000 meets seven of them in a row. It then counts as unheard.
+The fewest turns are left to a viewer whose own link has put its screen nearly 4 s behind, and who is handed on just before its last tap. It has two, and the first is at an edge that has been told to expect it.

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "runtime/node/node.h"
+
+namespace duelcast {
+
+// Whether this edge's door can have kept a voter from the close.
+//
+// A door that turns a client away costs it one turn, as a dead edge does, and the client dials the next. Its
+// directions name edges on five of the seven machines here. So it is *kept out* only while two thirds of
+// these machines' edges take nobody. journal/shut-doors.md has the reasons.
+class Doors {
+ public:
+  explicit Doors(Node& node);
+
+  // The door has ignored or refused a client. It counts those only some time later.
+  void turned_away();
+
+  Time turned_away_at() const { return turned_away_; }
+  Time kept_out_at() const { return kept_out_; }
+
+ private:
+  std::vector<NodeId> others() const;
+  bool most_are_shut(std::span<const NodeId> others) const;
+
+  Node& node_;
+  Time turned_away_ = kLongAgo;
+  Time kept_out_ = kLongAgo;
+  Time told_ = kLongAgo;
+  // When each of the others last said that it turns clients away.
+  absl::btree_map<NodeId, Time> shut_;
+};
+
+}  // namespace duelcast
