@@ -33,6 +33,37 @@ At 0.015 it passed with neither and with both. **The rehearsal does not collapse
 
 On 64 machines that lost as many cores as before, [the next run](whole-peak.md#the-quarter-again) kept all its viewers. It had other changes too.
 
+## Shedding before the worst
+
+That run no longer collapsed, but its edges handed on 850,000 viewers. Its records show three faults of the rule.
+
+- **Edges shed only once they were late, and a robbed machine is too weak for moves by then.** One lost 2.8 cores at 45 s and 6.4 at 54 s. It had under 0.6 idle cores for 7 s, and still 11,000 of 22,000 viewers.
+  Those left when its link resent 3,300 packets a second, and four neighbours then sent 60,000 bridges. That fits the run's broken `gapless` before its last close.
+- **A lull of one second made a robbed machine a taker.** One that lost 4.7 cores throughout was sent 3,000 viewers twice, and shed them again.
+- **The largest battle's viewers went first, so takers collected them.** A machine with no theft grew to 65,000 viewers with 2.3 cores idle. The finale added 1.8 busy cores there and 0.8 on the mean machine. It had three quarters of the broken `switch`.
+
+An edge's lateness follows its machine's taken share, with theft or without:
+
+| Taken | 0.7 | 0.8 | 0.85 | 0.9 | 0.95 |
+|---|---|---|---|---|---|
+| The worst edge in the median second, ms | 3 to 4 | 7 to 10 | 11 to 16 | 25 | 61 to 72 |
+
+A model replayed that run's stolen cores on a ring of 60 machines, with 1.9 cores fixed and 75 µs a second for each viewer. It has no rush of joins, so it moves fewer than the run did.
+
+| Rule | Moves, thousands | Viewer-seconds on machines over 0.95, thousands |
+|---|---|---|
+| The run itself, to 59 s | | 1,071 |
+| Shed at 0.95 | 441 | 1,468 |
+| Remember the theft for 10 s, and shed at 0.92 | 447 | 947 |
+| **The same with a reserve of 1.25 times the theft** | 568 | 455 |
+| That, remembered for 30 s | 517 | 762 |
+| That, with the theft not smoothed | 794 | 297 |
+| A reserve of 1.5 times | 892 | 813 |
+
+**We had hoped that a machine could shed once.** But theft changes within seconds, and the fleet has too little room for a large or lasting reserve: it only overfills the others. So the rule buys earlier moves, and not fewer.
+
+Each edge now draws its own order for the battles that are on several edges. A battle's movers from one edge go to one neighbour, so its renditions move and do not multiply.
+
 ## Not built
 
 A stream that is late pings its upstream up to 33 times a second, for however long that lasts. In the collapse that made 4,200 of a machine's 36,000 packets a second, and acknowledgements for them. Its looks are about a tenth of a dark edge's CPU.

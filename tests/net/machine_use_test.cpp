@@ -1,6 +1,6 @@
 #include "runtime/net/machine_use.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <sched.h>
 
 #include <fstream>
@@ -9,6 +9,9 @@
 
 namespace duelcast::test {
 namespace {
+
+using testing::DoubleEq;
+using testing::FieldsAre;
 
 TEST(MachineUse, CountsStolenTimeButNotNicedWorkNorOtherCores) {
   const TempFolder folder;
@@ -21,11 +24,11 @@ TEST(MachineUse, CountsStolenTimeButNotNicedWorkNorOtherCores) {
   };
   net::MachineUse use(path);
   write(1);
-  EXPECT_EQ(use.share(Time(1s)), 0);
+  EXPECT_THAT(use.shares(Time(1s)), FieldsAre(0, 0));
   write(2);
-  EXPECT_DOUBLE_EQ(use.share(Time(2s)), 0.6);
+  EXPECT_THAT(use.shares(Time(2s)), FieldsAre(DoubleEq(0.35), DoubleEq(0.25)));
   write(0);
-  EXPECT_DOUBLE_EQ(use.share(Time(3s)), 0.6);
+  EXPECT_THAT(use.shares(Time(3s)), FieldsAre(DoubleEq(0.35), DoubleEq(0.25)));
 }
 
 }  // namespace

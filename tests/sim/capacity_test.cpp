@@ -182,6 +182,28 @@ TEST_F(ASlowEdge, HandsOnTheViewersOfTheLargestBattleFirst) {
   for (const SimViewer* viewer : few) EXPECT_EQ(viewer->lost_connections, 0);
 }
 
+TEST_F(Capacity, SlowEdgesDoNotAllHandOnTheSameWideBattle) {
+  // A battle takes another edge for each 50 viewers.
+  start({.edges = 8,
+         .relays = 1,
+         .mixers = 2,
+         .stage_cells = 1,
+         .tally_cells = 1,
+         .settings = {.edge_viewers = 1600}});
+  const auto top = crowd(size_t{8} * 60);
+  for (int others = 0; others < 5; ++others) {
+    battle = cluster->create();
+    crowd(size_t{8} * 50);
+  }
+  const auto edges = cluster->with_role(Role::edge);
+  slow({edges.begin(), edges.begin() + 4}, 1.1);
+  cluster->run_for(5s);
+  const auto moved =
+      std::ranges::count_if(top, [](SimViewer* viewer) { return viewer->lost_connections > 0; });
+  EXPECT_GT(cluster->total(Role::edge, kShed), 200);
+  EXPECT_LT(moved, cluster->total(Role::edge, kShed) / 2);
+}
+
 class ASlowEdgeInAFinale : public Capacity {
  protected:
   static constexpr Duration kVoting = 24s;

@@ -38,12 +38,56 @@ TEST_F(Delivery, AnEdgeShedsNobodyToAnIdleOneOnAFullMachine) {
   const auto edges = cluster->with_role(Role::edge);
   const auto viewers_of = [&](NodeId edge) { return cluster->sim().node(edge).metrics().value("viewers"); };
   const double before = viewers_of(edges[1]);
-  cluster->sim().hardware(edges[1]).machine_share = 0.92;
+  cluster->sim().hardware(edges[1]).cores.working = 0.92;
   cluster->run_for(2s);
   EXPECT_GT(shed_by_overloaded(std::span(edges).first(1)), 20);
   cluster->run_for(3s);
   EXPECT_EQ(viewers_of(edges[1]), before);
   EXPECT_EQ(cluster->total(Role::edge, "viewers"), 900);
+}
+
+class RobbedMachines : public Delivery {
+ protected:
+  void SetUp() override {
+    start({.edges = 6, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+    crowd(1800);
+    edges = cluster->with_role(Role::edge);
+  }
+  double viewers_of(size_t edge) { return cluster->sim().node(edges[edge]).metrics().value("viewers"); }
+  // The first 300 viewers take 0.3 of each machine, and its other work as much. No loop is late.
+  void play(std::vector<double> stolen, Duration span) {
+    stolen.resize(edges.size());
+    for (const Time end = cluster->now() + span; cluster->now() < end; cluster->run_for(500ms)) {
+      for (size_t edge = 0; edge < edges.size(); ++edge)
+        cluster->sim().hardware(edges[edge]).cores = {0.3 + viewers_of(edge) / 1000, stolen[edge]};
+    }
+  }
+
+  std::vector<NodeId> edges;
+};
+
+TEST_F(RobbedMachines, OneShedsBeforeAnybodyIsLateAndThenRests) {
+  play({0.35}, 10s);
+  EXPECT_THAT(viewers_of(0), testing::AllOf(testing::Gt(60), testing::Lt(190)));
+  EXPECT_EQ(growth(Role::edge, "viewers_shed_total", [&] { play({0.35}, 20s); }), 0);
+  EXPECT_EQ(cluster->total(Role::edge, "viewers"), 1800);
+  EXPECT_EQ(stalls(), 0);
+}
+
+TEST_F(RobbedMachines, OneIsSentNoViewersInALull) {
+  play({0.5}, 6s);
+  const double before = viewers_of(0);
+  play({}, 1s);
+  cluster->sim().hardware(edges[0]).cores.working = 0.5;
+  EXPECT_GT(shed_by_overloaded(std::span(edges).last(1)), 20);
+  EXPECT_LE(viewers_of(0), before);
+}
+
+TEST_F(RobbedMachines, AllKeepTheirViewersAndTakeNewcomers) {
+  play(std::vector(edges.size(), 0.35), 10s);
+  crowd(30);
+  EXPECT_EQ(cluster->total(Role::edge, "viewers_shed_total"), 0);
+  EXPECT_EQ(cluster->total(Role::edge, "viewers"), 1830);
 }
 
 TEST_F(Delivery, AnEdgeShedsNobodyToEdgesAtTheirViewerLimit) {

@@ -29,8 +29,8 @@ inline uint16_t type_in(const Bytes& message) {
 struct Hardware {
   // The event loop takes this many times as long as on a usual core. With 0 it takes no time.
   double slowness = 0;
-  // See World::machine_share.
-  double machine_share = 0;
+  // Of its machine. They slow nothing down.
+  CoreShares cores;
   // 0 is no limit.
   double disk_bytes_per_s = 0;
   // The disk finishes nothing before this.

@@ -28,7 +28,7 @@ class SimProcess : public World, public std::enable_shared_from_this<SimProcess>
     return {static_cast<uint64_t>(id_) << 16U | clock_.boots,
             static_cast<uint64_t>(clock_.monotonic(sim_.now()).time_since_epoch() / 1ms)};
   }
-  double machine_share() override { return sim_.hardware(id_).machine_share; }
+  CoreShares core_shares() override { return sim_.hardware(id_).cores; }
   uint64_t random() override { return sim_.rng()(); }
   bool healthy(NodeId peer) override { return links_.healthy(peer); }
   std::vector<NodeId> take_lossy_peers() override { return links_.take_lossy_peers(); }

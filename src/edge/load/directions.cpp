@@ -17,6 +17,8 @@ constexpr size_t kChoices = Homes::kNamedEdges;
 constexpr size_t kSpares = 8;
 // The count that an edge hears may trail its own by about this factor.
 constexpr double kOverPart = 1.1;
+// Of an edge's viewers, those of one battle who go to the same neighbour.
+constexpr double kMostTogether = 0.2;
 
 }  // namespace
 
@@ -74,6 +76,12 @@ size_t Directions::width_for(Viewers viewers) const {
   return edges_for_audience(viewers.everywhere, viewers.bits_per_s, node_.settings());
 }
 
+bool Directions::reaches_beyond_neighbours(size_t width, NodeId edge) const {
+  const Homes& homes = node_.fleet().homes();
+  return width >
+         (1 + Homes::kNeighbours) * homes.machines()[homes.machine_of(edge)].with_role(Role::edge).size();
+}
+
 std::vector<std::string> Directions::for_viewer(const BattleId& battle, Viewers viewers) {
   const Homes& homes = node_.fleet().homes();
   const size_t edges = homes.regions()[homes.region_of(node_.id())].with_role(Role::edge).size();
@@ -115,7 +123,7 @@ NodeId Directions::balanced(NodeId drawn, std::span<const NodeId> wide) {
 void Directions::scatter_fallbacks(std::vector<NodeId>& choices, std::span<const NodeId> wide) const {
   const Homes& homes = node_.fleet().homes();
   const MachineNumber first = homes.machine_of(choices.front());
-  if (wide.size() <= (1 + Homes::kNeighbours) * homes.machines()[first].with_role(Role::edge).size()) return;
+  if (!reaches_beyond_neighbours(wide.size(), choices.front())) return;
   const std::string& zone = node_.fleet().find(choices.front())->zone;
   for (size_t place = 1; place < choices.size(); ++place) {
     const NodeId drawn = wide[node_.world().random() % wide.size()];
@@ -173,10 +181,16 @@ std::vector<std::string> Directions::away_from_here(const BattleId& battle, View
   return served(fallbacks(node_.id(), key_for(battle, viewers)), battle, viewers);
 }
 
-// A battle that fits on one edge gets the same draw each time, and so stays together.
+// A battle gets the same draw each time, so that its renditions move to one edge and not to all. One that is
+// a large part of an edge's load is spread, and so is one that is on the neighbours anyway.
 std::vector<std::string> Directions::by_room(std::span<const std::pair<NodeId, double>> edges,
-                                             const BattleId& battle, Viewers viewers) const {
-  const uint64_t key = width_for(viewers) > 1 ? node_.world().random() : battle.nonce;
+                                             const BattleId& battle, Viewers viewers, int64_t runs) const {
+  const size_t width = width_for(viewers);
+  const bool spread = reaches_beyond_neighbours(width, node_.id()) ||
+                      viewers.here > kMostTogether * static_cast<double>(runs);
+  const uint64_t key = width == 1 ? battle.nonce
+                       : spread   ? node_.world().random()
+                                  : mix64(battle.nonce, static_cast<uint64_t>(node_.id()));
   std::vector<std::pair<double, NodeId>> drawn;
   for (const auto& [edge, room] : edges) {
     const double chance = std::ldexp(static_cast<double>(mix64(key, static_cast<uint64_t>(edge)) | 1U), -64);

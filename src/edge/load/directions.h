@@ -40,9 +40,9 @@ class Directions {
                                   std::vector<std::string>* abroad = nullptr) const;
   // Where a viewer can go on without this edge.
   std::vector<std::string> away_from_here(const BattleId& battle, Viewers viewers) const;
-  // These edges, in an order that is drawn by their room. See EdgeLoads::with_room.
+  // These edges, in an order that is drawn by their room. See EdgeLoads::with_room. This edge has `runs`.
   std::vector<std::string> by_room(std::span<const std::pair<NodeId, double>> edges, const BattleId& battle,
-                                   Viewers viewers) const;
+                                   Viewers viewers, int64_t runs) const;
   std::vector<std::string> abroad(const BattleId& battle, Viewers viewers) const {
     return urls_of(edges_abroad(battle, viewers));
   }
@@ -58,6 +58,7 @@ class Directions {
                                   Viewers viewers) const;
   std::vector<std::string> spares_in(RegionNumber region, std::span<const std::string> named) const;
   size_t width_for(Viewers viewers) const;
+  bool reaches_beyond_neighbours(size_t width, NodeId edge) const;
   double crowded_above() const;
   uint64_t key_for(const BattleId& battle, Viewers viewers) const;
   std::vector<NodeId> fallbacks(NodeId edge, uint64_t key) const;

@@ -69,10 +69,7 @@ struct Blame {
 }  // namespace
 
 EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
-    : Part(node),
-      // Viewers who are sent to a full machine make all its nodes late, however little each of them does.
-      own_([&node, own = std::move(own)] { return std::max(own(), node.world().machine_share()); }),
-      post_(node, [this] { post(); }) {
+    : Part(node), own_(std::move(own)), post_(node, [this] { post(); }) {
   node.on<PostLoad>([this](NodeId from, PostLoad post) {
     if (std::ranges::count(peers_, from) == 0) return;
     posts_[from] = post.permille ? *post.permille / 1000.0 : kClosed;
@@ -162,9 +159,15 @@ void EdgeLoads::announce_movers() {
   }
 }
 
+// Viewers who are sent to a full machine make all its nodes late, however little each of them does.
+double EdgeLoads::measure() {
+  machine_.look(node_.now(), node_.world().core_shares());
+  return std::max({own_(), machine_.share(), machine_.robbed() ? 1.0 : 0.0});
+}
+
 void EdgeLoads::post_if_changed() {
   if (node_.now() < posted_at_ + kLeastPostGap) return;
-  const double load = own_();
+  const double load = measure();
   if (std::isfinite(load) && load > kRoomBelow - kRise && load > of(node_.id()) + kRise) post();
 }
 
@@ -324,7 +327,7 @@ void EdgeLoads::post() {
   posted_at_ = node_.now();
   const Hearing::Footing footing = node_.hearing().footing(node_.now());
   judge_footing(footing);
-  const double load = posts_[node_.id()] = own_();
+  const double load = posts_[node_.id()] = measure();
   PostLoad post{.wall_ms = node_.world().wall_ms(),
                 .firm = footing == Hearing::Footing::firm && !losses_.heavy()};
   if (std::isfinite(load)) post.permille = static_cast<uint16_t>(std::min(load, 60.0) * 1000);

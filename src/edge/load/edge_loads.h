@@ -4,6 +4,7 @@
 
 #include "contracts/placement/homes.h"
 #include "edge/load/link_losses.h"
+#include "edge/load/machine_load.h"
 #include "runtime/node/node.h"
 
 namespace duelcast {
@@ -19,6 +20,7 @@ class EdgeLoads : public Part {
 
   // As last posted, also for this edge. It is 0 if nothing is known, and kClosed if the edge is out of reach.
   double of(NodeId edge) const;
+  const MachineLoad& machine() const { return machine_; }
   // Of those that take clients.
   double mean() const;
   // The others that could take viewers from this one, each with the share of its limits that is free for
@@ -60,6 +62,7 @@ class EdgeLoads : public Part {
   void on_fleet_change() override;
 
  private:
+  double measure();
   void post();
   void judge_footing(Hearing::Footing footing);
   void try_links();
@@ -71,6 +74,7 @@ class EdgeLoads : public Part {
   void judge_link(NodeId poster, bool blamed);
 
   std::function<double()> own_;
+  MachineLoad machine_;
   std::vector<NodeId> peers_;
   absl::btree_map<NodeId, double> posts_;
   // When each node of these machines failed, unless it is back.

@@ -79,7 +79,8 @@ Level level_of(const Signs& signs, Level before) {
                     (signs.stalls && (full || overfull));
   if (signs.votes_in_the_way || (signs.jammed && (full || overfull || late))) return Level::strained;
   if (late) return Level::late;
-  if (overfull) return Level::overfull;
+  // It is on time, so it gives up nothing unless another machine can do better.
+  if (overfull || (signs.robbed && signs.neighbours_have_room)) return Level::overfull;
   if (full) return Level::full;
   if (signs.jammed) return Level::jammed;
   if (signs.stalls || signs.lateness >= kLateFrom) return Level::stalling;

@@ -71,6 +71,8 @@ struct Signs {
   bool jammed = false;
   // The link of its machine is slow, and those of others are not.
   bool choked = false;
+  // Other tenants leave its machine too little. See MachineLoad.
+  bool robbed = false;
   // Taps lie unread behind single votes, or viewers who resume need the time that those take.
   bool votes_in_the_way = false;
   // Some runs get two segments in a write.

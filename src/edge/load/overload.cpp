@@ -158,7 +158,8 @@ void Overload::review() {
   const Time now = node_.now();
   // An edge that has shed down to a few runs may still have too many.
   const bool measures = std::max(runs_, connections_) >= kFewRuns || loads_.choked() || jams_.jammed() ||
-                        level_ >= Level::late || now < gave_up_at(Comfort::runs) + kOverRemembered ||
+                        loads_.machine().robbed() || level_ >= Level::late ||
+                        now < gave_up_at(Comfort::runs) + kOverRemembered ||
                         shedding_.share(now, runs_) > 0 ||
                         (runs_ > 0 && meter_.busy_share() - handshake_share_ > CpuLoad::kRelieved);
   if (measures != measuring()) {
@@ -180,6 +181,7 @@ void Overload::review() {
     signs_.need = need();
     signs_.jammed = jams_.jammed();
     signs_.choked = loads_.choked();
+    signs_.robbed = loads_.machine().robbed();
     signs_.votes_in_the_way = now < needed_time_at_ + deadline::kVoteAnswer;
     signs_.just_over = now < gave_up_at(Comfort::runs) + kOverRemembered;
     signs_.pairing = paired_share_ > 0 && now < paired_at_ + 2 * kLongestPair;
@@ -276,11 +278,12 @@ size_t Overload::movers_due(int64_t staying) {
   const double busy_share =
       signs_.busy_share / (sheds_at_once() ? std::max(counted_share(), kLeastShare) : 1);
   const double unpaired_share = busy_share * (1 + (signs_.pairing ? kUnpairingAdds * paired_share_ : 0));
+  const double robbed_share = signs_.robbed ? CpuLoad::kRelieved / (1 - loads_.machine().excess()) : 0;
   return shedding_.due(now, {.wanted = hands_on(),
-                             .busy_share = choked ? 1 : unpaired_share,
+                             .busy_share = std::max(choked ? 1 : unpaired_share, robbed_share),
                              .late = choked || sheds_at_once(),
                              .staying = static_cast<double>(staying),
-                             .fitting = measured ? kRelievedSendingShare * most : 0,
+                             .fitting = measured && !signs_.robbed ? kRelievedSendingShare * most : 0,
                              .room = node_.in_doubt() && !choked ? 0 : loads_.room()});
 }
 

@@ -40,7 +40,7 @@ size_t Shedding::due(Time now, const Signs& signs) {
   }
   if (began_with_ == 0) return 0;
 
-  busiest_ = std::max(busiest_, signs.late ? 1 : signs.busy_share);
+  busiest_ = std::max({busiest_, signs.late ? 1 : 0.0, signs.busy_share});
   const double excess = signs.staying - std::max(began_with_ * CpuLoad::kRelieved / busiest_, signs.fitting);
   const double pace = signs.late ? excess : std::ceil(began_with_ * kCalmPerS * step_s);
   const double count = std::floor(std::min({excess, pace, room / 2 - sent_}));

@@ -106,7 +106,7 @@ std::vector<std::string> Audience::other_edges(const BattleId& battle) {
   std::vector<std::string> urls;
   if (relief_.handing_on(node_.now()) && !draining_) {
     loads().announce_movers();
-    urls = directions_.by_room(loads().takers(), battle, viewers);
+    urls = directions_.by_room(loads().takers(), battle, viewers, runs());
   }
   if (urls.empty()) urls = directions_.away_from_here(battle, viewers);
   urls.resize(std::min(urls.size(), kEdgesNamed));
@@ -117,7 +117,7 @@ std::string Audience::edge_with_room(const BattleId& battle, bool or_abroad) con
   // A refusal has to fit the small messages' burst at the lowest bitrate.
   constexpr size_t kLongestNamedUrl = 80;
   const Directions::Viewers viewers = Directions::viewers_of(battles, battle);
-  auto urls = directions_.by_room(loads().with_room(), battle, viewers);
+  auto urls = directions_.by_room(loads().with_room(), battle, viewers, runs());
   if (urls.empty() && or_abroad) urls = directions_.abroad(battle, viewers);
   return urls.empty() || urls.front().size() > kLongestNamedUrl ? "" : urls.front();
 }

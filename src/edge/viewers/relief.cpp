@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/hash.h"
 #include "edge/viewers/viewer.h"
 
 namespace duelcast {
@@ -41,18 +42,25 @@ bool Relief::hands_on_with_tap(Time now, const Run& run) {
   return true;
 }
 
-// The viewers of the largest battles go first, since other edges have their renditions anyway. Among those
-// the earliest go first, as a newcomer may be behind already from its last move.
+// Battles go one after another, so that their renditions go too. The largest have the fewest of those for a
+// viewer, and go first. But each edge draws its own order for those that are on several edges, or the takers
+// would collect the top battle's viewers, and be crushed by its finale. Within a battle the earliest go
+// first, as a newcomer may be behind already from its last move.
 void Relief::order_movers() {
-  std::vector<std::pair<int64_t, uint32_t>> order;
+  Node& node = audience_.node();
+  std::vector<std::tuple<int64_t, uint64_t, uint32_t>> order;
   for (const auto& [number, viewer] : audience_.viewers()) {
-    if (const Run* run = viewer->run(); run != nullptr && run->started() && !viewer->leaving())
-      order.emplace_back(-int64_t{audience_.battles.viewers(run->battle_id())}, number);
+    const Run* run = viewer->run();
+    if (run == nullptr || !run->started() || viewer->leaving()) continue;
+    const auto viewers = Directions::viewers_of(audience_.battles, run->battle_id());
+    const bool wide = edges_for_audience(viewers.everywhere, viewers.bits_per_s, node.settings()) > 1;
+    order.emplace_back(wide ? INT64_MIN : -int64_t{viewers.everywhere},
+                       mix64(run->battle_id().nonce, static_cast<uint64_t>(node.id())), number);
   }
   std::ranges::sort(order, std::greater());
-  const auto numbers = std::views::values(order);
+  const auto numbers = std::views::elements<2>(order);
   next_movers_.assign(numbers.begin(), numbers.end());
-  ordered_at_ = audience_.node().now();
+  ordered_at_ = node.now();
 }
 
 void Relief::hand_on() {

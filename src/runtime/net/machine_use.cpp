@@ -16,14 +16,17 @@ constexpr Duration kShortestSpan = 500ms;
 
 MachineUse::MachineUse(std::filesystem::path stat) : stat_(std::move(stat)) {}
 
-double MachineUse::share(Time now) {
-  if (now < read_at_ + kShortestSpan) return share_;
+CoreShares MachineUse::shares(Time now) {
+  if (now < read_at_ + kShortestSpan) return shares_;
   const bool first = std::exchange(read_at_, now) == kLongAgo;
   const Ticks before = std::exchange(ticks_, read());
   // The sums can go back, as when the process loses a core.
-  if (!first && ticks_.all > before.all && ticks_.taken >= before.taken)
-    share_ = static_cast<double>(ticks_.taken - before.taken) / static_cast<double>(ticks_.all - before.all);
-  return share_;
+  if (first || ticks_.all <= before.all || ticks_.working < before.working || ticks_.stolen < before.stolen)
+    return shares_;
+  const auto all = static_cast<double>(ticks_.all - before.all);
+  shares_ = {static_cast<double>(ticks_.working - before.working) / all,
+             static_cast<double>(ticks_.stolen - before.stolen) / all};
+  return shares_;
 }
 
 MachineUse::Ticks MachineUse::read() const {
@@ -40,8 +43,8 @@ MachineUse::Ticks MachineUse::read() const {
     std::istringstream(line.substr(3)) >> core >> user >> nice >> system >> idle >> disk >> irq >> softirq >>
         stolen;
     if (!CPU_ISSET(core, &allowed)) continue;
-    const uint64_t taken = user + system + irq + softirq + stolen;
-    sum = {sum.taken + taken, sum.all + taken + nice + idle + disk};
+    const uint64_t working = user + system + irq + softirq;
+    sum = {sum.working + working, sum.stolen + stolen, sum.all + working + stolen + nice + idle + disk};
   }
   return sum;
 }

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 
-#include "base/time.h"
+#include "runtime/node/world.h"
 
 namespace duelcast::net {
 
@@ -13,12 +13,13 @@ class MachineUse {
  public:
   explicit MachineUse(std::filesystem::path stat = "/proc/stat");
 
-  // Of about the last second. It is 0 until two looks lie far enough apart.
-  double share(Time now);
+  // Of about the last second. They are 0 until two looks lie far enough apart.
+  CoreShares shares(Time now);
 
  private:
   struct Ticks {
-    uint64_t taken = 0;
+    uint64_t working = 0;
+    uint64_t stolen = 0;
     uint64_t all = 0;
   };
 
@@ -27,7 +28,7 @@ class MachineUse {
   std::filesystem::path stat_;
   Time read_at_ = kLongAgo;
   Ticks ticks_;
-  double share_ = 0;
+  CoreShares shares_;
 };
 
 }  // namespace duelcast::net

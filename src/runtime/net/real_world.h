@@ -37,7 +37,7 @@ class RealWorld : public World {
   size_t lost_packets() override { return links_.lost_packets(); }
   size_t doubtful_resends() override { return links_.doubtful_resends(); }
   size_t queued(NodeId to) override { return links_.queued(to); }
-  double machine_share() override { return machine_use_.share(now()); }
+  CoreShares core_shares() override { return machine_use_.shares(now()); }
   bool healthy(NodeId peer) override { return links_.healthy(peer); }
   size_t cores() override { return core_use_.cores(); }
   Duration waited_for_core() override;

@@ -23,6 +23,12 @@ struct LinkPackets {
   size_t lost = 0;
 };
 
+// Of a machine's cores: what its programs use, and what the hypervisor withholds from them.
+struct CoreShares {
+  double working = 0;
+  double stolen = 0;
+};
+
 // A machine's clock that nobody can set, and that outlasts a process.
 struct Boot {
   // Random, for each start of the machine. 0 if it is not known.
@@ -70,8 +76,8 @@ class World {
   // Of the open links: the resends that could be needless when they were made. Simulated TCP has none.
   virtual size_t doubtful_resends() { return 0; }
 
-  // The share of this machine's cores that is taken, by anybody. See net::MachineUse.
-  virtual double machine_share() { return 0; }
+  // See net::MachineUse.
+  virtual CoreShares core_shares() { return {}; }
   // That this process may run on.
   virtual size_t cores() { return SIZE_MAX; }
   // The part of Node::busy in which the loop had no core.
