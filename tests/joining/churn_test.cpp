@@ -68,6 +68,12 @@ TEST_F(Churn, ANewMachineGetsNodesForItsCoresAndTakesWorkOnceTheyRun) {
   EXPECT_FALSE(sim.newest().file().fleet()->find(node_id("pod-7-edge0"))->draining);
 }
 
+TEST_F(Churn, NoNodeGetsANameThatReadsAsAnOption) {
+  join("_x");
+  settle();
+  EXPECT_THAT(nodes_on("_x"), testing::Contains("x-edge0"));
+}
+
 TEST_F(Churn, AMachineMayHaveOneRoleAndAPublicName) {
   for (const Role role : {Role::edge, Role::mixer, Role::ingest}) {
     Machines::Machine& machine = sim.add(std::string(1, name_of(role)[0]));
@@ -98,6 +104,8 @@ TEST_F(Churn, AMachineThatDoesNotFitIsToldWhy) {
   EXPECT_THAT(refusal([](auto& self) { self.zone = ""; }), HasSubstr("needs a --zone"));
   EXPECT_THAT(refusal([](auto& self) { self.region = "eu"; }), HasSubstr("has no regions"));
   EXPECT_THAT(refusal([](auto& self) { self.address = "127.0.0.1"; }), HasSubstr("could not reach"));
+  for (const char* name : {"https://live.example/", "live.example:443", "live.example/edge", "a b"})
+    EXPECT_THAT(refusal([=](auto& self) { self.public_name = name; }), HasSubstr("--public-name")) << name;
   EXPECT_THAT(refusal([](auto& self) { self.name = "m1"; }),
               HasSubstr("name m1 is in use by the machine at 10.0.0.2"));
   EXPECT_TRUE(sim.is_settled());
@@ -169,6 +177,52 @@ TEST_F(Churn, AllMayReturnAtOnceWithEachOthersAddressesOrNewOnes) {
   for (Machines::Machine& machine : sim.all()) sim.start(machine);
   settle(30s);
   EXPECT_EQ(std::ranges::count(sim.all(), nullptr, &Machines::Machine::courier), 0);
+}
+
+// All five have been stopped, and started at new addresses on images of their disks. A member cannot tell
+// such a copy from the original, so an original that ran would close the same battles to other results.
+class ChurnAfterAMoveByImages : public Churn {
+ protected:
+  void move_and_boot_the_originals(const std::function<std::vector<std::string>()>& seeds_of_the_originals) {
+    std::vector<Machines::Machine*> originals;
+    for (const auto& name : {"m0", "m1", "m2", "m3", "m4"}) {
+      Machines::Machine& image = sim[name];
+      sim.crash(image);
+      originals.push_back(&(sim.all().emplace_back() = image));
+      image.self.address = sim.new_address();
+      sim.start(image);
+    }
+    sim.run_for(30s);
+    sim.seeds = seeds_of_the_originals;
+    for (Machines::Machine* original : originals) sim.start(*original);
+    const auto runs = [](const Machines::Machine* one) {
+      return one->courier != nullptr && one->courier->may_run();
+    };
+    EXPECT_FALSE(sim.run_until([&] { return std::ranges::any_of(originals, runs); }, 20s));
+    for (const Machines::Machine* original : originals)
+      EXPECT_THAT(original->refusal, HasSubstr("is in use"));
+  }
+};
+
+TEST_F(ChurnAfterAMoveByImages, OriginalsLearnOfItThroughTheNameToJoinBeforeTheyRun) {
+  move_and_boot_the_originals([this] { return std::vector{sim["m3"].self.address}; });
+}
+
+TEST_F(ChurnAfterAMoveByImages, OriginalsLearnOfItFromAListedMachineBeforeTheyRun) {
+  join("spot");
+  settle();
+  move_and_boot_the_originals([] { return std::vector<std::string>(); });
+}
+
+TEST_F(Churn, AMachineWithMembersRestartsAtOnceIfTheFleetAnswersAndSoonIfNobodyDoes) {
+  const auto restarts_within = [this](Duration limit) {
+    sim.crash(sim["m1"]);
+    sim.start(sim["m1"]);
+    return sim.run_until([this] { return sim["m1"].courier->may_run(); }, limit).has_value();
+  };
+  EXPECT_TRUE(restarts_within(joining::kPeriod + 100ms));
+  cut_off({sim["m1"].self.address});
+  EXPECT_TRUE(restarts_within(1600ms));
 }
 
 TEST_F(Churn, KeepersWithNewAddressesFindAMachineThatKnowsOnlyTheOldOnes) {

@@ -55,7 +55,7 @@ Membership::Membership(boost::asio::io_context& io, JoinOptions options, const s
   spdlog::info("running as machine {} at {}", self.name, self.address);
   courier_.emplace(static_cast<Surroundings&>(*this), self, joining::new_life(), std::move(edition),
                    disk_.vote());
-  courier_->on_edition = [this] { publish(); };
+  courier_->on_news = [this] { take_news(); };
   port_.emplace(io_, self.address, *courier_, static_cast<Surroundings&>(*this),
                 [this] { return waiting_for(); });
   next_complaint_ = now() + joining::kFresh;
@@ -103,11 +103,15 @@ bool Membership::write(const std::function<void()>& job) {
 void Membership::tick() {
   look_up_seeds();
   courier_->tick();
-  publish();
+  take_news();
   read_own_nodes();
   tell_trouble();
   timer_.expires_after(joining::kPeriod);
   timer_.async_wait([this](boost::system::error_code) { tick(); });
+}
+
+void Membership::take_news() {
+  publish();
   const std::scoped_lock lock(mutex_);
   standing_ = {!nodes_.empty() && courier_->may_run(), leaving_ && courier_->has_left(), courier_->refusal()};
 }

@@ -49,6 +49,7 @@ class Membership : private joining::LiveWorld {
   bool write(const std::function<void()>& job);
 
   void tick();
+  void take_news();
   void publish();
   void look_up_seeds();
   void read_own_nodes();

@@ -44,6 +44,13 @@ void make_public(NodeEntry& node, const std::string& name, bool tls) {
   if (node.member.role == Role::ingest && !is_a_name) node.public_address = name;
 }
 
+bool is_host(const std::string& name) {
+  boost::system::error_code is_a_name;
+  boost::asio::ip::make_address(name, is_a_name);
+  return !is_a_name ||
+         std::ranges::all_of(name, [](char c) { return absl::ascii_isalnum(c) || std::strchr("-._", c); });
+}
+
 // Makes changes in a fleet file. Each throws Refusal if it cannot be made.
 class Drafter {
  public:
@@ -107,6 +114,9 @@ class Drafter {
   std::string new_name(std::string machine, Role role) {
     machine.resize(std::min(machine.size(), kLongestPrefix));
     std::ranges::replace_if(machine, std::not_fn(absl::ascii_isalnum), '-');
+    // `duelcast node` would take it for an option.
+    machine.erase(0, machine.find_first_not_of('-'));
+    if (machine.empty()) machine = "machine";
     for (size_t number = 0;; ++number) {
       std::string name = fmt::format("{}-{}{}", machine, name_of(role), number);
       if (ids_.insert(node_id(name)).second) return name;
@@ -205,6 +215,8 @@ void take_steps(std::span<const Step> steps, const Edition& edition, const Inspe
 std::string why_refused(const Edition& edition, const Wish& wish) {
   if (wish.name.empty() || !std::ranges::all_of(wish.name, absl::ascii_isgraph))
     return "a machine's name must be printable ASCII without spaces, and not empty";
+  if (!is_host(wish.public_name))
+    return "--public-name must be a host name or an address, with no port or path";
   const Page& any = *edition.pages.front();
   if (!can_link(wish.address, any.address)) {
     return fmt::format("{} could not reach {} at {}: give it an --address of that kind", wish.address,

@@ -15,6 +15,10 @@ constexpr Duration kPatience = 2 * kPeriod;
 constexpr Duration kRareCallGap = 10s;
 // It leaves time for the nodes to drain within the service's limit.
 constexpr Duration kLongestLeave = 20s;
+// For a look-up of the seeds, and then a first call.
+constexpr Duration kLongestAsking = kPeriod + kPatience;
+// Listed machines in each period of that.
+constexpr size_t kListedAsked = 8;
 
 }  // namespace
 
@@ -24,7 +28,11 @@ Courier::Courier(Surroundings& world, Wish self, Life life, Edition edition, Vot
       exchange_(world, {wish_.name, wish_.address}, life, std::move(edition)),
       vote_(std::move(vote)) {
   exchange_.on_edition = [this](const Edition& before) { take_edition(before); };
-  if (own_page() != nullptr) known_at_ = kLongAgo;
+  if (const Page* page = own_page()) {
+    known_at_ = kLongAgo;
+    if (page->has_members && this->edition().stamp.count > Stamp::kFirst)
+      asks_until_ = world_.now() + kLongestAsking;
+  }
   // Newcomers fetch whole editions, so each begins at another seed.
   parent_ = static_cast<uint32_t>(life >> 1U);
   if (exchange_.edition().exists()) take_edition({});
@@ -34,6 +42,7 @@ void Courier::take_edition(const Edition& before) {
   const Time spread = world_.now() + spreading_time(edition());
   const Page* page = own_page();
   if (page != nullptr) known_at_ = std::min(known_at_, spread);
+  if (page == nullptr && is_asking()) known_at_ = kNever;
   const bool is_leaving = page == nullptr || page->entry.state == MachineState::leaving;
   known_as_leaving_at_ = is_leaving ? std::min(known_as_leaving_at_, spread) : kNever;
   if (std::string why = why_refused(edition(), wish_); !why.empty()) refusal_ = std::move(why);
@@ -45,7 +54,27 @@ void Courier::take_edition(const Edition& before) {
   parent_ = has_same_first && kept != parents.end() ? kept - parents.begin() : 0;
   parents_ = std::move(parents);
   parent_until_ = world_.now() + kPatience;
-  on_edition();
+  on_news();
+}
+
+// Its cells may have gone on elsewhere, on images of their disks, which pass for the originals. So a machine
+// that restarts with members neither runs them nor writes before it has looked for a later edition.
+void Courier::ask_around() {
+  std::set<std::string> addresses;
+  for (std::string& seed : world_.seeds()) addresses.insert(std::move(seed));
+  for (const Peer& parent : parents_) addresses.insert(parent.address);
+  for (size_t turn = 0; turn < kListedAsked; ++turn) {
+    const uint64_t place = mix64(life(), world_.now().time_since_epoch().count()) + turn;
+    addresses.insert(edition().pages[place % edition().pages.size()]->address);
+  }
+  addresses.erase(wish_.address);
+  for (const std::string& address : addresses) {
+    exchange_.call({"", address}, {}, [this](const Result<Answer>& answer) {
+      if (!is_asking() || !answer || !answer->from.has_writer()) return;
+      asks_until_ = kLongAgo;
+      on_news();
+    });
+  }
 }
 
 const Page* Courier::own_page() const {
@@ -78,7 +107,9 @@ std::map<std::string, double> Courier::use() const {
 }
 
 void Courier::tick() {
-  if (keeper_.has_seat()) {
+  if (is_asking()) {
+    ask_around();
+  } else if (keeper_.has_seat()) {
     keeper_.tick(take_report());
     trouble_ = "too few machines of the first stage cell answer";
   } else {

@@ -25,8 +25,8 @@ class Courier {
   Life life() const { return exchange_.life(); }
   // Null unless the machine is listed at its address.
   const Page* own_page() const;
-  // Whether the others have had time to learn of this machine's nodes.
-  bool may_run() const { return world_.now() >= known_at_; }
+  // Whether the others have had time to learn of this machine's nodes, and it of any successor.
+  bool may_run() const { return world_.now() >= known_at_ && !is_asking(); }
   // After `leave`: whether the others know of it, or there is no use in waiting for that.
   bool has_left() const;
   bool has_writer() const { return exchange_.card().has_writer(); }
@@ -37,10 +37,13 @@ class Courier {
   // Why it has no writer, if it has none.
   const std::string& trouble() const { return trouble_; }
 
-  std::function<void()> on_edition = [] {};
+  // The edition has changed, or an answer lets the machine run.
+  std::function<void()> on_news = [] {};
 
  private:
   void take_edition(const Edition& before);
+  bool is_asking() const { return world_.now() < asks_until_; }
+  void ask_around();
   Report take_report();
   void call_parent();
   void hear_from(const Peer& peer, Time asked, const Result<Answer>& answer);
@@ -61,6 +64,7 @@ class Courier {
   Time next_wish_;
   // Calls that may bring a whole edition.
   size_t fetching_ = 0;
+  Time asks_until_ = kLongAgo;
   Time known_at_ = kNever;
   Time known_as_leaving_at_ = kNever;
   Time leaves_by_ = kNever;
