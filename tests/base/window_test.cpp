@@ -85,6 +85,17 @@ TEST(Window, FillsAPathThatHasBecomeLongAndDrainsItsQueueOnceItIsShortAgain) {
   EXPECT_LT(path.longest, 350ms);
 }
 
+TEST(Window, KeepsItsSizeThroughAStall) {
+  Path path(1);
+  path.bytes_per_s = 2e7;
+  path.round_trip = 60ms;
+  path.run(500ms);
+  const size_t before = path.windows[0].limit();
+  path.free += 1s;
+  path.run(1100ms);
+  EXPECT_GE(path.windows[0].limit(), before);
+}
+
 TEST(Window, StaysShutWithoutAnswersAndDoesNotGrowUnused) {
   Window window({.least_bytes = 1000, .most_bytes = 9000, .most_messages = 3, .queue = 100ms});
   for (int i = 0; i < 100; ++i) window.answered(Time(i * 1s + 1ms), window.send(Time(i * 1s), 100));

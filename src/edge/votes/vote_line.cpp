@@ -97,6 +97,8 @@ void VoteLine::land(uint64_t request, std::span<const VoteAnswer> answers) {
   const std::vector<Ticket>& tickets = flight.batch.tickets;
   const Time now = context_.node.now();
   const size_t decided = answers.size() - std::ranges::count(answers, Verdict::retry, &VoteAnswer::verdict);
+  context_.answered_votes += answers.size();
+  context_.waited_ms += answers.size() * static_cast<uint64_t>((now - flight.sent.sent) / 1ms);
   decided == 0 ? window_.failed(now, flight.sent) : window_.answered(now, flight.sent);
   if (decided == tickets.size() && flight.dropped.empty()) {
     context_.held.settle(tickets, answers);
@@ -202,10 +204,15 @@ size_t VoteLine::queued(uint64_t serial) const {
   return votes;
 }
 
-size_t VoteLine::votes() const {
-  size_t votes = open_.tickets.size();
-  for (const Flight& flight : std::views::values(flights_)) votes += flight.batch.tickets.size();
+size_t VoteLine::queued() const {
+  size_t votes = 0;
   for (const auto& queue : std::views::values(queues_)) votes += queue.size();
+  return votes;
+}
+
+size_t VoteLine::votes() const {
+  size_t votes = open_.tickets.size() + queued();
+  for (const Flight& flight : std::views::values(flights_)) votes += flight.batch.tickets.size();
   for (const Paused& paused : std::views::values(paused_)) votes += paused.tickets.size();
   return votes;
 }

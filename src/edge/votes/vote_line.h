@@ -30,6 +30,10 @@ class VoteLine {
     Returned returned;
     // The battles whose viewers' votes are kept, and whether each has spilled.
     absl::flat_hash_map<Poll, bool> kept{};
+    uint64_t& answered_votes =
+        node.metrics().counter("edge_lane_votes_total", "Votes that lanes have answered.");
+    uint64_t& waited_ms = node.metrics().counter("edge_lane_wait_milliseconds_total",
+                                                 "How long those were under way, without their waits here.");
   };
 
   VoteLine(Context& context, const tally::Line& line);
@@ -52,6 +56,8 @@ class VoteLine {
   Duration silence() const;
   // The paused ones count too.
   size_t queued(uint64_t serial) const;
+  // Those of all battles that wait for the window.
+  size_t queued() const;
   // Those of all battles that are under way, queued or paused.
   size_t votes() const;
   // When the battle's oldest vote here arrived, or kNever.

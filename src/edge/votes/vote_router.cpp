@@ -33,6 +33,11 @@ VoteRouter::VoteRouter(Node& node, Leaders& leaders)
           [](const tally::Line& /*key*/, VoteLine* line) { line->flush(); }),
       shed_(node.metrics().counter("edge_votes_shed_total", "Votes told to retry by a full queue.")) {
   node.metrics().gauge("edge_waiting_votes", "Votes that wait for a lane.", [this] { return held_.votes(); });
+  node.metrics().gauge("edge_queued_votes", "Those that have yet to leave, as their window is full.", [this] {
+    size_t votes = 0;
+    for (const VoteLine& line : std::views::values(lines_)) votes += line.queued();
+    return votes;
+  });
 }
 
 void VoteRouter::cast(const Ballot& ballot, std::span<const Vote> votes, Answered answered, Asker asker) {
