@@ -123,6 +123,17 @@ class BehindAProxy : public OwnWord {
   std::vector<SimViewer*> join_without_visits(size_t count) {
     return join(count, [](Line& line) { line.shows_visit = false; });
   }
+  // From a second after zero. Gives how late the close is.
+  Duration close_tabs(std::span<SimViewer* const> viewers) {
+    contest.run_to(kZero + 1s);
+    for (SimViewer* viewer : viewers) {
+      viewer->line().offline = true;
+      viewer->line().reset_at_edges(Socket::Ending::going_away);
+      cluster.run_for(300ms);
+    }
+    const BattlePtr result = final();
+    return 1ms * static_cast<int64_t>(result->closed_ms - result->created_ms) - kZero - deadline::kGrace;
+  }
 };
 
 TEST_F(BehindAProxy, ACloseFrameWithoutLeaveIsAnOutage) {
@@ -139,6 +150,18 @@ TEST_F(BehindAProxy, ClientsWithoutVisitsAreAwaitedIfItStopsWithTheirOwnCode) {
   vote_in_an_outage(join_without_visits(6), Socket::Ending::close_frame);
   EXPECT_GE(final()->points.at(0).total() + final()->voter_count.value().unheard, 6);
   EXPECT_KNOWN_BUG(EXPECT_EQ(final()->points.at(0).total(), 6), "points");
+}
+
+TEST_F(BehindAProxy, ClosedTabsWithoutVisitsAreNotAwaitedIfOthersStay) {
+  const auto viewers = join_without_visits(10);
+  const Duration late = close_tabs(std::span(viewers).first(6));
+  EXPECT_EQ(final()->voter_count, (VoterCount{10, 10, 10}));
+  EXPECT_KNOWN_BUG(EXPECT_LE(late / 1ms, 1000), "late");
+}
+
+TEST_F(BehindAProxy, ClosedTabsWithoutVisitsAreNotAwaitedIfNobodyStays) {
+  const Duration late = close_tabs(join_without_visits(6));
+  EXPECT_KNOWN_BUG(EXPECT_LE(late / 1ms, 1000), "late");
 }
 
 TEST_F(BehindAProxy, APongClearsNobody) {
