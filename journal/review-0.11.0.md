@@ -1,0 +1,67 @@
+# A model-made review of joining, the roster, pieces and the call
+
+A model that had written none of this used it on real processes, and checked what clients sent and got against [the guarantees](../docs/guarantees.md).
+All runs shared four cores of a busy machine, so they say nothing of speed. The drivers were throwaway scripts on [the cases' lab](../tests/bugs/lab).
+
+## Machines that join
+
+Each machine had a network namespace of its own. Two battles at a time took gifts and votes, and every final was compared with the verdicts, with its webhook and with a later reading. Every machine's edition was read each 150 ms, to find two under one count.
+
+| Tried | Outcome |
+|---|---|
+| Ten minutes of random faults, in cells of three and of five: kills, stops, pauses, partitions, new and swapped addresses, old and empty disks, two edits at once, and machines away until their members had moved | Held: 78 battles, 13,822 gifts, 14,433 votes and 128 editions |
+| The real 0.10.0, upgraded, finalized and made joinable by the manual under load, and then losing a machine for good | Held: 16 battles. `--joinable` is refused before `finalize` |
+| `--carry-folders` in a cell of one, after which the old machine returns | Held |
+| A new node secret, machine by machine, with a pause of 140 s after the first | Held. The first machine's members were not moved, since they ran |
+| Two of three names taken by machines with empty disks, while the originals are cut off | The cells wait, and nothing is lost. The originals are then refused, until the newcomers are stopped |
+| `--without-writer`, after which the replaced machines return | One history. The cells wait for their folders |
+| Plain copies of all folders, at new addresses | They are refused as copies |
+| Wrong secrets, names in use, zones, regions and addresses, and a new machine at a dead one's address | Each is refused with its cause, or joins |
+| **Images of all disks at new addresses, after which the originals boot** | **Two `exact` results of one battle, 10 to 500 and 10 to 0** |
+| `--public-name` with a port or a scheme | It waited for ever, and only a keeper's log had the cause. It is now refused |
+| The name `#` | Its nodes' names began with dashes, and never started. Those are now left off |
+
+A release of another format was not tried, since 0.10.0 cannot ask to join.
+
+### Images
+
+A folder tells a copy by its inode, which an image keeps. A plain fleet covers that with [a mark in the file](bugs/unchecked-carry.md), but here no command is run. The trial stood in for an image by giving a copy's note its own inode.
+
+The original of a single machine was its own quorum, and so never asked the name to join, which led to its successor. Three originals heard of their successors from a joined machine, but only after 3 s of running, and after writing an edition of their own.
+
+| Option | |
+|---|---|
+| Ask for a release whenever most of a cell has new addresses | Pods could not restart together |
+| Bind a folder to the hardware's ID | A pod's volume moves between hosts |
+| **Look for a later edition before running members or writing** | Chosen. Any answer with word of a writer ends the wait, so one machine's restart costs a round trip. A restart of all costs 1.5 s |
+
+Both trials now end with the originals refused before they run a node. Originals that reach nobody cannot tell this from a loss of power, and one that was only suspended does not restart. Both remain a limit.
+
+## The roster and the close
+
+Three battles at a time had up to 450 voters each: this release's JavaScript client, 0.10.0's, voters on HTTP, and some who hid, left or renewed their tokens.
+One to three faults struck around zero. Edges were stopped for up to 99.7% of the time, killed, cut off or deaf. A member or a relay failed, or some voters lost their way. Edges with room for 50 viewers kept a waiting line.
+
+In 108 closes with 119,986 votes, every final had exactly the counted votes, and `unheard_voters` was never below the voters who lacked one. Only voters who had been cut off lacked any. No close was `forced`.
+Up to 265 of a battle's 450 runs were ended as `overloaded`, and such a close came up to 18 s late, while its edges were still being stopped. After one such shortage and an edge's loss, 179 of 417 of 0.10.0's clients counted as unheard, though no vote was missing.
+
+## Chunks in pieces
+
+A cell of five lost its leader and another member, two leaders in a row, pairs in turn, or all in turn, some onto empty disks. In other rounds members had lagged or lost packets just before.
+Then every mixer, relay and edge was restarted, and the last seconds' segments were fetched again. All 868 had their earlier bytes, and none was refused.
+
+## WHIP and the call
+
+| Tried | Outcome |
+|---|---|
+| Thirteen wrong tokens or keys | The call takes only a seated host's and the platform's. WHIP takes any host's, and waits for her battle, as RTMP does |
+| 500 offers of Chromium with random damage, and one of 1.5 MB | Each got 201, 400 or 413. No process was left behind |
+| 6,000 random datagrams, 600 connections with random bytes, and 400 datagrams that name a live connection | The live feed went on |
+| An offer that never connects, under the token of a host who is live | She keeps her seat |
+| A killed ingest node | A new offer is on air again |
+| A removal, a token that expires on air, a take-down | She leaves the air, feeds no later battle, and the call is refused |
+
+## Changed tests
+
+Each removed assertion in the simulator's, the stage's, the tally's, the edge's and the client's tests since 0.10.0 was read beside its replacement. All but two are as strict, or follow a rule that the manual states.
+`BehindAProxy.ClosedTabsWithoutVisits*` had held, and were deleted with the rule that made them hold. Their close is now 64 s late. The changelog said so, but no test did, so they are back as known bugs.
