@@ -64,6 +64,17 @@ A model replayed that run's stolen cores on a ring of 60 machines, with 1.9 core
 
 Each edge now draws its own order for the battles that are on several edges. A battle's movers from one edge go to one neighbour, so its renditions move and do not multiply.
 
+## Moves that feed on themselves
+
+In the finale of that run, machines with hardly any theft handed on 100,000 viewers. Their edges were 25 to 50 ms late, with a core idle, which no viewer notices. But one look that was 50 ms late sent 30% away at once, and with them every viewer who tapped.
+
+A move costs about as much as its viewer does in 5 s: 9,100 dials in a second took a machine from 4.4 busy cores to 6.9. So the round made all six edges late enough for the next.
+One machine went from 48 to 83 ms late and from 35,000 viewers to 22,000, just in the storm, and then had 2.2 cores idle. Nearly all broken `switch` of that storm were on two such machines.
+
+On a machine that is 70% taken, an edge now sheds at once only from 150 ms, when viewers begin to report. It pools votes from 50 ms, as before, so pooling comes first. A shortage that lasts a second still starts paced rounds.
+
+The run's 19 breaks of `bitrate` were all beside stolen cores. Its two examples had two segments 40 and 70 ms too close, which fits a run that catches up with no room for jitter. That room is needed only for pairs, so longer segments now keep half of it.
+
 ## Not built
 
 A stream that is late pings its upstream up to 33 times a second, for however long that lasts. In the collapse that made 4,200 of a machine's 36,000 packets a second, and acknowledgements for them. Its looks are about a tenth of a dark edge's CPU.

@@ -20,9 +20,10 @@ Media thin(uint16_t segment_ms) {
 }
 
 // A viewer far behind, with an endless supply of answers: everything goes as early as the pacer allows.
-std::vector<Sent> send_greedily(const Media& media, bool answers) {
+std::vector<Sent> send_greedily(const Media& media, bool answers, bool deep = false) {
   Pacer pacer(Time(1h), kVotesPerS);
   pacer.set_rendition(media, 0);
+  pacer.set_deep(Time(1h), deep);
   std::mt19937 random(1);
   std::vector<Sent> sent;
   for (Time now{1h}; now < Time(1h + 60s); now += 1ms) {
@@ -55,6 +56,15 @@ TEST_P(PacerAtDuration, NoWindowExceedsTheCapEvenWhenTheNetworkSqueezesIt) {
       ASSERT_LE(bytes, 1.1 * bytes_per_s * (span + 0.25) + static_cast<double>(media.segment_budget(0)));
     }
   }
+}
+
+TEST(Pacer, LongSegmentsThatCatchUpLeaveRoomForSomeJitter) {
+  const Media media = thin(500);
+  const std::vector<Sent> sent = send_greedily(media, false, /*deep=*/true);
+  const Duration gap = sent[1].when - sent[0].when;
+  EXPECT_LT(gap, 400ms);
+  EXPECT_LE(static_cast<double>(sent[1].bytes),
+            1.1 * media.rung_bits_per_s[0] / 8 * (to_seconds(gap - 100ms) + 0.25));
 }
 
 TEST_P(PacerAtDuration, AnswersNeverHoldSegmentsBelowTheirRate) {

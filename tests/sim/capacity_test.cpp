@@ -130,6 +130,26 @@ TEST_F(ASlowEdge, SpreadsWhatItCannotCarryAndNobodyMovesTwice) {
   for (const SimViewer* viewer : people) ASSERT_LE(viewer->lost_connections, 1);
 }
 
+TEST_F(ASlowEdge, OnACrowdedMachineBearsASecondOfLatenessThatNoViewerNotices) {
+  hardware(victim).cores.working = 0.85;
+  cluster->run_for(1s);
+  for (int wait = 0; wait < 10; ++wait) {
+    cluster->sim().stall(victim, 70ms);
+    cluster->run_for(100ms);
+  }
+  cluster->run_for(3s);
+  EXPECT_EQ(metric(victim, kShed), 0);
+  EXPECT_EQ(stalls(), 0);
+}
+
+TEST_F(ASlowEdge, OnACrowdedMachineStillSpreadsWhatItCannotCarry) {
+  hardware(victim).cores.working = 0.85;
+  slow({victim}, 0.7);
+  EXPECT_LT(longest_wait(people, 5s), 1100ms);
+  EXPECT_LT(metric(victim, "viewers"), 360);
+  EXPECT_LT(longest_wait(people, 5s), 700ms);
+}
+
 TEST_F(ASlowEdge, GoesOnSheddingUntilItCanCarryTheRest) {
   // It keeps just enough to be measuring its load.
   for (size_t i = 260; i < kEach; ++i) people[i * edges.size()]->close();

@@ -22,6 +22,8 @@ class MachineLoad {
 
   // With the reserve, so it may exceed 1.
   double share() const { return share_; }
+  // Its programs often wait for each other, which makes them late without any backlog.
+  bool crowded() const { return share_ > kCrowded; }
   // Theft leaves it too little for what it carries, even if nobody is late yet.
   bool robbed() const { return robbed_; }
   // The share of the viewers that should go in one round.
@@ -35,6 +37,7 @@ class MachineLoad {
   static constexpr double kTheftMayGrow = 1.25;
   // A machine that is full with less than this is full of its own work, which its loops' signs judge.
   static constexpr double kLeastTheft = 0.15;
+  static constexpr double kCrowded = 0.7;
   static constexpr double kShort = 0.92;
   static constexpr double kRelieved = 0.85;
   // Of a full machine. The rest goes to hosts, mixing, cells and thieves.

@@ -264,8 +264,11 @@ void Overload::pace_pairs(Duration span) {
   paired_share_ = std::clamp(paired_share_ + per_s * to_seconds(span), 0.0, 1.0);
 }
 
+// A round's moves cost the machine as much as their viewers do in seconds. On a crowded one they would make
+// all its edges late enough for the next round, so it bears all that its viewers do not notice.
 bool Overload::sheds_at_once() const {
-  return hands_on() && !signs_.idles && std::max(signs_.lateness, signs_.last_lateness) >= kBehindFrom;
+  const Duration borne = loads_.machine().crowded() ? deadline::kReportAfter : kBehindFrom;
+  return hands_on() && !signs_.idles && std::max(signs_.lateness, signs_.last_lateness) >= borne;
 }
 
 size_t Overload::movers_due(int64_t staying) {

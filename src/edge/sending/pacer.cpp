@@ -102,7 +102,8 @@ void Pacer::set_deep(Time now, bool deep) {
 bool Pacer::fits_a_pair() const { return plain_bytes() < bytes_in(kDeepBurst); }
 
 double Pacer::burst_s() const {
-  return segment_share() * segment_ms_ / 1000 + (deep_ ? to_seconds(kDeepBurst) : kMessageBurstS);
+  const Duration deep = fits_a_pair() ? kDeepBurst : kDeepBurst - deadline::kJitter / 2;
+  return segment_share() * segment_ms_ / 1000 + (deep_ ? to_seconds(deep) : kMessageBurstS);
 }
 
 // A window holds the bucket's depth, which is a segment and a burst, and what it drains meanwhile.

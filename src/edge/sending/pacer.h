@@ -34,7 +34,8 @@ class Pacer {
   void wait_until(Time time) { space_from(time - spacing(), 0); }
 
   // A deep bucket holds all that the cap lets arrive at once, which is two segments of 250 ms, and pictures
-  // need not be apart. That leaves no room for jitter, so it is for a path that has lost no packet.
+  // need not be apart. That leaves no room for jitter, so it is for a path that has lost no packet. Longer
+  // segments cannot share a write anyway, so they keep half of that room.
   void set_deep(Time now, bool deep);
   bool deep() const { return deep_; }
   bool has_drained(Time now) const { return paid_until_ <= now; }
