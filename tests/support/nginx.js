@@ -54,3 +54,13 @@ export function oneNameRecipe(cluster, authority) {
     .replace(/10\.0\.0\.(\d):7000/g, (_, number) => new URL(cluster.edges[number - 1]).host)
     .replaceAll("/var/log/nginx", cluster.folder);
 }
+
+/** The cache for HLS as the docs print it, apart from its addresses and folders, in front of the first edge. */
+export function startHlsCache(cluster) {
+  const docs = readFileSync(new URL("../../docs/web-player.md", import.meta.url), "utf8");
+  const [, http, server] = docs
+    .replace("http://edge0.example:7000", cluster.edges[0])
+    .replace(/\/var\/log\/nginx\/|\/var\/cache\//g, "")
+    .match(/```nginx\n(.*?)server \{(.*?)\}\n```/s);
+  return startNginx(cluster, { http, server });
+}

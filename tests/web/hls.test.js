@@ -7,7 +7,7 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { Cluster, until } from "../support/cluster.js";
-import { startNginx } from "../support/nginx.js";
+import { startHlsCache } from "../support/nginx.js";
 import { bigSeatIs, openPhone, playHls, soundIs } from "./browser.js";
 
 const FPS = 10;
@@ -17,16 +17,6 @@ const frameAt = (ticks) => Math.floor(ticks / 45_000) * TICKS.length + TICKS.ind
 const cluster = new Cluster();
 let battle;
 let cache;
-
-/** The cache as the docs print it, apart from its addresses and folders, in front of one edge. */
-function startCache() {
-  const docs = readFileSync(new URL("../../docs/web-player.md", import.meta.url), "utf8");
-  const [, http, server] = docs
-    .replace("http://edge0.example:7000", cluster.edges[0])
-    .replace(/\/var\/log\/nginx\/|\/var\/cache\//g, "")
-    .match(/```nginx\n(.*?)server \{(.*?)\}\n```/s);
-  return startNginx(cluster, { http, server });
-}
 
 const playlist = (origin, sub, id = battle) =>
   `${origin}/v1/battles/${id}/hls/seat1.portrait0.m3u8?token=${cluster.token({ role: "viewer", battle: id, sub })}`;
@@ -50,7 +40,7 @@ before(async () => {
   await cluster.start();
   battle = await cluster.create(["Amber", "Blue"], { media: { codec: "h264", fps: FPS } });
   for (const number of [0, 1]) cluster.feed(battle, number);
-  cache = await startCache();
+  cache = await startHlsCache(cluster);
   await until("a few segments", async () => (await cluster.call("GET", `battles/${battle}`)).newest_index > 8);
 });
 
@@ -91,7 +81,7 @@ test("the cache serves neither playlist nor segment 2 s after a take-down, and f
 test("joins do not queue behind each other in the cache", async () => {
   const began = performance.now();
   const joins = Array.from({ length: 60 }, async (_, viewer) => (await fetch(playlist(cache, `${viewer}`))).text());
-  for (const text of await Promise.all(joins)) assert.match(text, /live.m3u8/);
+  for (const text of await Promise.all(joins)) assert.match(text, /av.m3u8/);
   const log = readFileSync(join(cluster.folder, "duelcast-hls.log"), "utf8");
   assert.doesNotMatch(log, /^[A-Z]+ .*portrait0\.m3u8$/m, `they took ${performance.now() - began} ms`);
 });

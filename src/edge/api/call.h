@@ -4,7 +4,6 @@
 #include <span>
 
 #include "edge/api/keyring.h"
-#include "edge/api/playlists.h"
 #include "edge/api/token_limits.h"
 #include "edge/edge.h"
 #include "runtime/http/frame_files.h"
@@ -12,7 +11,9 @@
 
 namespace duelcast::api {
 
-// Valid until the handler returns. What waits for the edge keeps `edge`, `node` and `playlists`, and copies
+struct HlsState;
+
+// Valid until the handler returns. What waits for the edge keeps `edge`, `node` and `hls`, and copies
 // the rest.
 struct Call {
   BattleId battle_id() const { return parse_battle_id(arguments.at(0)); }
@@ -32,7 +33,7 @@ struct Call {
   Keyring& keyring;
   http::FrameFiles& files;
   TokenLimits& limits;
-  Playlists& playlists;
+  HlsState& hls;
   const HttpRequest& request;
   const Respond& respond;
   // What the route's {NAME} segments matched.

@@ -1,6 +1,7 @@
 #include "edge/api/front_door.h"
 
 #include "edge/api/call.h"
+#include "edge/api/hls/state.h"
 #include "edge/hosts/call_dialler.h"
 #include "runtime/net/resends.h"
 
@@ -30,7 +31,7 @@ struct FrontDoor::Parts : Part {
         edge(edge),
         keys(node, std::move(options.keys)),
         limits(node),
-        playlists(node, [&edge](const BattleId& id) { return edge.cut_off(id); }),
+        hls(node, edge),
         spare_time(node,
                    [this, &node] {
                      const Time start = node.now();
@@ -39,7 +40,7 @@ struct FrontDoor::Parts : Part {
                    }),
         server(io, for_clients(std::move(options.http), node.metrics(), spare_time, edge),
                [this, &node, &edge](const HttpRequest& request, const Respond& respond) {
-                 api::dispatch({edge, node, keys, files, limits, playlists, request, respond});
+                 api::dispatch({edge, node, keys, files, limits, hls, request, respond});
                }),
         count(node,
               [this, &edge] {
@@ -71,7 +72,7 @@ struct FrontDoor::Parts : Part {
 
   void on_drain() override {
     server.stop_listening();
-    playlists.drain();
+    hls.playlists.drain();
   }
   bool drained() const override { return !server.owes_responses(); }
 
@@ -79,7 +80,7 @@ struct FrontDoor::Parts : Part {
   api::Keyring keys;
   http::FrameFiles files;
   api::TokenLimits limits;
-  api::Playlists playlists;
+  api::HlsState hls;
   call::Dialler dialler{node_};
   // Since the last count.
   Duration shaking{};

@@ -10,8 +10,8 @@ namespace duelcast {
 namespace {
 
 constexpr Duration kLease = 3s;
-// What a playlist names by default. Players start 3 s behind its end.
-constexpr Duration kLeaseKeeps = 7s;
+// What a playlist names by default, and the bundle that is not whole yet. Players start 3 s behind its end.
+constexpr Duration kLeaseKeeps = 8s;
 constexpr size_t kMaxRequests = 20'000;
 
 Error no_segment(Code code) { return {code, fmt::format("the segment cannot be had: {}", name_of(code))}; }
@@ -128,6 +128,11 @@ void Fetches::fetch_for(const Grant& grant, const Rendition& rendition, std::opt
     });
   };
   fetch(rendition, index, std::move(check), Edge::kFetchWait);
+}
+
+void Fetches::count_players(const Rendition& rendition, uint32_t players) {
+  if (const auto lease = leases_.find(rendition); lease != leases_.end())
+    lease->second->set_interest({.viewers = players});
 }
 
 void Fetches::audit(const Rendition& rendition, Index index, size_t mixer_rank, Reply<Edge::Fetched> reply) {

@@ -17,6 +17,7 @@ class Fetches {
              Duration wait);
   void fetch_for(const Grant& grant, const Rendition& rendition, std::optional<Index> index,
                  Reply<Edge::Fetched> reply);
+  void count_players(const Rendition& rendition, uint32_t players);
   void audit(const Rendition& rendition, Index index, size_t mixer_rank, Reply<Edge::Fetched> reply);
 
  private:

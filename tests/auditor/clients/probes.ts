@@ -98,10 +98,7 @@ export async function probeHls(session: Session, battle: string, { layout, cut, 
   const entry = await get(`${layoutName(layout)}.m3u8`);
   if (entry.status !== 200) return;
   const [live] = addresses(entry);
-  const [playlist, copy] = await Promise.all([
-    get(`${live}`),
-    get(`${live?.replace("live.m3u8", "")}${cut.index}.m4s`),
-  ]);
+  const [playlist, copy] = await Promise.all([get(`${live}`), get(`${live?.replace(/[^/]*$/, "")}${cut.index}.m4s`)]);
   if (copy.status === 200) {
     const got = copy.data.toString("base64") === fragment ? "the same" : "another";
     session.record.add("probe", { what: `HLS fragment ${cut.index}`, expected: "the same", got });
@@ -109,7 +106,9 @@ export async function probeHls(session: Session, battle: string, { layout, cut, 
   if (playlist.status !== 200) return;
   const first = Number(playlist.data.toString().match(/MEDIA-SEQUENCE:(\d+)/)?.[1]);
   const names = addresses(playlist);
-  const expected = names.map((_, place) => `${first + place}.m4s`).join();
+  // Until an upgrade is finalized, the address leads to segments and not to bundles.
+  const folder = live?.endsWith("/av.m3u8") ? "av/" : "";
+  const expected = names.map((_, place) => `${folder}${first + place}.m4s`).join();
   session.record.add("probe", { what: "an HLS playlist", expected, got: names.join() });
 }
 

@@ -31,10 +31,10 @@ main(async () => {
   const token = (await run(program, ["token", "viewer", "--battle", battle, "--fleet", cluster.fleet])).stdout.trim();
   const entry = `${PROXY}/v1/battles/${battle}/hls/grid.portrait0.m3u8?token=${token}`;
   const live = new URL((await (await fetch(entry)).text()).trim().split("\n").at(-1), entry);
-  /** The newest index of each playlist that was answered 200. */
+  /** The newest index of each playlist that was answered 200. A bundle holds four. */
   const poll = async () => {
     const texts = await Promise.all([...Array(30)].map(async () => (await fetch(live)).text()));
-    return texts.flatMap((text) => text.match(/(\d+)\.m4s\n$/)?.[1] ?? []).map(Number);
+    return texts.flatMap((text) => text.match(/(\d+)\.m4s\n$/)?.[1] ?? []).map((bundle) => 4 * bundle + 3);
   };
   const play = async (ms) => {
     for (const end = Date.now() + ms; Date.now() < end; await sleep(500)) await poll();
