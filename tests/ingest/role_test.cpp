@@ -116,10 +116,11 @@ class IngestRole : public ClusterTest {
 
   // Watches seat 0 for 2 s, from now on.
   void expect_to_see_and_hear(const std::string& id, int luma) {
-    // A player starts some segments back.
-    std::this_thread::sleep_for(2500ms);
+    // A player starts with the last whole bundle, which may have begun 1.75 s before the newest segment's
+    // end.
+    std::this_thread::sleep_for(3750ms);
     const Ran ran = shell(fmt::format(
-        "cd {} && no_proxy='*' ffmpeg -nostdin -y -v error -live_start_index -2 -i "
+        "cd {} && no_proxy='*' ffmpeg -nostdin -y -v error -live_start_index -1 -i "
         "'{}/v1/battles/{}/hls/seat0.portrait0.m3u8?token={}' -t 2 -map 0:v -vf crop=8:8:100:250,scale=1:1 "
         "-pix_fmt yuv444p -f rawvideo seen -t 2 -map 0:a -f s16le heard",
         folder.path().string(), cluster->file().edge_urls()[0], id, token("viewer --battle " + id)));

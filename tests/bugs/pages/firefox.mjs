@@ -75,7 +75,7 @@ main(async (lab) => {
   if (!(await happens(async () => (await lab.read(id)).feeding.length))) return [false, "she never went on air"];
   await sleep(2000);
   const playlist = `${lab.edges[0]}/v1/battles/${id}/hls/seat0.portrait0.m3u8?token=${lab.token({})}`;
-  const listen = ["-v", "error", "-i", playlist, ..."-t 5 -ar 8000 -f s8 -".split(" ")];
+  const listen = ["-v", "error", "-live_start_index", "-1", "-i", playlist, ..."-t 5 -ar 8000 -f s8 -".split(" ")];
   const { stdout } = await run("ffmpeg", listen, { encoding: "buffer", env: { ...process.env, no_proxy: "*" } });
   const tenths = Array.from({ length: 50 }, (_, k) => Int8Array.from(stdout.subarray(800 * k, 800 * k + 800)));
   const heardS = tenths.filter((samples) => samples.some((sample) => sample > 1)).length / 10;

@@ -70,11 +70,17 @@ main(async (lab) => {
 
   /** For how many of 3 s a viewer's picture stands still, and the sound is silent. */
   const flaws = async () => {
+    // The player starts with the last whole bundle, and so up to a second further back.
+    await sleep(1000);
     const playlist = `${lab.edges[0]}/v1/battles/${id}/hls/seat0.portrait0.m3u8?token=${lab.token({})}`;
     const filters = "-vf crop=iw/2:ih/3,freezedetect=d=0.8 -af silencedetect=d=0.8".split(" ");
-    const { stderr } = await run("ffmpeg", ["-i", playlist, "-t", "3", ...filters, "-f", "null", "-"], {
-      env: { ...process.env, no_proxy: "*" },
-    });
+    const { stderr } = await run(
+      "ffmpeg",
+      ["-live_start_index", "-1", "-i", playlist, "-t", "3", ...filters, "-f", "null", "-"],
+      {
+        env: { ...process.env, no_proxy: "*" },
+      },
+    );
     return stderr.match(/freeze_start|silence_start/g) ?? [];
   };
   assert.deepEqual(await flaws(), []);
