@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include <boost/json.hpp>
+#include <fstream>
 
 #include "base/files.h"
 #include "fleet/admin_client.h"
@@ -90,6 +91,19 @@ TEST_F(Supervision, UpRestartsADeadNodeAndTakesItsNodesWithIt) {
   start("up");
   ASSERT_TRUE(says("Restarted the 6 nodes"));
   EXPECT_EQ(end(SIGINT), 0);
+}
+
+TEST_F(Supervision, PutsTheSessionsOfCellsMembersFirst) {
+  if (geteuid() != 0 || !std::filesystem::exists("/proc/self/autogroup"))
+    GTEST_SKIP() << "it needs root, and a kernel that shares cores by session";
+  start("up --edges 1 --relays 1 --mixers 1 --cell-size 1");
+  ASSERT_TRUE(says("Ready."));
+  file = FleetFile::load(folder / "duelcast-data/fleet.toml");
+  for (const auto& [name, niceness] : {std::pair("stage0", "-10"), {"tally0", "-10"}, {"edge0", "0"}}) {
+    std::string line;
+    std::getline(std::ifstream(fmt::format("/proc/{}/autogroup", pid_of(name))), line);
+    EXPECT_THAT(line, testing::EndsWith(fmt::format(" nice {}", niceness))) << name;
+  }
 }
 
 TEST_F(Supervision, MachineRunsItsOwnNodesAndFollowsEdits) {
