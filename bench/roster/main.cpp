@@ -1,4 +1,4 @@
-// usage: roster_bench [VOTERS [EDGES]]
+// usage: roster_bench [VOTERS [EDGES [MOVERS]]]
 #include <fmt/format.h>
 
 #include <numeric>
@@ -17,6 +17,7 @@ namespace {
 constexpr size_t kMostStandIns = 12;
 constexpr size_t kMembers = 5;
 constexpr Duration kVoting = 12s;
+constexpr Duration kHandOnGap = 250ms;
 constexpr Duration kLook = 100ms;
 // For reports that nobody waits for.
 constexpr Duration kAftermath = 1s;
@@ -44,9 +45,10 @@ double sum_of(const std::string& metrics, const std::string& name) {
 
 class Rush {
  public:
-  Rush(size_t voters, size_t edges)
+  Rush(size_t voters, size_t edges, size_t movers)
       : lives_each_(edges / std::gcd(edges, kMostStandIns)),
         voters_each_(voters / edges),
+        movers_each_(movers / edges),
         edges_(edges),
         cluster_({.edges = 1 + edges / lives_each_, .cell_size = kMembers, .shards = 1}) {
     for (const NodeEntry& node : cluster_.file().nodes) {
@@ -66,6 +68,11 @@ class Rush {
     idle_ = use() - before;
 
     join("join", first);
+    for (StandIn& edge : stand_ins_) {
+      if (movers_each_ == 0) break;
+      edge.hand_on(movers_each_);
+      std::this_thread::sleep_for(kHandOnGap);
+    }
     std::this_thread::sleep_until(zero);
     boost::json::value result;
     measure("close", [&] {
@@ -138,6 +145,7 @@ class Rush {
 
   size_t lives_each_;
   size_t voters_each_;
+  size_t movers_each_;
   size_t edges_;
   Cluster cluster_;
   std::list<StandIn> stand_ins_;
@@ -153,6 +161,7 @@ class Rush {
 int main(int argc, char** argv) {
   using namespace duelcast::bench;
   return run_main([&] {
-    return Rush(argc > 1 ? std::stoul(argv[1]) : 1'104'000, argc > 2 ? std::stoul(argv[2]) : 240).play();
+    const auto number = [&](int at, size_t usual) { return argc > at ? std::stoul(argv[at]) : usual; };
+    return Rush(number(1, 1'104'000), number(2, 240), number(3, 0)).play();
   });
 }

@@ -38,6 +38,16 @@ class StandIn::Life {
     if (!step_.pending()) step_.set(hear_from_);
     if (auto report = reporter.overdue()) mark.reports.push_back(std::move(*report));
   }
+  void hand_on(size_t movers, Life& to) {
+    for (size_t place = StandIn::kSilent; place < StandIn::kSilent + movers; ++place) {
+      auto& [name, entry] = voters_.at(place);
+      entry.flags |= roster::Entry::kSingled;
+      to.take_over(name, entry, {reporter.life(), entry.visits[0].number});
+      entry.state = roster::Entry::State::silent;
+      entry.heard = entry.missed = {reporter.stamp_of(node_.now()).count()};
+      reporter.note(name, entry, 0us);
+    }
+  }
   bool is_over() const { return copy_->battle->phase != Phase::voting; }
 
   BattleId battle;
@@ -50,7 +60,8 @@ class StandIn::Life {
     if (voters_.size() < all_) return join_some();
     summary_.past_taps = true;
     // Neighbours in number answer at different times.
-    for (size_t at = StandIn::kSilent + answer_steps_; at < all_ && summary_.busy; at += kStepsToAnswer)
+    for (size_t at = StandIn::kSilent + answer_steps_; at < voters_.size() && summary_.busy;
+         at += kStepsToAnswer)
       hear(at);
     summary_.busy = ++answer_steps_ < kStepsToAnswer;
     reporter.note(0us);
@@ -81,8 +92,17 @@ class StandIn::Life {
     if (voters_.size() < all_) step_.set_in(kStep);
   }
 
+  void take_over(roster::Name name, roster::Entry entry, const roster::Pass& pass) {
+    entry.flags |= roster::Entry::kResumed;
+    entry.came = entry.pictured = {reporter.stamp_of(node_.now()).count()};
+    entry.visits[0].number = reporter.take_over(pass, 0);
+    voters_.emplace_back(name, entry);
+    reporter.note(name, entry, 0us);
+  }
+
   void hear(size_t place) {
     auto& [name, entry] = voters_[place];
+    if (!entry.connected()) return;
     reporter.restate(entry.visits[0].number, Standing::heard);
     entry.state = roster::Entry::State::answered;
     entry.flags |= roster::Entry::kThrough;
@@ -123,6 +143,13 @@ void StandIn::join(const BattleId& battle, size_t lives, size_t voters_each) {
       if (!copy) return join(battle, lives, voters_each);
       for (size_t life = 0; life < lives; ++life) lives_.emplace_back(*this, *copy, voters_each);
     });
+  });
+}
+
+void StandIn::hand_on(size_t movers_each) {
+  boost::asio::post(world_.io(), [=, this] {
+    Life* from = &lives_.back();
+    for (Life& to : lives_) std::exchange(from, &to)->hand_on(movers_each, to);
   });
 }
 

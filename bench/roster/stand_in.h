@@ -26,6 +26,8 @@ class StandIn {
 
   // Any thread may call these. Each life's voters come evenly over a second.
   void join(const BattleId& battle, size_t lives, size_t voters_each);
+  // So many of each life's voters are handed on to the next life, and show their passes there.
+  void hand_on(size_t movers_each);
   // Those whom the log has, and the longest that one has waited for that.
   size_t enrolled() const { return enrolled_; }
   Duration longest_wait() const { return longest_wait_; }

@@ -42,7 +42,7 @@ std::string shape(Format format) {
     return "varint";
   } else if constexpr (std::is_same_v<T, Bytes> || std::is_same_v<T, std::string>) {
     return "bytes";
-  } else if constexpr (wire::kIs<T, std::vector> || wire::Map<T>) {
+  } else if constexpr (requires { typename T::allocator_type; }) {
     return absl::StrCat("list(", shape<typename T::value_type>(format), ")");
   } else if constexpr (wire::kIs<T, std::optional>) {
     return absl::StrCat("optional(", shape<typename T::value_type>(format), ")");

@@ -1,6 +1,8 @@
 // What an edge tells a battle's shard of its voters. See stage/state/roster.h.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <limits>
 #include <utility>
 #include <vector>
@@ -97,6 +99,20 @@ struct Visit {
   void read(wire::Reader& reader) { read_sparsely(reader, *this); }
 };
 
+// Nearly every name has one, and a walk through a roster should not miss the cache for it.
+struct Visits : absl::InlinedVector<Visit, 1> {
+  using InlinedVector::InlinedVector;
+
+  void write(wire::Writer& writer) const {
+    writer.put<uint64_t>(size());
+    for (const Visit& visit : *this) writer.put(visit);
+  }
+  void read(wire::Reader& reader) {
+    clear();
+    for (auto left = reader.get<uint64_t>(); left > 0; --left) reader.get(emplace_back());
+  }
+};
+
 // All that one edge knows of one name.
 struct Entry {
   // Of its sockets there. `answered` is `here`, after a pong to the last ping of the close.
@@ -138,7 +154,7 @@ struct Entry {
   // Over HTTP.
   When voted;
   wire::Since<10> since10{};
-  std::vector<Visit> visits{};
+  Visits visits{};
   wire::Since<11> since11{};
   // The name of its token's `sub`, by which it can be banned, unless that is its own.
   Name person = 0;

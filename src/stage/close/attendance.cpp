@@ -185,8 +185,9 @@ uint64_t listed_open(const Roster& roster, const Roster::Life& life, const Entry
 // The voters on sockets, each by the edge that heard it last.
 struct Attendance::Audience {
   Audience(const Roster& roster, const Moment& moment)
-      : sample(roster.common_sample(std::min(moment.now, moment.zero) - stamp_of(roster::kRecent))),
-        weights(roster),
+      : lives(roster),
+        sample(roster.common_sample(std::min(moment.now, moment.zero) - stamp_of(roster::kRecent))),
+        weights(roster, lives),
         margins(sample > 0 ? Margins{} : margins_for(roster)) {
     // Where edges list only a sample, most movers seem strangers. But all are listed with their visits.
     const bool by_visits = sample > 0 && roster.halvings == 0;
@@ -241,7 +242,7 @@ struct Attendance::Audience {
              entry.has(Entry::kTraceable) && (roster.halvings == 0 || !entry.has(Entry::kRenews));
     };
     for (const auto& [key, entry] : entries) {
-      const Roster::Life& life = roster.lives.at(key.second);
+      const Roster::Life& life = lives.at(key.second);
       if (roster.halvings + life.sample > 0) open_runs[key.second] += listed_open(roster, life, entry);
       if (entry.state == Entry::State::none) continue;
       const bool lost = moment.now > life.lapses();
@@ -340,6 +341,7 @@ struct Attendance::Audience {
            spectators.stranded(life) == 0 && !life.summary.serves_http;
   }
 
+  LifeIndex lives;
   // All edges list the names that are kept after so many halvings.
   uint8_t sample;
   Weights weights;

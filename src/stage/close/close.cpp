@@ -24,10 +24,13 @@ constexpr Duration kMostBehind = 2s;
 // The log says what held up a close that is this late.
 constexpr Duration kLateClose = 1s;
 constexpr size_t kLoggedWaits = 8;
-// A large roster is looked at less often, so that this takes a small share of the time.
-// Before the deadline no look can end the wait, so one for each call will do, and fewer before the last ping.
-constexpr Duration kRestForEntry = 2us;
-constexpr Duration kRestBeforeLastPing = 100us;
+// A look at a roster takes up to a microsecond for each entry, and all of a member's battles may close at
+// once. So a rest follows. Where the usual one would delay the close, a large roster gets as little as the
+// second.
+constexpr Duration kRestForEntry = 100us;
+constexpr Duration kLeastRestForEntry = 5us;
+// Once the marks have reached the deadline, only the next look ends the wait.
+constexpr Duration kLookWhenSettled = 2 * kEagerCallEvery;
 constexpr int64_t kSpectatorsPerEntry = 4;
 
 using calls::stamp_of;
@@ -61,6 +64,12 @@ bool is_full(const Staged& staged) {
            });
   };
   return staged.capped && std::ranges::none_of(staged.battle.ballot.lanes, open);
+}
+
+int64_t entries_to_look_at(const Roster& roster) {
+  int64_t spectators = 0;
+  for (const Roster::Life& life : std::views::values(roster.lives)) spectators += std::ssize(life.spectators);
+  return std::ssize(roster.entries) + spectators / kSpectatorsPerEntry;
 }
 
 // The first that is kept of the cuts whose countdown has run out.
@@ -206,6 +215,8 @@ Time Close::step(const Schedule& schedule) {
   }
   if (now > schedule.on_time + kLateClose) {
     std::string waits;
+    if (began_ > schedule.on_time)
+      waits = fmt::format(" This leader took over at {} ms.", (began_ - schedule.on_time) / 1ms);
     for (const auto& [what, from] : waits_)
       waits += fmt::format(" From {} ms it awaited {}.", from / 1ms, what);
     spdlog::info("{} closes {} ms late. Its clock stood still for {} ms.{}", to_string(staged_.battle.id),
@@ -237,11 +248,13 @@ void Close::note_wait(const Schedule& schedule, bool signed_off, bool settled) {
   if (const Member* abroad = fleet.find(attendance_.silent_abroad())) {
     note({"region", abroad->region}, "the region " + abroad->region);
   } else if (attended_ == kNever) {
-    note({"voters"}, "missing voters");
+    note({"voters"}, at_doors_ ? "voters at shut doors" : "missing voters");
   }
   if (!signed_off) note({"sign_off"}, "the platform's sign-off");
   if (!settled && now - deadline::kCallEvery > std::max(quiet_.deadline, attended_))
     note({"votes"}, "the edges' last votes");
+  if (settled && now > quiet_.deadline + kLastClearing && behind_ > now - kLastClearing)
+    note({"votes"}, "the voters of an edge that is short of CPU");
 }
 
 // A node's battles call together, so that they share messages.
@@ -283,13 +296,9 @@ void Close::hear_voters(Time due) {
   const Time now = term_.node.now();
   const bool settled = time_of(roll_.sum().settled) >= quiet_.deadline;
   if (std::exchange(heard_settled_, settled) == settled && now < next_hearing_) return;
-  next_hearing_ = now + kRestForEntry * std::ssize(staged_.roster.entries);
-  if (staged_.roster.common_sample(roster::kNoStamp) > 0)
-    next_hearing_ = std::max(next_hearing_, std::min(quiet_.deadline, roll_.called() + deadline::kCallEvery));
-  next_hearing_ = std::max(
-      next_hearing_, std::min(hear_from_, now + kRestBeforeLastPing * std::ssize(staged_.roster.entries)));
-  for (const Roster::Life& life : std::views::values(staged_.roster.lives))
-    next_hearing_ += kRestForEntry * std::ssize(life.spectators) / kSpectatorsPerEntry;
+  const int64_t size = entries_to_look_at(staged_.roster);
+  const Time wanted = std::max(hear_from_, now + (settled ? kLookWhenSettled : deadline::kCallEvery));
+  next_hearing_ = std::clamp(wanted, now + kLeastRestForEntry * size, now + kRestForEntry * size);
   const bool heard = attendance_.heard(staged_.roster, term_.node.fleet(),
                                        {.now = age_at(now),
                                         .zero = age_at(due - deadline::kGrace),
@@ -299,7 +308,8 @@ void Close::hear_voters(Time due) {
                                         .last_fed = age_at(last_fed_),
                                         .cell = staged_.battle.id.shard.cell,
                                         .banned = &banned_names()});
-  attended_ = heard && !awaits_doors(due) ? std::min(attended_, roll_.called()) : kNever;
+  at_doors_ = heard && awaits_doors(due);
+  attended_ = heard && !at_doors_ ? std::min(attended_, roll_.called()) : kNever;
   all_have_spoken_ = staged_.roster.numbered && now >= due && quiet_.troubled && staged_.battle.signed_off &&
                      lacks_no_voter(due);
 }

@@ -111,6 +111,8 @@ class Close {
   bool all_have_spoken_ = false;
   // Of the call since which the voters count as heard.
   Time attended_ = kNever;
+  // Only the doors keep them from that.
+  bool at_doors_ = false;
   absl::btree_map<NodeId, Streak> streaks_;
   // When an edge last was: see Summary::behind.
   Time behind_ = kLongAgo;

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "stage/state/roster.h"
+#include "stage/state/life_index.h"
 
 namespace duelcast::stage {
 
@@ -12,10 +12,10 @@ namespace duelcast::stage {
 // of a sample also for those whom its edge has not listed.
 class Weights {
  public:
-  explicit Weights(const Roster& roster) : roster_(roster) {
+  Weights(const Roster& roster, const LifeIndex& lives) : roster_(roster) {
     if (roster.halvings > 0 || roster.common_sample(roster::kNoStamp) == 0) return;
     for (const auto& [key, entry] : roster.entries) {
-      const Roster::Life& life = roster.lives.at(key.second);
+      const Roster::Life& life = lives.at(key.second);
       if (life.sample == 0) continue;
       const auto [at, is_new] = stayers_.try_emplace(&life);
       Stayers& stayers = at->second;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "stage/state/life_index.h"
 #include "stage/state/named_runs.h"
 #include "stage/state/spectators.h"
 
@@ -68,7 +69,7 @@ class Census {
       const roster::Stamp heard = last_heard(entries);
       const roster::Stamp on_socket = last_on_socket(entries);
       for (const auto& [key, entry] : entries) {
-        const Roster::Life& life = roster_.lives.at(key.second);
+        const Roster::Life& life = lives_.at(key.second);
         const bool answered = life.has_answered(entry);
         uint64_t without_visit = entry.runs - entry.cleared;
         for (roster::Visit visit : entry.visits) {
@@ -158,7 +159,7 @@ class Census {
     roster::Stamp heard = roster::kNoStamp;
     for (const auto& [key, entry] : entries) {
       if (entry.state != Entry::State::none)
-        heard = std::max(heard, roster_.lives.at(key.second).heard_on_socket(entry));
+        heard = std::max(heard, lives_.at(key.second).heard_on_socket(entry));
     }
     return heard;
   }
@@ -178,6 +179,7 @@ class Census {
   }
 
   const Roster& roster_;
+  LifeIndex lives_{roster_};
   roster::Stamp zero_;
   VoterCount count_;
   uint64_t recent_ = 0;

@@ -1,0 +1,51 @@
+# What filled a stage member's loop at the last close
+
+## The problem
+
+On 64 machines, 9,600 battles closed within seconds. The mean member went from 0.22 to 0.39 cores, but about ten stayed at 0.5 to 1.0 for eight seconds, and missed up to 1,080 periods a second.
+Their machines had idle cores. Even in calm seconds, a loop that used 0.3 cores was often 70% busy, so it waited longer than it ran.
+
+**The first guess was wrong.** Many closes at once are cheap. A leader that closes 400 battles of 40 viewers goes from 0.10 to 0.24 cores, so a member's 160 cost little. Three other things added up.
+
+## Priority that did nothing
+
+Members [raise their priority](robbed-machines.md), but each node has a session of its own, and outside a CPU cgroup Linux shares cores among sessions first. So on those machines the niceness had no effect.
+A member that leads its session now gives that the same niceness. With 16,000 viewers on four full cores, in two pairs of runs:
+
+| The leader waits for a core, in ms a second | Calm | At the close |
+|---|---|---|
+| Before | 49 to 109, and 240 to 441 | 56 to 129, and 280 to 446 |
+| After | 24 to 52, and 77 to 116 | 34 to 63, and 83 to 131 |
+
+Members handed logs over as short of CPU 62 times in that run, six of them within the last close's first two seconds. Such waits count towards that.
+
+## Looks at the roster
+
+The members that stayed busy led closes that [doors held](shut-doors.md). Past its deadline, such a close walked its roster twice at nearly every report, and rested only 2 µs for each entry. Edges had handed on 850,000 viewers, and each move leaves two entries.
+`bench/run roster` had no movers, and so had never shown that. With 57,600 movers on 360 edges and a cold cache:
+
+| ms for 115,200 entries | Before | An entry holds its visit itself, and lives are found by a hash |
+|---|---|---|
+| The wait's look | 103 | 36 |
+| The count, on every member | 67 | 29 |
+| Taking the moves | 148 | 105 |
+| Taking the last answers | 68 | 37 |
+| Freeing it | 11 | 5 |
+
+A bare walk through the tree takes 7 ms, and the look makes three. So a flat table might gain another factor of two.
+
+The rest after a look is now 100 ms past the deadline and 250 ms before, but between 5 and 100 µs for each entry. One held close then takes at most 6% of that core, where it could take 85%. Both figures are computed from the table.
+
+With both changes, `bench/run roster 144000 360 57600` had 0.14, 0.12 and 0.14 cores in the leader's busiest second, against 0.19, 0.21 and 0.24. That close is on time, so it gains little from the rest.
+
+## Leaders
+
+Each cell has five logs for five members. Of the 25 members that logged a late close in the first three seconds, ten led two logs, and none more. That is the [limit for hand-overs](edges-keep-names.md#a-members-shards).
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| A mover with a pass stays unlisted | Its pass may be older than its last run, and then only its visit ties the two |
+| Long looks in slices, or on another thread | The longest roster's look takes about 80 ms, and a cut may be a period late before it is missed |
+| A loop for each shard | The shards share one write-ahead file, the links and the chunks. And the load was on one shard's leader |
