@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "common/media/feed_size.h"
+#include "common/media/h264/geometry.h"
 #include "contracts/model/deadlines.h"
 #include "contracts/placement/efforts.h"
 
@@ -55,16 +56,17 @@ int64_t pick_crowded(Account& account, const std::vector<Layout>& crowds, int64_
 
 }  // namespace
 
-stage::Wishes wishes_for(const BattleId& battle, const CutHeader& header, uint8_t useful_rung,
-                         MixBudget& budget, MixLimits limits, const Settings& settings) {
+stage::Wishes wishes_for(const BattleId& battle, const Cut& cut, uint8_t useful_rung, MixBudget& budget,
+                         MixLimits limits, const Settings& settings) {
   Account& account = budget.accounts().at(battle);
-  account.wished_at = header.index;
+  account.wished_at = cut.header.index;
   stage::Wishes wishes{battle};
   wishes.rungs.fill(useful_rung);
   if (!follows_audience(account.media)) return wishes;
 
-  const auto layouts = std::views::keys(account.uses);
-  wishes.rungs = feed_rungs_for(std::vector(layouts.begin(), layouts.end()), header);
+  std::vector<Layout> layouts;
+  for (const Layout layout : std::views::keys(account.uses)) layouts.push_back(h264::for_teams(cut, layout));
+  wishes.rungs = feed_rungs_for(layouts, cut.header);
   for (uint8_t& rung : wishes.rungs) rung = std::min(rung, useful_rung);
   budget.spend_on_crowds(account, 0);
   budget.spend_on_crowds(account, pick_crowded(account, crowds_of(account, settings.crowd_viewers),

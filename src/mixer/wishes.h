@@ -8,7 +8,7 @@
 namespace duelcast::delivery {
 
 // The battle must have an admitted rendition. No host is asked for more than `useful_rung`.
-stage::Wishes wishes_for(const BattleId& battle, const CutHeader& header, uint8_t useful_rung,
-                         MixBudget& budget, MixLimits limits, const Settings& settings);
+stage::Wishes wishes_for(const BattleId& battle, const Cut& cut, uint8_t useful_rung, MixBudget& budget,
+                         MixLimits limits, const Settings& settings);
 
 }  // namespace duelcast::delivery

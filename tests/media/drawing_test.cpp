@@ -50,6 +50,22 @@ TEST(Geometry, TheExampleInTheDocsHolds) {
   EXPECT_EQ(tiles[2].strip, (Rect{120, 624, 120, 16}));
 }
 
+TEST(Geometry, FollowingTheLeadShowsTheBestHostOfTheBestTeam) {
+  Cut cut = roster(4);
+  cut.teams = {{"Odd", 0b1010}, {"Even", 0b0101}};
+  const auto big = [&] { return drawn_tiles(cut, {kLeaderFocus, 1})[0].seat; };
+  cut.header.counts = {40, 29, 0, 30};
+  EXPECT_EQ(big(), 3);
+  cut.header.seating[3] = kNoHost;
+  EXPECT_EQ(big(), 1);
+  cut.header.counts = {30, 20, 10, 20};
+  EXPECT_EQ(big(), 0);
+  // Mixers of the last release must make the same bytes.
+  cut.header.counts = {40, 29, 0, 30};
+  cut.media.codec_version = 6;
+  EXPECT_EQ(big(), 0);
+}
+
 TEST(Geometry, EveryTileShowsAtLeastHalfOfAnUprightOrATurnedPhone) {
   for (size_t number = 0; number < kSeats * kFocuses * kSizes; ++number) {
     const Layout layout{static_cast<Focus>(number / kSizes % kFocuses), static_cast<Size>(number % kSizes)};

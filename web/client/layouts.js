@@ -4,6 +4,7 @@
  * @typedef {import("./messages.js").Segment} Segment
  * @typedef {{x: number, y: number, width: number, height: number}} Rect In shares of the picture.
  * @typedef {{panel?: string, top_percent?: number, tile_shape?: number, colours?: string[]}} Style
+ * @typedef {{teams?: {hosts: string[]}[], hosts: {id: string}[], media: {codec_version?: number}}} Sides Of a battle.
  */
 
 export const GRID = 0;
@@ -23,14 +24,30 @@ export const seatFocus = (seat) => 1 + seat;
 /** @param {number} size */
 export const sizeName = (size) => `${size < 4 ? "portrait" : "landscape"}${size % 4}`;
 
-/** @param {Segment} segment */
-function bigSeats({ layout: { focus }, seating, counts }) {
+/**
+ * @param {Segment} segment
+ * @param {Sides} [battle]
+ */
+function leadingSeat({ seating, counts }, battle) {
+  const { teams = [], hosts = [] } = (battle?.media.codec_version ?? 0) >= 7 ? (battle ?? {}) : {};
+  const teamOf = (/** @type {number} */ host) => teams.find((team) => team.hosts.includes(hosts[host]?.id));
+  const ranks = seating.flatMap((host, seat) => {
+    if (host === null) return [];
+    const ofTeam = (/** @type {number} */ other) => other === host || (teamOf(host) && teamOf(other) === teamOf(host));
+    return { seat, own: counts[host] ?? 0, total: counts.reduce((sum, each, i) => sum + (ofTeam(i) ? each : 0), 0) };
+  });
+  return ranks.sort((a, b) => b.total - a.total || b.own - a.own)[0]?.seat ?? 0;
+}
+
+/**
+ * @param {Segment} segment
+ * @param {Sides} [battle]
+ */
+function bigSeats(segment, battle) {
+  const { focus } = segment.layout;
   if (focus === GRID) return [];
   if (focus <= 6) return [focus - 1];
-  if (focus === LEADER) {
-    const points = seating.map((host) => (host === null ? -1 : (counts[host] ?? 0)));
-    return [points.indexOf(Math.max(...points))];
-  }
+  if (focus === LEADER) return [leadingSeat(segment, battle)];
   const [first, other] = [Math.floor((focus - 7) / 5), (focus - 7) % 5];
   return [first, other >= first ? other + 1 : other];
 }
@@ -82,11 +99,12 @@ function focused(area, big, small, landscape) {
  * The tiles of a segment's picture, the big ones first. A later one may lie over an earlier one. A bridge has none.
  * @param {Segment} segment
  * @param {Style} style The battle's, if it has one.
+ * @param {Sides} [battle] If it has teams, the leader is the best host of the best team.
  * @returns {(Rect & {seat: number, big: boolean})[]}
  */
-export function tilesOf(segment, style = {}) {
+export function tilesOf(segment, style = {}, battle = undefined) {
   if (segment.bridge) return [];
-  const big = bigSeats(segment);
+  const big = bigSeats(segment, battle);
   const small = [...segment.seating.keys()].filter((seat) => segment.seating[seat] !== null && !big.includes(seat));
   const landscape = segment.layout.size >= 4;
   const parts = style.panel === "strip" ? [11, 6] : [6, 4];

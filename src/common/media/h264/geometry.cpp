@@ -66,6 +66,19 @@ int lines_above_hosts(const Cut& cut, Size size) {
 
 int text_height(Size size) { return kTextHeights[size % kRungs]; }
 
+Layout for_teams(const Cut& cut, Layout layout) {
+  if (layout.focus != kLeaderFocus || cut.teams.empty() || cut.media.codec_version < 7) return layout;
+  const CutHeader& header = cut.header;
+  std::optional<std::pair<uint64_t, uint64_t>> best;
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    const HostNumber host = header.seating[seat];
+    if (host >= header.counts.size()) continue;
+    const std::pair points(total_of(header.counts, side_of(host, cut.teams)), header.counts[host]);
+    if (points > best) std::tie(best, layout.focus) = std::pair(points, seat_focus(seat));
+  }
+  return layout;
+}
+
 std::vector<PlacedTile> place_tiles(Layout layout, const CutHeader& header, const Style& style) {
   const SeatList seats = tile_seats(layout.focus, header.seating, header.counts);
   if (seats.empty()) return {};
@@ -95,7 +108,7 @@ std::vector<PlacedTile> place_tiles(Layout layout, const CutHeader& header, cons
 }
 
 std::vector<PlacedTile> drawn_tiles(const Cut& cut, Layout layout) {
-  std::vector<PlacedTile> tiles = place_tiles(layout, cut.header, cut.style);
+  std::vector<PlacedTile> tiles = place_tiles(for_teams(cut, layout), cut.header, cut.style);
   for (PlacedTile& tile : tiles) {
     const int lost = std::max(0, lines_above_hosts(cut, layout.size) - tile.picture.y);
     tile.picture.y += lost;

@@ -31,6 +31,9 @@ struct PlacedTile {
   bool inset = false;
 };
 
+// From codec version 7 on, the leader focus of a battle with teams is the seat focus of the best seated host
+// of the best team. Any other layout is as it is.
+Layout for_teams(const Cut& cut, Layout layout);
 std::vector<PlacedTile> place_tiles(Layout layout, const CutHeader& header, const Style& style = {});
 // As they are drawn: the topmost pictures lose what reaches into `lines_above_hosts`.
 std::vector<PlacedTile> drawn_tiles(const Cut& cut, Layout layout);
