@@ -4,6 +4,7 @@ import { EarlierTokens } from "./client/earlier-tokens.js";
 import { Viewer } from "./client/viewer.js";
 import { randomId } from "./client/wire.js";
 import { Kept } from "./kept.js";
+import { t } from "./words.js";
 
 /**
  * @typedef {{battle: string, id: number, votes: number}} Visit One that a page has left with so many votes open.
@@ -15,9 +16,6 @@ import { Kept } from "./kept.js";
 const NOTICEABLE_MS = 500;
 // Bad news stays for at least so long on the screen, whatever follows it.
 const READ_IN_MS = 5000;
-
-/** @param {number} count */
-const votes = (count) => `${count} ${count === 1 ? "vote" : "votes"}`;
 
 /**
  * @param {string} battle
@@ -31,6 +29,11 @@ export class Ballots {
   #unanswered = new Kept("vote");
   /** @type {Kept<number>} */
   #counts = new Kept("counted");
+  /**
+   * The voters who have used up their free votes, here or on another device.
+   * @type {Kept<true>}
+   */
+  spent = new Kept("spent");
   #leftOver = this.#unanswered.values();
   /** @type {Map<Ballot, {at: number, viewer: Viewer}>} */
   #open = new Map();
@@ -182,9 +185,9 @@ export class Ballots {
     const waiting = open.filter(({ closed }) => !closed);
     const doubtful = this.#doubtful + open.filter(({ closed, late }) => closed && late).length;
     const words = [
-      this.#missed > 0 && `${votes(this.#missed)} did not count.`,
-      doubtful > 0 && `${votes(doubtful)} may not have counted.`,
-      waiting.some(({ late }) => late) && `${votes(waiting.length)} ${waiting.length === 1 ? "is" : "are"} waiting.`,
+      this.#missed > 0 && t("{count} votes did not count.", { count: this.#missed }),
+      doubtful > 0 && t("{count} votes may not have counted.", { count: doubtful }),
+      waiting.some(({ late }) => late) && t("{count} votes are waiting.", { count: waiting.length }),
     ];
     return words.filter(Boolean).join(" ");
   }

@@ -1,6 +1,8 @@
 // Draws a show's words and buttons around its picture.
-import { GRID, LEADER, seatFocus, tilesOf } from "./client/layouts.js";
+import { GRID, LEADER, seatFocus } from "./client/layouts.js";
+import { placeVotes } from "./places.js";
 import { sidesOf } from "./show.js";
+import { figure, t } from "./words.js";
 
 /**
  * @typedef {import("./client/messages.js").Segment} Segment
@@ -36,8 +38,14 @@ export function fill(id, inputs, children) {
  */
 export const write = (id, text) => fill(id, text, () => (text ? [text] : []));
 
-/** @param {string} text Over the picture. */
-export const say = (text) => write("trouble", text);
+/**
+ * @param {string} id A button that may show only its sign.
+ * @param {string} text
+ */
+function drawLabel(id, text) {
+  write(id, text);
+  if (element(id).title !== text) element(id).title = text;
+}
 
 /**
  * @param {string} label
@@ -68,10 +76,11 @@ function drawTiles(show) {
   const segment = show?.seen;
   const tiles = !segment
     ? []
-    : tilesOf(segment, show?.style).map((tile) => {
+    : show.tilesOf(segment).map((tile) => {
         const host = segment.seating[tile.seat];
         const focus = tile.big || host === null ? GRID : seatFocus(tile.seat);
-        const label = host === null || tile.big ? "Show everyone" : `Make ${show.nameOf(host)} big`;
+        const label =
+          host === null || tile.big ? t("Show everyone") : t("Make {name} big", { name: show.nameOf(host) });
         return { ...tile, focus, label, disabled: !show.offers(focus === GRID ? "grid" : `seat${tile.seat}`) };
       });
   fill("tiles", tiles, () =>
@@ -87,8 +96,9 @@ function drawTiles(show) {
       seatFocus(Number(tile.dataset.seat)) === wanted && wanted !== show?.screen?.showing?.layout.focus,
     );
   }
-  if (segment) element("stage").className = segment.layout.size < 4 ? "portrait" : "landscape";
-  if (tiles.length > 0) document.body.style.setProperty("--panel", String(tiles[0].y));
+  if (show?.landscape !== undefined) element("stage").className = show.landscape ? "landscape" : "portrait";
+  drawLabel("grid", t("Everyone"));
+  drawLabel("leader", t("Follow the lead"));
   for (const [id, focus] of Object.entries({ grid: GRID, leader: LEADER })) {
     element(id).hidden = show?.offers(id) === false;
     element(id).ariaPressed = String(wanted === focus);
@@ -111,29 +121,26 @@ function paintOf(show, host, seat) {
   return `--colour: ${colour}; --ink: ${21 * red + 72 * green + 7 * blue > 21 ? "#000" : "#fff"}`;
 }
 
-/**
- * Each seat has its place for the whole battle.
- * @param {Show | undefined} show
- */
+/** @param {Show | undefined} show */
 function drawVotes(show) {
-  const hosts = ((show?.mayVote && show.newest?.seating) || []).flatMap((host, seat) =>
-    host === null
-      ? []
-      : { host, seat, name: show?.nameOf(host), colour: paintOf(show, host, seat), disabled: !show?.takesVotes(seat) },
-  );
+  const { rows, columns, places } = placeVotes(show?.seatCount.first ?? 2, show?.seatCount.most ?? 2);
+  const hosts = ((show?.mayVote && show.newest?.seating) || []).flatMap((host, seat) => {
+    if (host === null || !show) return [];
+    const name = show.nameOf(host);
+    const style = `${paintOf(show, host, seat)}; grid-area: ${places[seat].join(" / ")}`;
+    return { host, seat, name, label: t("Vote for {name}", { name }), style, disabled: !show.takesVotes(seat) };
+  });
   fill("votes", hosts, () =>
-    hosts.map(({ host, seat, name, colour, disabled }) => {
-      const made = Object.assign(button(`Vote for ${name}`, seat), { textContent: name, value: host, disabled });
+    hosts.map(({ host, seat, name, label, style, disabled }) => {
+      const made = Object.assign(button(label, seat), { value: host, disabled });
+      made.append(span("", name));
       made.dataset.drum = "true";
-      made.style.cssText = colour;
-      made.style.setProperty("--place", `${1 + Math.floor(seat / 2)} / ${1 + (seat % 2)}`);
+      made.style.cssText = style;
       return made;
     }),
   );
-  const { first = 2, most = 2 } = show?.seatCount ?? {};
-  element("votes").classList.toggle("grown", first <= 2 && most > 2);
-  document.body.style.setProperty("--rows", String(!show?.mayVote ? 0 : most > 2 ? 2 : 1));
-  onTap("votes", (host) => show?.viewer.enrolled && show.viewer.countdown.leftMs && show.vote(host));
+  element("votes").style.cssText = show?.mayVote ? `--rows: ${rows}; --columns: ${columns}` : "";
+  onTap("votes", (host) => show?.viewer.enrolled && show.leftMs > 0 && show.vote(host));
 }
 
 /**
@@ -142,17 +149,27 @@ function drawVotes(show) {
  * @param {import("./show.js").Battle} [battle] If it is not the one that is watched.
  */
 function resultOf(show, result, battle) {
-  if (result.lost) return "No result";
-  const sides = show.sides(result.counts, battle);
+  if (result.lost) return t("No result");
+  const words = winnersOf(show.sides(result.counts, battle), result.inexact);
+  return result.inexact ? `${t("Not all votes counted.")} ${words}` : words;
+}
+
+/**
+ * @param {ReturnType<typeof sidesOf>} sides
+ * @param {boolean} inexact
+ */
+function winnersOf(sides, inexact) {
   const winners = sides.filter(({ won }) => won);
-  const doubt = result.inexact ? "Not all votes counted. " : "";
-  if (winners.length === 0) return `${doubt}Voting has closed`;
-  const points = winners[0].points.toLocaleString("en");
+  if (winners.length === 0) return t("Voting has closed");
+  const { name, points } = winners[0];
   // The side that gave up may have more points than the winner.
-  const forfeit = sides.some(({ gaveUp }) => gaveUp) ? " after a forfeit" : "";
-  if (winners.length > 1) return `${doubt}A tie at ${points}${forfeit}`;
-  if (forfeit) return `${doubt}${winners[0].name} wins${forfeit}`;
-  return `${doubt}${winners[0].name} ${result.inexact ? "is ahead" : "wins"} with ${points}`;
+  const forfeit = sides.some(({ gaveUp }) => gaveUp);
+  if (winners.length > 1)
+    return forfeit ? t("A tie at {points} after a forfeit", { points }) : t("A tie at {points}", { points });
+  if (forfeit) return t("{name} wins after a forfeit", { name });
+  return inexact
+    ? t("{name} is ahead with {points}", { name, points })
+    : t("{name} wins with {points}", { name, points });
 }
 
 /** @param {import("./show.js").Battle} battle It has its final. */
@@ -170,12 +187,13 @@ export function finalOf(battle) {
  * @param {Segment} segment
  */
 function clockOf(show, { stale, overtime }) {
-  const { leftMs, stopped } = show.viewer.countdown;
-  const left = Math.ceil(leftMs / 1000);
+  const { stopped, leftMs } = show.viewer.countdown;
+  const left = Math.ceil((stopped ? leftMs : show.leftMs) / 1000);
   const time = `${Math.floor(left / 60)}:${String(left % 60).padStart(2, "0")}`;
-  if (stopped) return `Clock stopped at ${time}`;
-  if (left === 0) return "Time is up";
-  return `${overtime ? "Overtime: " : ""}${time} left${stale ? ", count delayed" : ""}`;
+  if (stopped) return t("Clock stopped at {time}", { time });
+  if (left === 0) return t("Time is up");
+  const clock = overtime ? t("Overtime: {time} left", { time }) : t("{time} left", { time });
+  return stale ? t("{clock}, count delayed", { clock }) : clock;
 }
 
 /** @param {Show} show */
@@ -183,9 +201,9 @@ export function statusOf(show) {
   if (show.final) return resultOf(show, show.final);
   if (!show.newest) return "";
   const { phase } = show.newest;
-  if (phase === "lobby") return "Starting soon";
+  if (phase === "lobby") return t("Starting soon");
   if (phase === "voting") return show.viewer.countdown.known ? clockOf(show, show.newest) : "";
-  return phase === "counting" ? "Counting" : resultOf(show, show.newest);
+  return phase === "counting" ? t("Counting") : resultOf(show, show.newest);
 }
 
 /**
@@ -208,8 +226,8 @@ function drawStatus(show) {
   const teams = voting ? show.sides(show.newest?.counts ?? []) : [];
   const totalOf = (/** @type {{name: string, points: number}} */ { name, points }) => [
     span("", " · "),
-    span("name", name),
-    span("", ` ${points.toLocaleString("en")}`),
+    Object.assign(span("name", name), { dir: "auto" }),
+    span("", ` ${figure(points)}`),
   ];
   fill("status", [status, teams], () => (voting ? [status, span("totals", ...teams.flatMap(totalOf))] : [status]));
 }
@@ -221,18 +239,19 @@ export function lastResultOf(show) {
   // A page in the background draws nothing.
   previous.drawnAt ??= performance.now();
   const recalls = performance.now() - previous.drawnAt < RESULT_SHOWN_MS;
-  return recalls ? `Last battle: ${resultOf(show, previous.result, previous.battle)}` : "";
+  return recalls ? t("Last battle: {result}", { result: resultOf(show, previous.result, previous.battle) }) : "";
 }
 
 /** @param {Show | undefined} show */
 export function draw(show) {
-  if (show) say(show.trouble);
+  write("trouble", show ? show.trouble : t("The address needs #battle=ID&token=TOKEN."));
   drawStatus(show);
   write("notice", show ? [lastResultOf(show), show.notice].filter(Boolean).join("\n") : "");
+  fill("play", t("Tap to play"), () => [span("", t("Tap to play"))]);
   element("play").hidden = !show?.screen?.needsTap;
   onTap("play", () => show?.screen?.play());
   const video = /** @type {HTMLVideoElement} */ (document.getElementById("picture"));
-  write("sound", video.muted ? "Unmute" : "Mute");
+  drawLabel("sound", video.muted ? t("Unmute") : t("Mute"));
   element("sound").className = video.muted ? "calling" : "";
   onTap("sound", () => {
     video.muted = !video.muted;

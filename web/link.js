@@ -1,5 +1,6 @@
 // The token in a page's address, which all that the page does shares.
 import { claimsOf } from "./client/claims.js";
+import { t } from "./words.js";
 
 const LONGEST_WAIT_MS = 30_000;
 // Edges take a token a minute early.
@@ -25,11 +26,12 @@ export class Link {
   /** Why the edges refuse it. */
   get trouble() {
     const { exp, nbf = 0 } = claimsOf(this.#token);
-    if (!exp || !/^[^.]+\.[^.]+\.[^.]{43}$/.test(this.#token)) return "This link is incomplete. Open the whole link.";
+    if (!exp || !/^[^.]+\.[^.]+\.[^.]{43}$/.test(this.#token))
+      return t("This link is incomplete. Open the whole link.");
     if (this.worked === this.#token || exp * 1000 <= Date.now())
-      return "This link has expired. Open a new one to go on.";
-    if (nbf * 1000 > Date.now()) return "This link is not valid yet. The battle will open here when it is.";
-    return "This link is not valid. Open a new one to go on.";
+      return t("This link has expired. Open a new one to go on.");
+    if (nbf * 1000 > Date.now()) return t("This link is not valid yet. The battle will open here when it is.");
+    return t("This link is not valid. Open a new one to go on.");
   }
 
   /** @param {string} refused Gives the address's token once it is another, or may have become valid. */

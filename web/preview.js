@@ -1,5 +1,4 @@
 // Shows a tapped layout at once. Every layout has every host, so its tiles can be cut from the picture that plays.
-import { tilesOf } from "./client/layouts.js";
 
 // The heights of the name strips, by rung, and the width at their right end that has no text (docs/media.md).
 const STRIPS = [16, 16, 24, 32];
@@ -36,8 +35,8 @@ export function drawPreview(canvas, show) {
   // The video's clock can be a few frames from its picture, so the pixels and their layout come from one frame.
   const frame = new VideoFrame(screen.video);
   const playing = screen.segmentAt(frame.timestamp / 1e6);
-  if (playing && playing.layout.focus !== seen.layout.focus)
-    rearrange(canvas, frame, playing, seen.layout.focus, show?.style);
+  if (show && playing && playing.layout.focus !== seen.layout.focus)
+    rearrange(canvas, frame, playing, seen.layout.focus, show);
   frame.close();
 }
 
@@ -46,9 +45,9 @@ export function drawPreview(canvas, show) {
  * @param {VideoFrame} frame
  * @param {import("./client/messages.js").Segment} playing The frame's.
  * @param {number} focus
- * @param {import("./client/layouts.js").Style} [style]
+ * @param {import("./show.js").Show} show
  */
-function rearrange(canvas, frame, playing, focus, style) {
+function rearrange(canvas, frame, playing, focus, show) {
   const [width, height] = [frame.displayWidth, frame.displayHeight];
   canvas.hidden = false;
   if (drawn === `${[frame.timestamp, focus]}`) return;
@@ -60,8 +59,8 @@ function rearrange(canvas, frame, playing, focus, style) {
   /** @param {import("./client/layouts.js").Rect} tile */
   const pictureOf = (tile) =>
     [tile.x * width, tile.y * height, tile.width * width, tile.height * height - strip].map(Math.round);
-  const sources = tilesOf(playing, style);
-  for (const tile of tilesOf({ ...playing, layout: { ...playing.layout, focus } }, style)) {
+  const sources = show.tilesOf(playing);
+  for (const tile of show.tilesOf({ ...playing, layout: { ...playing.layout, focus } })) {
     const source = sources.find(({ seat }) => seat === tile.seat);
     if (!source) continue;
     const [[x, y, w, h], [toX, toY, toW, toH]] = [pictureOf(source), pictureOf(tile)];

@@ -1,19 +1,22 @@
 // Plays one run in a <video>, through Media Source Extensions. It only ever appends, so a switch costs no bytes.
+import { Cushion } from "./cushion.js";
 
 /** @typedef {import("./client/messages.js").Segment} Segment */
 
-// Video in hand when a segment arrives. It hides jitter, and adds to the wait for a switch.
-const BUFFER_S = 0.25;
-const CATCH_UP_ABOVE_S = 0.32;
-const SKIP_ABOVE_S = 1.5;
 const KEPT_S = 20;
 const TYPES = ['video/mp4; codecs="avc1.640020"', 'audio/mp4; codecs="mp4a.40.2"'];
 
 // iPhones have only the managed kind.
-const Managed = /** @type {typeof MediaSource | undefined} */ (Reflect.get(globalThis, "ManagedMediaSource"));
-const Source = Managed ?? globalThis.MediaSource;
+const Managed = /** @type {typeof MediaSource | undefined} */ (Reflect.get(window, "ManagedMediaSource"));
+const Source = Managed ?? window.MediaSource;
 
-export const canPlay = () => TYPES.every((type) => Source?.isTypeSupported(type));
+/** It also asks for the newest things that the pages use, in their scripts and in their style. */
+export const canPlay = () =>
+  TYPES.every((type) => Source?.isTypeSupported(type)) &&
+  "findLast" in Array.prototype &&
+  "timeout" in AbortSignal &&
+  "ariaLabel" in Element.prototype &&
+  CSS.supports("(height: 1dvh) and (width: 1cqw) and selector(:has(a))");
 
 /**
  * @param {EventTarget} target
@@ -42,6 +45,11 @@ export class Screen {
   #next;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #jump;
+  /** Where the last jump went. */
+  #landedAt = 0;
+  /** The index at which the video's clock has its zero. */
+  #firstIndex = 0;
+  #still = false;
   #started = false;
   #failed = false;
   #source = new Source();
@@ -52,12 +60,15 @@ export class Screen {
    * @param {HTMLVideoElement} video
    * @param {number} segmentMs
    * @param {(size?: number) => Promise<ArrayBuffer>} initSegment With no size, that of the sound.
+   * @param {Cushion} cushion The last screen's, since the device and its link stay the same.
    */
-  constructor(video, segmentMs, initSegment) {
+  constructor(video, segmentMs, initSegment, cushion = new Cushion()) {
+    this.cushion = cushion;
     this.video = video;
     this.period = segmentMs / 1000;
     this.initSegment = initSegment;
     video.disableRemotePlayback = true;
+    video.onwaiting = () => this.#noteWait();
     video.src = URL.createObjectURL(this.#source);
     this.#buffers = event(this.#source, "sourceopen").then(() => {
       this.#source.duration = Infinity;
@@ -72,7 +83,7 @@ export class Screen {
 
   /** @param {number} seconds On the video's clock. */
   segmentAt(seconds) {
-    return this.#segments.findLast(({ index }) => index * this.period <= seconds + 1e-6);
+    return this.#segments.findLast(({ index }) => this.#startOf(index) <= seconds + 1e-6);
   }
 
   /** The browser has refused to play, or something outside the page has paused it. */
@@ -94,6 +105,7 @@ export class Screen {
   close() {
     clearTimeout(this.#jump);
     this.#failed = true;
+    this.video.onwaiting = null;
     URL.revokeObjectURL(this.video.src);
     this.video.removeAttribute("src");
     this.video.load();
@@ -102,8 +114,54 @@ export class Screen {
   /** @param {Segment} segment Not a bridge. */
   add(segment) {
     this.#segments = [...this.#segments.slice(1 - KEPT_S / this.period), segment];
+    this.#inTurn(async (buffers) => {
+      if (this.#awaitsRun) await this.#makeWay(buffers, segment.index);
+      if (!(await this.#append(buffers, segment))) return;
+      this.#steer(segment.index);
+      const start = this.#startOf(segment.index);
+      if (start - buffers[0].buffered.start(0) > 2 * KEPT_S) await this.#remove(buffers, start - KEPT_S);
+    });
+  }
+
+  /** @param {Segment} segment Its first frame stands until the run's has come. */
+  showStill(segment) {
+    this.#inTurn(async (buffers) => {
+      await this.#makeWay(buffers, segment.index);
+      this.#still = await this.#append(buffers, segment);
+      if (this.#still && !Managed) this.#jumpTo(this.#startOf(segment.index));
+    });
+  }
+
+  /**
+   * For the first segment, and the first after the still. WebKit can hang in a jump before it has begun to play, so
+   * there the segment goes to where the video's clock is, or behind the still. Elsewhere that clock is the battle's.
+   * @param {SourceBuffer[]} buffers
+   * @param {number} index
+   */
+  async #makeWay(buffers, index) {
+    if (!Managed) return this.#still ? this.#remove(buffers, Infinity) : undefined;
+    this.#firstIndex = this.#still ? index - 1 : index;
+    for (const buffer of buffers) buffer.timestampOffset = this.#startOf(0);
+  }
+
+  get #awaitsRun() {
+    return this.#next === undefined && !this.#started;
+  }
+
+  /** @param {number} index */
+  #startOf(index) {
+    return (index - this.#firstIndex) * this.period;
+  }
+
+  /** It has had no segment of a run. */
+  get unused() {
+    return this.#segments.length === 0 && !this.broken;
+  }
+
+  /** @param {(buffers: SourceBuffer[]) => Promise<void>} change */
+  #inTurn(change) {
     this.#buffers = this.#buffers.then(async (buffers) => {
-      await this.#append(buffers, segment).catch(() => {
+      await change(buffers).catch(() => {
         this.#failed = true;
       });
       return buffers;
@@ -112,50 +170,71 @@ export class Screen {
 
   /**
    * @param {SourceBuffer[]} buffers
+   * @param {number} until
+   */
+  async #remove(buffers, until) {
+    for (const buffer of buffers) {
+      buffer.remove(0, until);
+      await event(buffer, "updateend");
+    }
+  }
+
+  /**
+   * Says whether it has.
+   * @param {SourceBuffer[]} buffers
    * @param {Segment} segment
    */
-  async #append([pictures, sounds], { layout, index, video, sound }) {
-    if (!video || !sound || this.#failed) return;
+  async #append([pictures, sounds], { layout, video, sound }) {
+    if (!video || !sound || this.#failed) return false;
     if (this.#size === undefined) await append(sounds, await this.initSegment());
     if (this.#size !== layout.size) {
       this.#size = layout.size;
       await append(pictures, await this.initSegment(layout.size));
     }
     await Promise.all([append(pictures, video), append(sounds, sound)]);
-    if (this.#failed) return;
-    this.#steer(index);
-    if (index * this.period - pictures.buffered.start(0) <= 2 * KEPT_S) return;
-    for (const buffer of [pictures, sounds]) {
-      buffer.remove(0, index * this.period - KEPT_S);
-      await event(buffer, "updateend");
-    }
+    return !this.#failed;
+  }
+
+  /** A video also waits at its start and in each jump. */
+  #noteWait() {
+    const { seeking, currentTime } = this.video;
+    if (!this.#started || seeking || this.#next === undefined || currentTime < this.#landedAt + this.period) return;
+    this.cushion.stalled(performance.now(), this.#startOf(this.#next) - currentTime);
   }
 
   /**
-   * Keeps the playhead a short buffer before each arriving segment.
+   * Keeps the playhead a cushion before each arriving segment.
    * @param {number} index
    */
   #steer(index) {
-    const start = index * this.period;
-    const ahead = start - this.video.currentTime;
-    const follows = index === this.#next;
+    const { video } = this;
+    const [start, now, follows] = [this.#startOf(index), performance.now(), index === this.#next];
+    const isInPlace = !!Managed && this.#awaitsRun;
     this.#next = index + 1;
     if (!follows) {
-      if (!this.#started) this.video.currentTime = start;
+      if (!this.#started && !isInPlace) this.#jumpTo(start);
       clearTimeout(this.#jump);
-      this.#jump = setTimeout(() => this.#goOnFrom(start), BUFFER_S * 1000);
-    } else if (ahead > SKIP_ABOVE_S || (Managed && ahead > 2 * CATCH_UP_ABOVE_S)) {
-      this.video.currentTime = start - BUFFER_S;
-    } else if (!Managed) {
-      // Safari stalls on every change of rate, so it only skips.
-      this.video.playbackRate = ahead > CATCH_UP_ABOVE_S ? 1.05 : ahead < BUFFER_S / 2 ? 0.97 : 1;
+      this.#jump = setTimeout(
+        () => this.#goOnFrom(start),
+        (this.cushion.seconds(now) - (isInPlace ? start : 0)) * 1000,
+      );
+      return;
     }
+    if (Managed && video.currentTime === 0) return;
+    const pace = this.cushion.pace(start - video.currentTime, now, !!Managed);
+    if (pace === "skip") this.#jumpTo(start - this.cushion.seconds(now));
+    else if (pace !== video.playbackRate) video.playbackRate = pace;
+  }
+
+  /** @param {number} seconds */
+  #jumpTo(seconds) {
+    this.video.currentTime = this.#landedAt = seconds;
   }
 
   /** @param {number} start Of the run, or of the first segment after bridges. */
   #goOnFrom(start) {
     // After a suspension the video's clock may be there already, while its decoder still waits before the gap.
-    if (this.#started) this.video.currentTime = Math.max(this.video.currentTime, start);
+    if (this.#started) this.#jumpTo(Math.max(this.video.currentTime, start));
     else this.#start();
     this.#started = true;
   }

@@ -33,8 +33,8 @@ export class Studio extends Cluster {
     return this.#lastChild;
   }
 
-  /** Its edges and ingest nodes listen at the paths' end, which takes a restart. */
-  async open() {
+  /** Its edges and ingest nodes listen at the paths' end, which takes a restart. `change` gets the fleet before it. */
+  async open(change = () => {}) {
     assertIsolated();
     execFileSync("ip", ["address", "add", `${ADDRESS}/32`, "dev", "lo"]);
     makeVoiceAndFilm();
@@ -47,6 +47,7 @@ export class Studio extends Cluster {
       Object.assign(node, { client_address: ADDRESS, call_port: 8000 + number });
       for (const key of ["rtmp_port", "rtmps_port", "srt_port"]) delete node[key];
     }
+    change(this.fleet);
     this.save();
     return this.start();
   }
@@ -65,8 +66,8 @@ export class Studio extends Cluster {
     return { url: MEDIAMTX, pid: child.pid };
   }
 
-  /** See path.py for `path`. `do` calls a function of page.js. */
-  async host(path, film = "360x640") {
+  /** A Chromium behind that path, for which see path.py. */
+  async launch(path, flags) {
     const number = ++this.#paths;
     const [file, program] = [scratch(`path${number}.json`), scratch(`chromium${number}`)];
     const setPath = (to) => writeFleetFile(file, JSON.stringify(to));
@@ -74,14 +75,20 @@ export class Studio extends Cluster {
     writeFileSync(program, `#!/bin/sh\nexec python3 ${here("path.py")} ${number} ${file} chromium "$@"`, {
       mode: 0o755,
     });
-    const args = [
-      ..."--use-fake-ui-for-media-stream --use-fake-device-for-media-stream --no-proxy-server --disable-gpu".split(" "),
+    const args = ["--no-proxy-server", "--disable-gpu", ...flags];
+    return { setPath, browser: await chromium.launch({ executablePath: program, args }) };
+  }
+
+  /** `do` calls a function of page.js. */
+  async host(path, film = "360x640") {
+    const { setPath, browser } = await this.launch(path, [
+      "--use-fake-ui-for-media-stream",
+      "--use-fake-device-for-media-stream",
       `--use-file-for-fake-audio-capture=${scratch("voice.wav")}`,
       `--use-file-for-fake-video-capture=${scratch(`${film}.y4m`)}`,
       `--unsafely-treat-insecure-origin-as-secure=${this.edges[0]}`,
       "--autoplay-policy=no-user-gesture-required",
-    ];
-    const browser = await chromium.launch({ executablePath: program, args });
+    ]);
     const page = await browser.newPage({ viewport: { width: 200, height: 60 } });
     page.on("pageerror", (error) => console.error(error));
     await page.goto(`${this.edges[0]}/player/player.css`);

@@ -45,12 +45,16 @@ void measure_phones(Report& report) {
     measure(report, kind + "_", read_scenario_file("scenarios/" + kind + "-phones.toml"), {});
 }
 
-void measure_browser(Report& report) {
+void run_script(Report& report, const std::string& name) {
   const Process node(
-      {"sh", "-c", "exec node \"$0\" >browser.json", DUELCAST_SOURCE "/bench/switching/browser.js"});
+      {"sh", "-c", "exec node \"$0\" >browser.json", DUELCAST_SOURCE "/bench/switching/" + name});
   while (node.running()) std::this_thread::sleep_for(std::chrono::milliseconds(100));
   const boost::json::value figures = boost::json::parse(read_whole_file("browser.json"));
   for (const auto& [key, value] : figures.as_object()) report[std::string(key)] = value.to_number<double>();
+}
+
+void measure_browser(Report& report) {
+  for (const char* name : {"browser.js", "first-picture.js"}) run_script(report, name);
 }
 
 }  // namespace

@@ -459,11 +459,23 @@ TEST_F(Door, ThePlayersFilesAreServedAsTheyAreAndNothingElse) {
   std::error_code no_folder;
   for (const auto& entry : std::filesystem::directory_iterator(DUELCAST_SOURCE_DIR "/web", no_folder)) {
     const std::string name = entry.path().filename();
-    if (!entry.is_regular_file() || name.starts_with('.')) continue;
+    if (!entry.is_regular_file() || name.starts_with('.') || name == "index.html" || name == "player.js")
+      continue;
     std::ifstream file(entry.path(), std::ios::binary);
-    EXPECT_EQ(get("/player/" + (name == "index.html" ? "" : name)).body(),
-              std::string(std::istreambuf_iterator(file), {}));
+    EXPECT_EQ(get("/player/" + name).body(), std::string(std::istreambuf_iterator(file), {}));
   }
+}
+
+TEST_F(Door, ANewConnectionCarriesThePlayersPageInOneRoundTrip) {
+  const auto get = [&](const std::string& codings) {
+    return client->call("GET /player/ HTTP/1.1\r\nAccept-Encoding: " + codings + "\r\n\r\n");
+  };
+  const Response packed = get("br, gzip;q=0.5");
+  EXPECT_EQ(packed["Content-Encoding"], "gzip");
+  EXPECT_LT(packed.body().size(), 12'000);
+  const Response plain = get("identity, gzip;q=0");
+  EXPECT_THAT(plain.body(), testing::StartsWith("<!doctype html>"));
+  EXPECT_THAT(plain.body(), Not(testing::ContainsRegex("(src|href)=\"[a-z]+\\.")));
 }
 
 TEST_F(Door, ATrailerIsNoHeaderAndThePlayerTakesAnyQuery) {

@@ -48,7 +48,9 @@ export function recordFrames() {
     const corners = [0.05, 0.9].flatMap((x) => [0.2, 0.7].map((y) => seatAt(frame, x, y)));
     frame.close();
     const big = corners.find((seat) => seat >= 0 && corners.filter((other) => other === seat).length >= 3);
-    window.frames_shown.push({ at: expectedDisplayTime, mediaTime, told, big, ranges: video.buffered.length });
+    // The still that stands until the video plays is no part of the run.
+    if (video.played.length > 0)
+      window.frames_shown.push({ at: expectedDisplayTime, mediaTime, told, big, ranges: video.buffered.length });
     video.requestVideoFrameCallback(onFrame);
   };
   video.requestVideoFrameCallback(onFrame);
@@ -75,7 +77,7 @@ export async function playHls(page, edge, address) {
   await page.evaluate(recordFrames);
   await page.evaluate(recordSound);
   await page.evaluate((url) => {
-    const [hls, video] = [new window.Hls({ liveSyncDuration: 1 }), document.querySelector("video")];
+    const [hls, video] = [new window.Hls({ liveSyncDuration: 2 }), document.querySelector("video")];
     hls.loadSource(url);
     hls.attachMedia(video);
     return video.play();

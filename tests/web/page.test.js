@@ -632,6 +632,8 @@ test("a viewer learns that another device has used up her votes, and the next su
   await sees("Your votes: 1");
   await vote(0);
   await sees("1 vote did not count. No votes left. Your votes: 1");
+  await page.reload();
+  await sees("No votes left. Your votes: 1");
   await visit(id, viewer({ sub: "b" }));
   for (const seat of [1, 1]) await vote(seat);
   await sees("No votes left. Your votes: 2");
@@ -657,7 +659,7 @@ test("the last battle's winner is named beside another notice", async () => {
   const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, result_s: 0 });
   await open(id, viewer({ sub: "fan" }));
   await gift(id, "host1", 7);
-  await Promise.all([finish(id, next), sees(/Last battle: Bo wins with 7\sNo votes left/)]);
+  await Promise.all([finish(id, next), sees(/Last battle: Bo wins with 7\sOnly gifts count/)]);
   await shoot("last-battle");
   await takeDown(next);
 });

@@ -275,7 +275,7 @@ for (const version of ["0.10.0"]) {
 test("it plays though each file and request fails once, also on the way to the next battle", async () => {
   const [first, next] = [await startBattle(), await startBattle()];
   const failed = new Set();
-  const isChosen = ({ pathname }) => /^\/v1\/|player\.css|client\/viewer\.js/.test(pathname);
+  const isChosen = ({ pathname }) => /^\/v1\/|player\.js/.test(pathname);
   await page.route(isChosen, (route) => {
     const { pathname } = new URL(route.request().url());
     if (failed.has(pathname)) return route.continue();

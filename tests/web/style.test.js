@@ -35,7 +35,7 @@ test("the picture has the style, fills a phone, and has its tiles where taps loo
   }
   const { browser, page } = await openPhone();
   t.after(() => browser.close());
-  await page.setViewportSize({ width: 390, height: 744 });
+  await page.setViewportSize({ width: 390, height: 844 });
   await page.goto(`${cluster.edges[0]}/player/#battle=${battle}&token=${cluster.token({ role: "viewer", battle })}`);
   const sees = (...where) => page.waitForFunction(shows, where, { timeout: 10_000 });
   await sees(0.05, 0.125, [0, 255, 0]);
@@ -55,8 +55,8 @@ test("the picture has the style, fills a phone, and has its tiles where taps loo
   await sees(0.42, 0.168, [255, 0, 128]);
   await sees(0.68, 0.168, [0, 48, 64]);
 
-  // On a shorter phone, the picture gives way only to the row of vote buttons.
+  // On a shorter phone, the picture gives way only to the controls and the two lines of words.
   await page.setViewportSize({ width: 390, height: 720 });
   await page.waitForFunction(() => innerHeight === 720);
-  assert.ok((await page.locator("#stage").boundingBox()).width >= 376);
+  assert.ok((await page.locator("#stage").boundingBox()).width >= 342);
 });

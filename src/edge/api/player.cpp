@@ -2,6 +2,7 @@
 #include <map>
 
 #include "edge/api/call.h"
+#include "edge/api/gzip.h"
 
 namespace duelcast::api {
 namespace {
@@ -41,10 +42,14 @@ HttpResponse player_file(const HttpRequest& request) {
   const auto found = files.find(path);
   if (found == files.end()) throw Refusal(Code::not_found, "the player has no such file");
   // The page's address may hold a token.
-  return {.content_type = type_of(path),
-          .body = Bytes(nullptr, found->second),
-          .cache_control = "no-cache",
-          .headers = "Referrer-Policy: no-referrer\r\n"};
+  HttpResponse response{.content_type = type_of(path),
+                        .body = Bytes(nullptr, found->second),
+                        .cache_control = "no-cache",
+                        .headers = "Referrer-Policy: no-referrer\r\nVary: Accept-Encoding\r\n"};
+  if (!takes_gzip(request)) return response;
+  thread_local std::map<std::string_view, HttpResponse> packed;
+  if (!packed.contains(found->first)) packed[found->first] = gzipped(std::move(response));
+  return packed[found->first];
 }
 
 }  // namespace duelcast::api
