@@ -61,7 +61,7 @@ All runs shared a 32-core machine with other builds and tests, at a load of 55 t
 | `growth` | 6 battles, seed 2 | `join_s` was 5.9. **One of 33 closes was 5.4 s late,** as the machines stopped |
 | `vanish` | 6 battles | It held. The last slow join began 11.9 s after the loss. The p95 was 0.07 s before and 0.03 s after |
 
-So a close can still be late when many machines leave at once. The one with logs "awaited quiet after m10-relay0 fell silent". A guess, not tried: a machine's nodes all get SIGTERM together, so its relay is gone while its edges still have voters.
+Those late closes had [two causes](#late-closes), which are mended.
 
 By the editions, a machine serves 4.3 s after its start.
 
@@ -75,6 +75,30 @@ By the editions, a machine serves 4.3 s after its start.
 
 The worst node has 1.5 times the links in a fleet of nine times the size, and that was not traced. The nodes of 3,000 machines take 22 minutes and 10 GB to simulate.
 The last row grows until the tree is full: at an edition a parent has its old children and its new ones. 1,600 seeds of an earlier mix of random faults had one history each.
+
+## Late closes
+
+One late close had logged "awaited quiet after m10-relay0 fell silent". We guessed that a machine should stop its edges before its relay. That was wrong, as the edges of a leaving machine use other relays already.
+A node goes on watching a battle for 20 s after its last viewer, and a close takes any watcher that vanishes for lost voters. So the order of stopping could not matter.
+
+| Option | Why not, or why |
+|---|---|
+| A leaving machine waits those 20 s | No code in the nodes, but a spot machine may get only 30 s, and an operator who drains by hand would have to know it |
+| The close forgives the loss of any draining node | That node may still have had voters, as when it is killed just after the edition |
+| Every node that gets SIGTERM ends its watches | If all edges restart at once, their voters have nowhere to go, and the close would no longer wait for them |
+| **A node that is listed as draining ends its watches once it has no client, and answers calls for 2.1 s more** | Chosen. To the close it looks like a drained node that stays. A relay keeps a watch under which it has lost an edge, so that loss is still told |
+
+The next two real runs each had a close that was 2.6 to 2.8 s late while the fleet *grew*, and "awaited the edges' last votes". We first blamed the full cores, as 400 seeds of the simulator were on time.
+But those only undrained machines, in one zone. A real join changes a zone's size, which moves its machines along the circle, so a relay can become the parent of its own parent.
+A former parent goes on calling for 1.6 s. The two then passed the oldest time of an undecided vote back and forth, and it never advanced. Now a relay leaves its caller's own mark out of its answer, as routers do with split horizon.
+A ring of three would still do it, for those 1.6 s. Carrying each call's path would end that, but a relay has one roll for all its callers, so one caller's answer could then lack votes.
+
+| `sim_test --gtest_filter='*Scaling*'`, 50 machines | Closes over 1 s late, before | After |
+|---|---|---|
+| 40 leave at once, 0.4 to 8 s before the close | 7 of 20, by up to 5.5 s | 0 of 200 |
+| Three join every 1.5 s | 10 of 200, by up to 2.4 s | 0 of 200 |
+
+The first change makes 45 machines take 7.2 s to stop, in place of 4.9 s.
 
 ## Left out
 

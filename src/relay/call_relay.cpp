@@ -55,9 +55,12 @@ void CallRelay::take(const CallPost::Address& from, const calls::Mark& mark) {
 
 void CallRelay::answer(Entry& entry) {
   if (entry.callers.empty()) return;
-  calls::Mark sum = entry.roll.sum();
-  sum.reports = std::exchange(entry.reports, {});
-  for (const CallPost::Address& caller : std::exchange(entry.callers, {})) post_.send(caller, sum);
+  const std::vector<roster::Report> reports = std::exchange(entry.reports, {});
+  for (const CallPost::Address& caller : std::exchange(entry.callers, {})) {
+    calls::Mark sum = entry.roll.sum(caller.node);
+    sum.reports = reports;
+    post_.send(caller, sum);
+  }
 }
 
 void CallRelay::sweep() {

@@ -33,7 +33,7 @@ Battles::Entry::Entry(Battles& battles, const BattleId& id)
       ask(battles.node_, [&battles, id] { battles.ask(id); }) {}
 
 Battles::Battles(Node& node, Leaders& leaders, Listener* listener)
-    : node_(node),
+    : Part(node),
       listener_(listener),
       source_(node, leaders, *this),
       waiting_(kMaxWaiting),
@@ -198,6 +198,27 @@ void Battles::learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint
   }
 }
 
+void Battles::note_loss(const BattleId& id) {
+  if (const auto found = entries_.find(id); found != entries_.end()) found->second->lost = node_.now();
+}
+
+void Battles::on_leave() {
+  if (!node_.self().draining || entries_.empty() || std::exchange(leaving_, true)) return;
+  stay_for_calls();
+  sweep_.set_soon();
+}
+
+void Battles::stay_for_calls() {
+  called_until_ = node_.now() + deadline::kCalledAfterLeaving + 2 * deadline::kCallEvery;
+}
+
+bool Battles::is_idle(const BattleId& id, const EntryPtr& entry) const {
+  const Time now = node_.now();
+  const bool unused = now - entry->last_used > (entry->battle ? kKeep : kTapAtEdge);
+  const bool given_up = leaving_ && now > entry->lost + deadline::kLossRemembered;
+  return entry.use_count() == 1 && (unused || given_up) && !usage_.owes(id);
+}
+
 void Battles::sweep() {
   usage_.report_all([this](const BattleId& id) {
     const BattlePtr& battle = entries_.at(id)->battle;
@@ -208,9 +229,7 @@ void Battles::sweep() {
   std::vector<BattleId> due;
   std::vector<BattleId> changed;
   for (const auto& [id, entry] : entries_) {
-    const bool idle = entry.use_count() == 1 &&
-                      now - entry->last_used > (entry->battle ? kKeep : kTapAtEdge) && !usage_.owes(id);
-    if (idle || !entry->waiting.empty()) due.push_back(id);
+    if (is_idle(id, entry) || !entry->waiting.empty()) due.push_back(id);
     if (entry->reported != viewers_here(id)) changed.push_back(id);
   }
   std::ranges::sort(changed);
@@ -223,6 +242,7 @@ void Battles::sweep() {
       source_.unwatch(id);
       entries_.erase(id);
       usage_.forget(id);
+      if (leaving_) stay_for_calls();
       continue;
     }
     const auto patient =

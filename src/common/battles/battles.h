@@ -11,7 +11,11 @@ namespace duelcast {
 //
 // A copy may be old. A roster only grows, so an old copy can say yes, but only the stage can say no. A host
 // may have been removed since, so the stage judges each use of a host's grant.
-class Battles : private BattleSource::Listener {
+//
+// A close takes a watcher that vanishes for lost voters. So a node that the fleet has drained ends its
+// watches before it stops, and stays for the calls that follow. Any other node's clients may have nowhere to
+// go.
+class Battles : public Part, private BattleSource::Listener {
  public:
   struct Copy {
     BattlePtr battle;
@@ -73,6 +77,11 @@ class Battles : private BattleSource::Listener {
   uint32_t viewers_here(const BattleId& id) const;
   // See Copy::viewers.
   uint32_t viewers(const BattleId& id) const;
+  // A watcher below has vanished. If this node stops before it can tell the close, it must seem lost itself.
+  void note_loss(const BattleId& id);
+
+  void on_leave() override;
+  bool drained() const override { return node_.now() >= called_until_; }
 
  private:
   struct Waiter {
@@ -90,6 +99,7 @@ class Battles : private BattleSource::Listener {
     Holder holder;
     Time since;
     Time last_used;
+    Time lost = kLongAgo;
     std::vector<Waiter> waiting;
     // `viewers_here`, as the source was last told.
     uint32_t reported = 0;
@@ -107,9 +117,10 @@ class Battles : private BattleSource::Listener {
   void on_overdrawn(const stage::Overdrawn& news) override { overdrawn_(news); }
   void on_unserved(const BattleId& id) override;
   void learn(const EntryPtr& entry, const Result<BattlePtr>& battle, uint64_t answered_question);
+  bool is_idle(const BattleId& id, const EntryPtr& entry) const;
+  void stay_for_calls();
   void sweep();
 
-  Node& node_;
   Listener* listener_;
   Overdrawn overdrawn_ = [](const stage::Overdrawn& /*news*/) {};
   std::function<void(const Battle&)> changed_ = [](const Battle& /*copy*/) {};
@@ -121,6 +132,8 @@ class Battles : private BattleSource::Listener {
   absl::flat_hash_map<std::pair<std::string, uint64_t>, std::vector<BattleId>> guesses_;
   FairRoom waiting_;
   uint64_t& confirmations_;
+  bool leaving_ = false;
+  Time called_until_ = kLongAgo;
   Timer sweep_;
 };
 

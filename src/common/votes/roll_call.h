@@ -33,8 +33,9 @@ class RollCall {
   void add_stakes(std::vector<NodeId>& nodes) const;
   // Every watcher that is not lost has answered the last call.
   bool complete() const;
-  // Without the reports.
-  calls::Mark sum() const;
+  // Without the reports. While the tree of relays changes, two of them can be on each other's roll. An answer
+  // leaves out the `caller`'s own mark, or an old one would go back and forth between them.
+  calls::Mark sum(NodeId caller = NodeId::none) const;
 
  private:
   struct Watcher {

@@ -128,6 +128,9 @@ inline constexpr Duration kLongestStop = 60s;
 inline constexpr Duration kCallEvery = 250ms;
 inline constexpr Duration kWatcherLost = 800ms;
 static_assert(kCallEvery + kWatcherLost < kLongestSilence);
+// A watcher that has left is called so much longer. By then one that has moved is on its new parent's roll,
+// and so is that parent on its own.
+inline constexpr Duration kCalledAfterLeaving = 2 * kWatcherLost;
 // After a loss a close waits for this much quiet, in which a viewer notices a silence and tries five edges.
 // Doors and witnesses matter for the second span.
 inline constexpr Duration kQuietAfterLoss = 4500ms;
