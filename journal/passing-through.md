@@ -54,6 +54,17 @@ From a frame's sending to its segment's arrival took 0.62, 0.66 and 0.72 s, agai
 `cold`, with five tries each on the same busy machine: with keyframes every 2 s a first viewer waited 0.17 to 0.44 s, and a mixer's death cost 0.27 to 0.65 s, which misses the aim of 0.6 s twice.
 With 250 frames both stayed under 0.9 s, but one join of an earlier run was refused once and took 2.33 s.
 
+On a quiet machine of 32 cores, three rounds ran side by side with eight cores each, and `cold` had the last eight.
+
+| | 0.10.0 | Now | Ratio in each round |
+|---|---|---|---|
+| A host's cores at ingest | 0.263 | 0.021 | 0.078, 0.085, 0.079 |
+| All nodes, unwatched | 1.39 | 0.149 | 0.110, 0.106, 0.104 |
+| All nodes, with 20 viewers | 1.76 | 0.87 | 0.50, 0.54, 0.48 |
+| The peak, extrapolated | 78,000 | 42,400 | 0.54, 0.58, 0.52 |
+
+The median layout gained 1.5, 1.5 and 1.7 dB. In four tries of each kind, a cold picture took 0.19 to 0.34 s, and 0.28 to 0.66 s with 250 frames. So the misses above were the busy machine's.
+
 | Step, in single runs | A passed host's cores at ingest |
 |---|---|
 | Passing, with a resting decoder | 0.033 to 0.036 |

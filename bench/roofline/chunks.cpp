@@ -30,7 +30,8 @@ FleetFile plan(size_t count) {
   std::vector<FleetMachine> machines;
   for (size_t number = 1; number <= count; ++number)
     machines.push_back({fmt::format("m{}", number), fmt::format("127.9.0.{}", number)});
-  FleetFile file{.settings = {.cut_window = Settings::kShortestCutWindow}, .secrets = Secrets::generate()};
+  FleetFile file{.settings = {.mixer_threads = 1, .cut_window = Settings::kShortestCutWindow},
+                 .secrets = Secrets::generate()};
   grow(file, shape_for({}, file.settings, machines, {.cell_size = 5, .shards = 5, .lanes = 5}, count));
   place_on_machines(file, machines);
   return file;

@@ -33,6 +33,8 @@ constexpr double kTallyVote = 0.36e-6;
 // Cores for a sender of 720p, by journal/passing-through.md.
 constexpr double kPassedSender = 0.025;
 constexpr double kTranscodedSender = 0.2;
+// The same for a host in a call of six, by journal/hosts-call.md.
+constexpr double kCaller = 0.032;
 // The cores of a node with next to no work.
 constexpr double kIdleEdge = 0.01;
 constexpr double kIdleRelay = 0.021;
@@ -150,9 +152,10 @@ Needs needs_of(const WantedLoad& load, const Settings& settings, const FleetShap
                                         real(shape.stage_cells) * kIdleStage);
   needs.cores[Role::tally] = members * (load.battles * kTallyBattle + load.votes_per_s * kTallyVote +
                                         real(shape.tally_cells) * kIdleTally);
-  if (load.senders > 0) {
-    needs.cores[Role::ingest] =
-        load.passed_senders() * kPassedSender + (load.senders - load.passed_senders()) * kTranscodedSender;
+  if (load.senders + load.callers > 0) {
+    needs.cores[Role::ingest] = load.passed_senders() * kPassedSender +
+                                (load.senders - load.passed_senders()) * kTranscodedSender +
+                                load.callers * kCaller;
   }
   needs.viewers_mbit_per_s = 1000 * load.viewers * stream_gbit;
   if (machines > 1) {

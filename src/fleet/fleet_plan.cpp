@@ -12,12 +12,13 @@
 #include <set>
 
 #include "common/media/codec.h"
+#include "common/media/h264/costs.h"
 #include "contracts/placement/efforts.h"
 #include "contracts/placement/homes.h"
 #include "contracts/placement/placement.h"
 #include "fleet/capacity.h"
 #include "fleet/machine_list.h"
-#include "runtime/node/mixing_threads.h"
+#include "fleet/mixer_size.h"
 
 namespace duelcast {
 namespace {
@@ -45,8 +46,23 @@ constexpr double kMixerFill = 0.2;
 // cost to decode, over full ones.
 constexpr double kMeanCrowd = 10;
 constexpr double kFeedShare = 0.75;
-// The further cores that a mixer needs for a host's own stream.
-constexpr double kPassedDecoding = 0.05;
+
+// The cores that decode one host's lone chunks at their full size.
+double decoding_cores(const Media& media) {
+  const Cut one_host{media, {.seating = {0, kNoHost, kNoHost, kNoHost, kNoHost, kNoHost}}};
+  return to_seconds(find_codec(media)->decode_cost(one_host)) / to_seconds(media.segment());
+}
+
+// What hosts' streams take beyond lone chunks. Every host sends one, unless ingest transcodes her. A stream
+// that passes through ingest also keeps its full size.
+double stream_cores(const WantedLoad& load) {
+  const double hosts = load.battles * kHostsPerBattle;
+  const double senders_on_air = load.senders > hosts ? hosts / load.senders : 1;
+  const double stream = h264::kStreamPercent / 100.0;
+  return decoding_cores({.codec = load.codec}) *
+         (load.passed_senders() * senders_on_air * (stream - kFeedShare) +
+          (hosts - load.senders * senders_on_air) * (stream - 1) * kFeedShare);
+}
 
 // Of all renditions. A battle's layouts grow with the square root of its audience.
 std::array<double, kRungs> shares_by_top_rung(double battles, double viewers, const Settings& settings) {
@@ -222,8 +238,7 @@ double mixing_cores(const Media& media, double battles, double viewers, double r
            100;
   };
   const Effort usual = usual_effort(media, settings);
-  const Cut one_host{media, {.seating = {0, kNoHost, kNoHost, kNoHost, kNoHost, kNoHost}}};
-  const double decoding = battles * kHostsPerBattle * to_seconds(codec.decode_cost(one_host));
+  const double decoding = battles * kHostsPerBattle * decoding_cores(media) * to_seconds(media.segment());
   if (!follows_audience(media))
     return (decoding + renditions * mixing(size, usual)) / to_seconds(media.segment());
 
@@ -235,13 +250,19 @@ double mixing_cores(const Media& media, double battles, double viewers, double r
 }
 
 double mixing_threads(const WantedLoad& load, const Settings& settings) {
-  const double cores =
-      load.codec == CodecKind::synthetic
-          ? renditions_of(load) * load.mix_cpu_ms / 1000
-          : mixing_cores({.codec = load.codec}, load.battles, load.viewers, renditions_of(load),
-                         load.viewer_kbit * 1000, settings) +
-                std::min(load.passed_senders(), load.battles * kHostsPerBattle) * kPassedDecoding;
+  const double cores = load.codec == CodecKind::synthetic
+                           ? renditions_of(load) * load.mix_cpu_ms / 1000
+                           : mixing_cores({.codec = load.codec}, load.battles, load.viewers,
+                                          renditions_of(load), load.viewer_kbit * 1000, settings) +
+                                 stream_cores(load);
   return cores / delivery::kSpareShare;
+}
+
+size_t threads_of_a_mixer(const WantedLoad& load, const Settings& settings, size_t machines) {
+  if (settings.mixer_threads != kShareOfCores) return settings.mixer_threads;
+  if (machines == 0 || load.codec != CodecKind::h264) return 1;
+  return std::min<size_t>(enough_for({mixing_threads(load, settings) / static_cast<double>(machines)}),
+                          kMostMixerThreads);
 }
 
 FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span<const FleetMachine> machines,
@@ -269,13 +290,15 @@ FleetShape shape_for(const WantedLoad& load, const Settings& settings, std::span
                       renditions * load.viewer_kbit / (kMixerFill * 1000 * settings.mixer_mbit_per_s),
                       feeds_kbit / kNodeKbit,
                       mixing_threads(load, settings) * std::max(1.0, delivery::kSpareShare / left) /
-                          least_mixer_threads(settings)});
+                          static_cast<double>(threads_of_a_mixer(load, settings, machines.size()))});
   // Each home has a member to lead its battles, but for a few that would not fill a cell.
   shape.stage_cells =
       enough_for({load.battles / kCellBattles, loops(Role::stage), feeds_kbit / kNodeKbit,
                   homes / kStageCellHomes, std::floor(homes / static_cast<double>(shape.cell_size))});
   shape.tally_cells = enough_for({loops(Role::tally), homes / kTallyCellHomes});
-  shape.ingests = load.senders > 0 ? 1 + enough_for({load.senders / (left * settings.ingest_senders)}) : 0;
+  const double ingests =
+      std::max(load.senders / settings.ingest_senders, load.callers / static_cast<double>(load.node_callers));
+  shape.ingests = ingests > 0 ? 1 + enough_for({ingests / left}) : 0;
   return shape;
 }
 

@@ -1,6 +1,7 @@
 // Deciding which nodes a fleet has, and where they run.
 #pragma once
 
+#include "contracts/model/caller_room.h"
 #include "contracts/model/media.h"
 #include "fleet/fleet_file.h"
 
@@ -38,9 +39,13 @@ struct WantedLoad {
   double segment_ms = Media().segment_ms;
   // Of the senders: those whose own H.264 cannot be passed through.
   double transcoded_percent = 25;
+  // Hosts who are in a call.
+  double callers = 0;
+  // What one ingest node takes of those.
+  size_t node_callers = kMostCallers;
 
   double passed_senders() const { return senders * (1 - transcoded_percent / 100); }
-  bool is_given() const { return viewers + battles + votes_per_s + senders > 0; }
+  bool is_given() const { return viewers + battles + votes_per_s + senders + callers > 0; }
 };
 
 // By the codec's own estimates, which admission uses too. Each rendition has the lowest rung that reaches
@@ -49,6 +54,9 @@ double mixing_cores(const Media& media, double battles, double viewers, double r
                     const Settings& settings);
 // The mixing threads that a load needs in all, with no size lowered for lack of them.
 double mixing_threads(const WantedLoad& load, const Settings& settings);
+// Those of one mixer, in a plan for so many machines. Where the settings leave it to each machine, that must
+// have the cores for them.
+size_t threads_of_a_mixer(const WantedLoad& load, const Settings& settings, size_t machines);
 
 struct FleetMachine {
   std::string name;

@@ -19,7 +19,8 @@ class LocalCluster {
     std::filesystem::path binary = "/proc/self/exe";
     // The rest applies only if the folder has no fleet yet.
     FleetShape shape;
-    Settings settings;
+    // The nodes name no machine, so each mixer would take all the cores for its own.
+    Settings settings{.mixer_threads = 1};
     std::optional<TlsFiles> client_tls;
     std::optional<TlsFiles> link_tls;
     std::optional<Webhook> webhook;

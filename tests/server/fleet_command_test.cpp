@@ -9,6 +9,7 @@
 #include "fleet/fleet_file.h"
 #include "fleet/fleet_plan.h"
 #include "fleet/zone_loss.h"
+#include "runtime/node/mixing_threads.h"
 #include "server/command.h"
 
 namespace duelcast::test {
@@ -64,6 +65,35 @@ TEST_F(FleetCommand, CountsIngestByTheSendersWhoAreTranscoded) {
   expect_refusal(words + "101", "transcoded-percent");
 }
 
+TEST_F(FleetCommand, PlansIngestNodesForCallersByTheMachinesCores) {
+  const auto ingests = [&](const std::string& list) {
+    remove(folder / "fleet.toml");
+    return write(list + "--cell-size 1 --callers 192").fleet()->with_role(Role::ingest).size();
+  };
+  EXPECT_EQ(ingests(machines(1, 5)), 1 + 2);
+  EXPECT_EQ(ingests("--machines a=127.9.0.1@4,b=127.9.0.2@32 "), 1 + 3);
+  EXPECT_THAT(run("--viewers 1000 --battles 4 --callers 100").output, HasSubstr("3.2 ingest"));
+  remove(folder / "fleet.toml");
+  expect_refusal("--machines a=127.9.0.1@16 --cell-size 1 --callers 300", "cores");
+}
+
+TEST_F(FleetCommand, CountsAHostsStreamAsDearerToDecodeThanLoneChunks) {
+  const auto cores = [](double senders, double transcoded) {
+    return 0.6 * mixing_threads({.battles = 100, .senders = senders, .transcoded_percent = transcoded}, {});
+  };
+  // `bench/run feeds` measures 0.055 cores for a transcoded host of 720p, and 0.1 for a passed one.
+  EXPECT_NEAR((cores(375, 0) - cores(375, 100)) / 375, 0.06, 0.02);
+  EXPECT_GT(cores(0, 0), cores(375, 100) * 1.5);
+  EXPECT_DOUBLE_EQ(cores(750, 0), cores(375, 0));
+}
+
+TEST_F(FleetCommand, LeavesTheMixersThreadsToEachMachinesCores) {
+  EXPECT_EQ(write(machines(1, 5) + "--viewers 100 --battles 2").settings.mixer_threads, kShareOfCores);
+  EXPECT_EQ(share_of_cores(32, /*mixers=*/2, /*others=*/6), 13);
+  EXPECT_EQ(share_of_cores(4, 1, 4), 2);
+  EXPECT_EQ(share_of_cores(2, 3, 1), 1);
+}
+
 TEST_F(FleetCommand, EditsAtOnceAllTakeEffect) {
   constexpr int kEdits = 24;
   write(machines(1, 5) + fmt::format("--edges {}", kEdits + 1));
@@ -114,10 +144,12 @@ TEST_F(FleetCommand, ShorterSegmentsNeedMoreEdges) {
 }
 
 TEST_F(FleetCommand, FieldCaseTheSampleFleetHasTheThreadsForRealVideo) {
-  const auto threads = [&](const std::string& codec) {
+  const auto threads = [&](const std::string& codec, double viewer_kbit = WantedLoad().viewer_kbit) {
     remove(folder / "fleet.toml");
-    const FleetPtr fleet = write(machines(1, 6) + "--viewers 1000 --battles 20 " + codec).fleet();
-    return fleet->with_role(Role::mixer).size() * fleet->settings().mixer_threads;
+    const std::string words = fmt::format("--viewers 1000 --battles 20 --viewer-kbit {} ", viewer_kbit);
+    const FleetPtr fleet = write(machines(1, 6) + words + codec).fleet();
+    const WantedLoad load{.viewers = 1000, .battles = 20, .viewer_kbit = viewer_kbit};
+    return fleet->with_role(Role::mixer).size() * threads_of_a_mixer(load, fleet->settings(), 6);
   };
   // A battle takes a fifth of a core to decode. Each of its 20 layouts takes a sixth with x264, and a third
   // of that with the lean encoder.
@@ -128,7 +160,7 @@ TEST_F(FleetCommand, FieldCaseTheSampleFleetHasTheThreadsForRealVideo) {
   EXPECT_GT(mixing_threads(twenty_layouts, {.lean_encoder = 0}), 20 * (0.2 + 20.0 / 6) / 0.6);
   const WantedLoad load{.viewers = 1000, .battles = 20};
   EXPECT_LT(mixing_threads(load, {.viewers_for_540p = 100}), mixing_threads(load, {}) * 0.8);
-  EXPECT_LT(threads("--viewer-kbit 300"), threads("") / 2);
+  EXPECT_LT(threads("", 300), threads("") / 2);
   EXPECT_LT(threads("--codec synthetic"), 10);
   EXPECT_LT(threads("--mix-cpu-ms 1"), 10);
 }

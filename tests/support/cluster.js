@@ -43,7 +43,8 @@ export class Cluster {
       FAKETIME: this.#aheadS > 0 ? `+${this.#aheadS}` : `${this.#aheadS}`,
       FAKETIME_DONT_FAKE_MONOTONIC: "1",
     };
-    const up = this.spawn(binary, ["up", "--data", join(this.folder, "data"), ...options], this.#aheadS ? clock : {});
+    const words = ["up", "--data", join(this.folder, "data"), "--mixer-threads", "1", ...options];
+    const up = this.spawn(binary, words, this.#aheadS ? clock : {});
     const edges = [];
     for await (const line of createInterface(up.stdout)) {
       if (line.startsWith("Edge: ")) edges.push(line.slice("Edge: ".length));

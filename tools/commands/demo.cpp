@@ -32,7 +32,7 @@ void demo(const DemoOptions& options) {
   tools::Gateway gateway;
   tools::Screen screen;
   const TempFolder folder;
-  LocalCluster cluster({.folder = folder.path(), .shape = {.ingests = 1}, .settings = {.mixer_threads = 2}});
+  LocalCluster cluster({.folder = folder.path(), .shape = {.ingests = 1}, .settings = {}});
   const FleetFile& fleet = cluster.file();
   gateway.set_edges(fleet.edge_urls());
   screen.say(fmt::format("Started {} nodes. Their fleet file is {}", fleet.nodes.size(),

@@ -17,9 +17,7 @@
 #include "fleet/handshake_cost.h"
 #include "fleet/joining/visit.h"
 #include "fleet/machine_list.h"
-#include "fleet/mixer_size.h"
 #include "fleet/zone_loss.h"
-#include "runtime/node/mixing_threads.h"
 
 namespace duelcast {
 namespace {
@@ -190,6 +188,16 @@ void print_needs(const FleetFile& file, const WantedLoad& load, const std::strin
       "That load keeps about these cores busy: {}. A machine with edges sends {:.0f} Mbit/s on average.\n",
       fmt::join(cores, ", "),
       (needs.viewers_mbit_per_s + needs.between_machines_mbit_per_s) / static_cast<double>(homes.size()));
+}
+
+void print_threads(const FleetFile& file, double threads, const std::string& region) {
+  const size_t mixers = shape_of(file, region).mixers;
+  const uint32_t each = file.settings.mixer_threads;
+  fmt::print("H.264 at that load needs {} mixing threads, each with a core. The {} has {}.\n", threads,
+             region.empty() ? "fleet" : "region",
+             each == kShareOfCores
+                 ? fmt::format("{} mixers, which use the cores that other nodes leave", mixers)
+                 : std::to_string(mixers * each));
 }
 
 void print_zones(const Fleet& fleet, const WantedLoad& load, const std::string& region) {
@@ -393,15 +401,16 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
   agree_on_zones(file, machines);
   agree_on_lasting(file, machines);
   const double threads = std::ceil(mixing_threads(options.load, file.settings));
-  if (file.nodes.empty() && threads > 0 && options.load.codec == CodecKind::h264 && !machines.empty()) {
-    file.settings.mixer_threads = static_cast<uint32_t>(std::clamp(
-        std::ceil(threads / static_cast<double>(machines.size())), 1.0, double{kMostMixerThreads}));
-  }
+  // One thread mixes synthetic segments on its event loop, which is cheaper.
+  if (file.nodes.empty() && options.load.codec == CodecKind::synthetic) file.settings.mixer_threads = 1;
   const double cores_of_a_sender = sender_cores(options.load.transcoded_percent / 100);
-  if (file.nodes.empty() && options.load.senders > 0 && !named.empty() && named[0].cores > 0) {
+  if (!named.empty() && named[0].cores > 0) {
     const size_t cores = std::ranges::min(named, {}, &FleetMachine::cores).cores;
-    file.settings.ingest_senders =
-        std::min(kMostSenders, static_cast<size_t>(static_cast<double>(cores) / cores_of_a_sender));
+    options.load.node_callers = caller_room(cores);
+    if (file.nodes.empty() && options.load.senders > 0) {
+      file.settings.ingest_senders =
+          std::min(kMostSenders, static_cast<size_t>(static_cast<double>(cores) / cores_of_a_sender));
+    }
   }
   grow(file, wanted_shape(command, options, file, machines), machines, options.region);
   std::string new_cells;
@@ -413,8 +422,9 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
   for (const std::string& name : options.remove) remove_drained(file, name);
   if (!options.proxy.empty()) put_behind_proxy(file, options.proxy, options.region);
   const FleetPtr fleet = file.fleet();
-  if (options.load.is_given())
-    check_cores(file, named, threads + std::ceil(options.load.senders * cores_of_a_sender), options.region);
+  const double ingest_cores =
+      options.load.senders * cores_of_a_sender + options.load.callers / kCallersPerCore;
+  if (options.load.is_given()) check_cores(file, named, threads + std::ceil(ingest_cores), options.region);
   check_links(before, file);
   if (!options.unchecked) check_with_nodes(before, file);
   if (!visit) save_if_readable(file, options.path);
@@ -428,13 +438,7 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
   print_zones(*fleet, options.load, options.region);
   for (const std::string& role : roles_out_of_service(file))
     fmt::print("Warning: no {} takes new work.\n", role);
-  if (threads > 0 && options.load.codec == CodecKind::h264) {
-    fmt::print("H.264 at that load needs {} mixing threads, each with a core. The {} has {}.\n", threads,
-               options.region.empty() ? "fleet" : "region",
-               std::ranges::count(fleet->with_role(Role::mixer), options.region, [&](NodeId id) {
-                 return fleet->find(id)->region;
-               }) * least_mixer_threads(file.settings));
-  }
+  if (threads > 0 && options.load.codec == CodecKind::h264) print_threads(file, threads, options.region);
   for (const FleetMachine& machine : machines) {
     if (std::ranges::count(file.nodes, machine.address, &NodeEntry::address) > 0) continue;
     fmt::print("No node is needed on {}\n", machine.name);
@@ -483,6 +487,7 @@ void add_fleet(CLI::App& app) {
   add_load("--transcoded-percent", options->load.transcoded_percent,
            "Those of them whose video cannot pass through")
       ->check(CLI::Range(0.0, 100.0));
+  add_load("--callers", options->load.callers, "Hosts who are in the hosts' call at once");
   add_load("--viewer-kbit", options->load.viewer_kbit, "A viewer's mean bitrate");
   add_load("--feed-kbit", options->load.feed_kbit, "A host's bitrate");
   add_load("--mix-cpu-ms", options->load.mix_cpu_ms, "CPU for one second of one synthetic rendition");

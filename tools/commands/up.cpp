@@ -30,13 +30,14 @@ void up(const LocalCluster::Options& options) {
 void add_up(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("up", "Run a whole cluster on this machine");
   auto options = std::make_shared<LocalCluster::Options>(
-      LocalCluster::Options{.folder = kDefaultData, .shape = {.ingests = 1}});
+      LocalCluster::Options{.folder = kDefaultData, .shape = {.ingests = 1}, .settings = {}});
   const CLI::Option* data =
       command.add_option("--data", options->folder, "The cluster's folder")->capture_default_str();
   add_shape_options(command, options->shape);
-  command.add_option("--mixer-threads", options->settings.mixer_threads, "Mixing threads of each mixer")
-      ->check(CLI::Range(1, 256))
-      ->capture_default_str();
+  command
+      .add_option("--mixer-threads", options->settings.mixer_threads,
+                  "Mixing threads of each mixer, if not one for each core")
+      ->check(CLI::Range(1, 256));
   command.callback([&command, options, data] {
     if (command.parse_order().size() > data->count() && exists(options->folder / "fleet.toml")) {
       spdlog::warn("{} holds a cluster already, which keeps its size", options->folder.string());

@@ -117,7 +117,7 @@ FleetShape TestFleet::shape() const {
 FleetFile TestFleet::plan(const Scenario& scenario, const FleetShape& shape,
                           const std::filesystem::path& folder) const {
   const std::vector<FleetMachine> all = machines_with_nodes(*this);
-  FleetFile file{.secrets = secrets_from(secret)};
+  FleetFile file{.settings = {.mixer_threads = 1}, .secrets = secrets_from(secret)};
   for (const std::string& setting : settings) apply(setting, file.settings);
   // The edges' addresses depend on it.
   if (tls) file.client_tls.emplace();

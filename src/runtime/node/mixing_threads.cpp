@@ -12,8 +12,7 @@ size_t mixing_threads(Node& node) {
   const Homes::Site& machine = homes.machines()[homes.machine_of(node.id())];
   size_t others = 0;
   for (const Role role : kAllRoles) others += role == Role::mixer ? 0 : machine.with_role(role).size();
-  const size_t mixers = std::max<size_t>(machine.with_role(Role::mixer).size(), 1);
-  return std::max<size_t>((cores - std::min(cores, others)) / mixers, 1);
+  return share_of_cores(cores, machine.with_role(Role::mixer).size(), others);
 }
 
 }  // namespace duelcast

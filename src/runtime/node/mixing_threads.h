@@ -4,16 +4,13 @@
 
 namespace duelcast {
 
-// The `mixer_threads` that leaves the number to each machine.
-inline constexpr uint32_t kShareOfCores = 256;
-
-// What a plan can count on, which knows no machine's cores.
-inline uint32_t least_mixer_threads(const Settings& settings) {
-  return settings.mixer_threads == kShareOfCores ? 1 : settings.mixer_threads;
+// A mixer's share of the cores that are left once each of its machine's other nodes has one. On a small
+// machine those nodes have little to do, so the mixers get half of the cores at least.
+constexpr size_t share_of_cores(size_t cores, size_t mixers, size_t others) {
+  return std::max<size_t>((cores - std::min(cores / 2, others)) / std::max<size_t>(mixers, 1), 1);
 }
 
-// What the fleet's settings give a mixer. By default that is its share of the cores that are left once each
-// of its machine's other nodes has one.
+// What the fleet's settings give a mixer, which by default is that share.
 size_t mixing_threads(Node& node);
 
 }  // namespace duelcast

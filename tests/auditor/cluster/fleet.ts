@@ -29,6 +29,8 @@ export class Fleet {
     mkdirSync(join(folder, "copies"));
     const nodes = await (upgrades(plan) ? fleet.#planWholeMachines(plan) : fleet.add(plan));
     const settings = {
+      // All the machines share this one's cores.
+      mixer_threads: 1,
       // Small, so that a short run has snapshots and a returning member needs one.
       log_snapshot_bytes: 65536,
       // So that renditions change their encoder.

@@ -36,7 +36,7 @@ export class Joinable {
     const first = range(count).map(() => this.add({ lasting: true }));
     const names = first.map(({ zone, name, address }) => `${zone}/${name}=${address}`).join();
     const counts = ["--cell-size", "--edges", "--mixers"].flatMap((option) => [option, String(count)]);
-    await this.command(["fleet", this.fleet, "--joinable", "--machines", names, ...counts]);
+    await this.command(["fleet", this.fleet, "--joinable", "--codec", "synthetic", "--machines", names, ...counts]);
     fs.writeFileSync(this.fleet, edit(fs.readFileSync(this.fleet, "utf8")));
     const { secrets } = parse(fs.readFileSync(this.fleet, "utf8"));
     Object.assign(this, { secret: secrets.node, key: secrets.platform_keys[0], tokenKey: secrets.token_keys[0] });

@@ -28,7 +28,7 @@ export class Nodes {
   write(more = "") {
     const text = stringify({
       version: 1,
-      settings: this.settings,
+      settings: { mixer_threads: 1, ...this.settings },
       secrets: { node: this.secret, platform_keys: [this.key], token_keys: [this.tokenKey] },
       cell: this.cells.map(({ number, role, logs, draining }) => ({ number, role, logs, draining })),
       node: this.nodes.map(({ name, role, address, machine, region, cell, url, client_address, draining }) => ({

@@ -31,7 +31,7 @@ class Lab {
   errors = [];
 
   async start(options) {
-    const up = spawn(program, ["up", "--data", join(this.folder, "data"), ...options], {
+    const up = spawn(program, ["up", "--data", join(this.folder, "data"), "--mixer-threads", "1", ...options], {
       stdio: ["ignore", "pipe", "ignore"],
     });
     this.edges = [];

@@ -40,7 +40,7 @@ class Fleet:
     def plan_on(self, machines, *options, **settings):
         """What `duelcast fleet` makes of so many machines."""
         self.edit("--machines", ",".join(f"m{n}=127.0.1.{n}" for n in range(1, machines + 1)), *options)
-        self.set(**settings)
+        self.set(**{"mixer_threads": 1} | settings)
         self.key = self.token("platform")
 
     def token(self, *words):

@@ -9,8 +9,6 @@ namespace {
 
 constexpr int kDecodedPixelsPerMicrosecond = 750;
 constexpr int kDecodedBytesPerMicrosecond = 16;
-// Of that, for a stream from an encoder with B-frames and all the finer tools.
-constexpr int kStreamPercent = 180;
 constexpr int kBridgedPixelsPerMicrosecond = 300;
 // For all sizes of a cut, at the largest that a logo may be.
 constexpr Duration kLogoCost = 2ms;

@@ -5,6 +5,9 @@
 
 namespace duelcast::h264 {
 
+// What a stream from an encoder with B-frames and all the finer tools costs to decode, beside lone chunks.
+inline constexpr int kStreamPercent = 180;
+
 // Decoding one host's chunk. A seated host with none may send one, or be unblanked, at any moment.
 Duration cost_of_tile(const Media& media, const Tile& tile);
 Duration cost_of_sound(const Media& media);
