@@ -301,3 +301,10 @@ What fails now, the worst first:
   Over four fifths of the broken `gapless` came from 61 s on.
 - **Votes are slow.** The slowest 1% took 1.0 s even in calm seconds, and up to 4.2 s in the finale. That was not traced.
 - Edges still handed on 850,000 viewers, and one machine had three quarters of the broken `switch`.
+
+## With doors, windows and priorities mended
+
+Since then, [a close waits for shut doors only where most are shut](shut-doors.md), a held close walks its roster less, cells' members really go first on their machines,
+a vote window outlasts its edge's stalls, and a robbed machine sheds before its edges are late. Each was shown on one machine, where no stolen cores and no tunnel can be had at this size. So 64 machines are asked:
+
+12. Which of the quarter's failures are left, and does the top battle answer its votes in time again?
