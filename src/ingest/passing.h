@@ -9,6 +9,9 @@
 
 namespace duelcast::ingest {
 
+// An encoder may send a frame so long after its capture. No stream shows that time.
+inline constexpr Duration kEncodingTime = 1s;
+
 // Lets an output pass her stream on, from a keyframe that she sends after this has come.
 struct Permit {
   // 0 for none. Under another number, no chunk follows those that were made so far.

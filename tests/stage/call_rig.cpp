@@ -35,8 +35,12 @@ class SimCaller::Line final : public call::Line {
     const Time now = caller_.node_heard_ = caller_.rig_.sim.now();
     const Bytes payload(
         wire::encode(Utterance{caller_.name, static_cast<uint64_t>(now.time_since_epoch() / 1us)}));
-    for (const call::Codec codec : {call::Codec::opus, call::Codec::vp8})
-      listener.on_packet({.codec = codec, .payload = payload});
+    for (const call::Codec codec : {call::Codec::opus, call::Codec::vp8}) {
+      const int64_t ticks = now.time_since_epoch() * call::kTicksPerS[kind_of(codec)] / 1s;
+      unsent_.push_back({.codec = codec, .timestamp = static_cast<uint32_t>(ticks), .payload = payload});
+    }
+    if (caller_.is_stalled) return;
+    for (const call::Packet& packet : std::exchange(unsent_, {})) listener.on_packet(packet);
     for (const uint8_t slot : std::exchange(wished_, {})) listener.on_wish(slot, {.keyframe = true});
   }
 
@@ -47,6 +51,7 @@ class SimCaller::Line final : public call::Line {
   int idle_ticks_ = 0;
   std::map<uint8_t, uint32_t> runs_;
   std::vector<uint8_t> wished_;
+  std::vector<call::Packet> unsent_;
   Timer tick_;
 };
 

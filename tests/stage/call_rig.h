@@ -45,6 +45,8 @@ class SimCaller {
   int keyframes_asked = 0;
   // A page that is frozen or hostile goes on sending when it is displaced.
   bool heeds_state = true;
+  // Its packets pile up meanwhile.
+  bool is_stalled = false;
 
  private:
   friend class CallRig;

@@ -57,6 +57,28 @@ TEST_F(HostsCall, AMutedOrBlankedHostReachesNobodyAndStillHears) {
   EXPECT_GT(ana.keyframes_asked, asked);
 }
 
+TEST_F(HostsCall, NothingThatAStallHasKeptIsPassedOnAfterABar) {
+  for (const bool is_blank : {false, true}) {
+    const auto set = [&](bool on) {
+      must(battle,
+           is_blank ? command::Command(command::BlankHost{"host0", on}) : command::MuteHost{"host0", on});
+    };
+    set(true);
+    const Time from = sim.now();
+    ana.is_stalled = true;
+    sim.run_for(2s);
+    const Time until = sim.now();
+    set(false);
+    sim.run_for(500ms);
+    ana.is_stalled = false;
+    EXPECT_EQ(gets(bo) + ", " + gets(bo, kPicture), "host0 host2, host0 host2");
+    for (const auto& [said, kind, slot, run] : bo.heard) {
+      if (said.device != "host0" || (!is_blank && kind != call::kSound)) continue;
+      ASSERT_FALSE(said.said() > from && said.said() < until);
+    }
+  }
+}
+
 TEST_F(HostsCall, AHostWhoIsRemovedOrUnseatedIsOutAndCannotDialAgain) {
   must(battle, command::UnseatHost{"host0", true});
   must(battle, command::UnseatHost{"host2"});
@@ -305,7 +327,7 @@ class CallEvening : public CallRig, public testing::WithParamInterface<uint64_t>
         ASSERT_NE(utterance.device, caller.name);
         const auto bars_it = [&, kind = kind, &said = utterance](const Bar& bar) {
           return bar.host == said.device && (bar.is_blank || kind == call::kSound) &&
-                 said.said() > bar.from + call::Circle::kTrusted && said.said() < bar.until - 100ms;
+                 said.said() > bar.from + call::Circle::kTrusted && said.said() < bar.until;
         };
         ASSERT_TRUE(std::ranges::none_of(bars, bars_it)) << caller.name << " got " << utterance.device;
       }

@@ -61,6 +61,7 @@ void TestHost::send(std::string_view frames, const SharedFrame* /*shared*/) {
   const auto type = reader.get<uint8_t>();
   if (type == protocol::Terms::kType && !started) terms = reader.get<protocol::Terms>();
   if (type == protocol::FeedStarted::kType) started = reader.get<protocol::FeedStarted>();
+  if (type == protocol::Mark::kType) mark = reader.get<protocol::Mark>().number;
   if (type == protocol::Goodbye::kType) goodbye = reader.get<protocol::Goodbye>();
   if (type == protocol::ChunkAnswer::kType) answers.push_back(reader.get<protocol::ChunkAnswer>());
 }

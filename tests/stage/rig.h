@@ -78,6 +78,7 @@ struct TestHost : Socket {
   bool streaming = false;
   bool answers_pings = true;
   uint16_t last_ping = 0;
+  uint64_t mark = 0;
   bool closed = false;
   // As of FeedStarted.
   std::optional<protocol::Terms> terms;

@@ -65,7 +65,8 @@ class SimEncoder::Source final : public ingest::ChunkSource {
         run.permit.number != 0 && group > 0 && kSegment * group <= run.permit.longest_group_ms * 1ms;
     const ChunkLink link = may_pass ? ChunkLink{run.running, number_ % group == 0} : ChunkLink();
     run.running = link.in_stream();
-    return {number_, now(), chunk_of(encoder_->name, encoder_->studio_.sim.now(), number_, link),
+    const Time captured = encoder_->studio_.sim.now() - encoder_->held_up - encoder_->encoding;
+    return {number_, now() - encoder_->held_up, chunk_of(encoder_->name, captured, number_, link),
             run.running ? Hindrance::none
             : may_pass  ? Hindrance::keyframe
                         : Hindrance::no_permit,
@@ -149,6 +150,8 @@ void SimApp::stop() {
   line_.reset();
 }
 
+Time SimApp::on_lifting(bool /*of_picture*/) { return studio_.sim.now(); }
+
 void SimApp::on_ended(const Error& why) {
   is_off_ |= why.code == Code::displaced;
   if (!is_transient(why.code)) return;
@@ -161,7 +164,8 @@ void SimApp::send(uint64_t line) {
   if (!line_ || line_->id() != line || !line_->open()) return;
   since_ = line_->since();
   studio_.sim.after(0s, studio_.mixers[1]->node.id(), [this, line] {
-    if (line_ && line_->id() == line && line_->open()) line_->send(0, chunk_of(name, studio_.sim.now()));
+    const Time now = studio_.sim.now();
+    if (line_ && line_->id() == line && line_->open()) line_->send(0, chunk_of(name, now), {now, now});
   });
   studio_.sim.after(kSegment, [this, line] { send(line); });
 }

@@ -39,6 +39,9 @@ class SimEncoder {
   uint32_t group = 0;
   // It sends nothing meanwhile.
   bool stalled = false;
+  // From a frame's capture to its sending, and from then on.
+  Duration encoding{};
+  Duration held_up{};
   int dials = 0;
   // Of its last dial.
   NodeId node = NodeId::none;
@@ -72,6 +75,7 @@ class SimApp : stage::FeedLine::Listener {
   void on_chunk_answered(uint32_t /*number*/, const Error& /*answer*/,
                          const stage::FeedLine::Advice& /*advice*/) override {}
   void on_rung(size_t /*rung*/) override {}
+  Time on_lifting(bool of_picture) override;
   void on_ended(const Error& why) override;
   bool wants_sequel() const override { return true; }
   void send(uint64_t line);

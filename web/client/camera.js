@@ -20,6 +20,8 @@ const ROOM_TO_GROW = 0.65;
 const LEAST_FIT = 1 / 128;
 // The first chunk goes into the next cut, however near that is. It waits so many samples, so that the others have room.
 const FIRST_HELD_BACK = 4800;
+// A microphone or a camera may take so long to deliver.
+const DEVICE_DELAY_MS = 150;
 
 const TAP = `registerProcessor("tap", class extends AudioWorkletProcessor {
   block = new Float32Array(384);
@@ -27,7 +29,7 @@ const TAP = `registerProcessor("tap", class extends AudioWorkletProcessor {
   process([[samples]]) {
     this.block.set(samples ?? new Float32Array(128), this.filled);
     this.filled = (this.filled + 128) % this.block.length;
-    if (this.filled === 0) this.port.postMessage(this.block);
+    if (this.filled === 0) this.port.postMessage([this.block, currentTime]);
     return true;
   }
 })`;
@@ -58,6 +60,8 @@ export class Camera {
   /** The number of the first of `#packets`. */
   #firstPacket = 0;
   #samples = 0;
+  /** @type {number[]} From the next chunk to give on: when the capture of each began, lead-in included. */
+  #capturedAt = [];
   #nextFrame = 0;
   /** The chunk that is being filmed, and the next one to give. */
   #filming = -1;
@@ -77,7 +81,7 @@ export class Camera {
   /**
    * @param {MediaStream} stream
    * @param {Media} media
-   * @param {(chunk: import("./messages.js").Chunk) => void} give
+   * @param {(chunk: import("./messages.js").Chunk, capturedAt: number) => void} give
    * @param {(error: Error) => void} failed
    */
   constructor(stream, media, give, failed) {
@@ -155,7 +159,11 @@ export class Camera {
     await Promise.all([this.#video.play(), this.#context.audioWorklet.addModule(address)]);
     URL.revokeObjectURL(address);
     const tap = new AudioWorkletNode(this.#context, "tap", { channelCount: 1, channelCountMode: "explicit" });
-    tap.port.onmessage = ({ data }) => this.#hear(this.stepping.shorten(data));
+    tap.port.onmessage = ({ data: [samples, time] }) => {
+      // Blocks pile up while the page is busy.
+      const waitedMs = 1000 * (this.#context.currentTime - time);
+      this.#hear(this.stepping.shorten(samples), performance.now() - waitedMs - DEVICE_DELAY_MS);
+    };
     if (stream.getAudioTracks().length > 0) this.#context.createMediaStreamSource(stream).connect(tap);
     // It writes silence, but runs only while it is connected.
     tap.connect(this.#context.destination);
@@ -171,8 +179,11 @@ export class Camera {
     for (const event of ["click", "visibilitychange"]) document.addEventListener(event, resume, { signal });
   }
 
-  /** @param {Float32Array<ArrayBuffer>} data */
-  #hear(data) {
+  /**
+   * @param {Float32Array<ArrayBuffer>} data
+   * @param {number} capturedAt
+   */
+  #hear(data, capturedAt) {
     if (this.#sounds.state !== "configured" || data.length === 0) return;
     const timestamp = (this.#samples * 1e6) / RATE;
     const form = { sampleRate: RATE, numberOfChannels: 1, numberOfFrames: data.length };
@@ -180,6 +191,8 @@ export class Camera {
     this.#sounds.encode(sound);
     sound.close();
     this.#samples += data.length;
+    const nextStart = ((this.#nextChunk + this.#capturedAt.length) * this.media.segmentMs * RATE) / 1000;
+    if (this.#samples > nextStart - LEAD_IN - PACKET) this.#capturedAt.push(capturedAt);
     if (this.#nextFrame * RATE <= this.#samples * this.media.fps) this.#shoot(this.#nextFrame++);
   }
 
@@ -259,6 +272,7 @@ export class Camera {
     this.#firstPacket += spent;
     this.#framing.forget(this.#nextChunk++);
     const keys = own.map(({ key }) => key);
-    if (this.keyframes.admits(keys)) this.#give({ ...chunk, link: this.keyframes.linkOf(keys) });
+    const capturedAt = this.#capturedAt.shift() ?? -Infinity;
+    if (this.keyframes.admits(keys)) this.#give({ ...chunk, link: this.keyframes.linkOf(keys) }, capturedAt);
   }
 }

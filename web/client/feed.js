@@ -42,8 +42,10 @@ export class Feed {
   #battle = "";
   #started = false;
   #number = 0;
-  /** @type {Uint8Array | undefined} */
+  /** @type {{tracks: Uint8Array, capturedAt?: number} | undefined} */
   #waiting;
+  /** This connection's last, and when it came. */
+  #mark = { number: 0, at: 0 };
   /**
    * Connections given up before FeedStarted, by time. Each may yet start, and so displace a later one.
    * @type {number[]}
@@ -111,9 +113,13 @@ export class Feed {
     this.#connection.start();
   }
 
-  /** @param {Uint8Array} tracks An encoded list. Unless it is feeding, only the newest chunk waits. */
-  send(tracks) {
-    this.#waiting = tracks;
+  /**
+   * @param {Uint8Array} tracks An encoded list. Unless it is feeding, only the newest chunk waits.
+   * @param {number} [capturedAt] Nothing in it is older, by `performance.now()`. With it, she is back sooner after a
+   * moderator's bar.
+   */
+  send(tracks, capturedAt) {
+    this.#waiting = { tracks, capturedAt };
     this.#number++;
     this.#sendWaiting();
   }
@@ -150,10 +156,11 @@ export class Feed {
 
   #sendWaiting() {
     if (!this.#waiting || !this.feeding) return;
-    const [tracks, number, began] = [this.#waiting, this.#number - 1, performance.now()];
+    const [{ tracks, capturedAt }, number, began] = [this.#waiting, this.#number - 1, performance.now()];
+    const mark = capturedAt === undefined ? undefined : capturedAt >= this.#mark.at ? this.#mark.number : 0;
     this.#waiting = undefined;
     this.#pacer.send(tracks, this.#longestSpreadMs(), (part, isLast) => {
-      this.#connection.send(isLast ? encodeChunk(number, part) : encodeChunkPart(part));
+      this.#connection.send(isLast ? encodeChunk(number, part, mark) : encodeChunkPart(part));
       if (isLast) this.#unanswered.set(number, { bytes: tracks.length, began, sentAt: performance.now() });
     });
   }
@@ -165,6 +172,7 @@ export class Feed {
       [this.#roundTripMs, this.#segmentMs] = [performance.now() - this.#askedAt, message.media.segmentMs];
       this.maxChunkBytes = message.maxChunkBytes;
       this.moderation = undefined;
+      this.#mark = { number: 0, at: 0 };
       this.#unanswered.clear();
       this.#connection.succeed();
       this.#listener.started(message.media);
@@ -181,6 +189,8 @@ export class Feed {
       this.#listener.answered({ ...message, nextIndex });
     } else if (message.type === "moderation") {
       this.moderation = message;
+    } else if (message.type === "mark") {
+      this.#mark = { number: message.number, at: performance.now() };
     } else if (message.type === "feedSize") {
       this.#listener.sized?.(message);
     } else if (message.type === "wantKey") {

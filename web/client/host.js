@@ -229,13 +229,16 @@ export class Host {
       this.#camera?.close();
       this.#feed.dropWaiting();
       const failed = (/** @type {Error} */ error) => this.#listener.answered?.("bad_chunk", error.message);
-      this.#camera = new Camera(this.#stream, media, (chunk) => this.#send(chunk), failed);
+      this.#camera = new Camera(this.#stream, media, (chunk, at) => this.#send(chunk, at), failed);
     }
     this.#camera?.limit();
   }
 
-  /** @param {import("./messages.js").Chunk} chunk */
-  #send(chunk) {
+  /**
+   * @param {import("./messages.js").Chunk} chunk
+   * @param {number} capturedAt
+   */
+  #send(chunk, capturedAt) {
     if (this.#feed.feeding) this.#camera?.adapt(this.#feed.heldUp > 0);
     const tracks = encodeTracks(chunk);
     // A stream's keyframe may borrow from the chunks that follow it.
@@ -245,7 +248,7 @@ export class Host {
     if (!this.#feed.feeding || this.#feed.heldUp >= MOST_HELD_UP - 1 || this.moderation?.blanked)
       this.#camera?.keyframes.ask();
     if (fullness > 1) this.#listener.answered?.("too_large", "it has too much detail, and is being made smaller");
-    if (fullness <= 1 && this.#feed.heldUp < MOST_HELD_UP) this.#feed.send(tracks);
+    if (fullness <= 1 && this.#feed.heldUp < MOST_HELD_UP) this.#feed.send(tracks, capturedAt);
     else this.#camera?.keyframes.noteLoss();
   }
 }

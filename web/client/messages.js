@@ -149,8 +149,10 @@ export function encodeTracks({ frames, packets, start, link }) {
 /**
  * @param {number} number
  * @param {Uint8Array} tracks
+ * @param {number} [mark]
  */
-export const encodeChunk = (number, tracks) => joined([[33], u32(number), sized(tracks)]);
+export const encodeChunk = (number, tracks, mark) =>
+  joined([[33], u32(number), sized(tracks), mark === undefined ? [] : varint(mark)]);
 
 /** @param {Uint8Array} bytes */
 export const encodeChunkPart = (bytes) => joined([[40], sized(bytes)]);
@@ -305,6 +307,8 @@ function read(reader) {
       return /** @type {const} */ ({ type: "moderation", blanked: !!reader.uint(1), muted: !!reader.uint(1) });
     case 39:
       return /** @type {const} */ ({ type: "wantKey" });
+    case 41:
+      return /** @type {const} */ ({ type: "mark", number: reader.varint() });
     default:
       return /** @type {const} */ ({ type: "other" });
   }

@@ -31,6 +31,8 @@ std::string explain(Code code) {
       return "the battle has ended";
     case Code::overloaded:
       return "the battle's stage is overloaded";
+    case Code::superseded:
+      return "the chunk may be from the time in which the host was blanked";
     case Code::needs_key:
       return "the chunk cannot follow the last: send one that begins with a keyframe";
     default:
@@ -83,7 +85,29 @@ FeedLines::FeedLines(Node& node, Leaders& leaders)
 }
 
 bool FeedLines::dry() const {
-  return node_.hearing().deaf() || answers_.dry(node_.now(), deadline::kStageAnswer);
+  if (node_.hearing().deaf()) return true;
+  if (!answers_.dry(node_.now(), deadline::kStageAnswer)) return false;
+  size_t silent = 0;
+  size_t others = 0;
+  for (const auto& [number, cell] : node_.fleet().cells()) {
+    if (cell.role == Role::stage && !node_.fleet().homes().is_abroad(node_.id(), number))
+      ++(dry(number) ? silent : others);
+  }
+  return silent > 1 || others == 0;
+}
+
+bool FeedLines::dry(CellNumber cell) const {
+  const auto found = cells_.find(cell);
+  return node_.hearing().deaf() ||
+         (found != cells_.end() && found->second.dry(node_.now(), deadline::kStageAnswer));
+}
+
+FeedLine* FeedLines::note_answer(uint64_t line) {
+  answers_.came();
+  const auto found = lines_.find(line);
+  if (found == lines_.end()) return nullptr;
+  cells_[found->second->battle().shard.cell].came();
+  return found->second;
 }
 
 std::set<LogId> FeedLines::shards() const {
@@ -111,13 +135,11 @@ bool FeedLines::needs(const LogId& shard) const {
 }
 
 void FeedLines::receive(const Answer& answer) {
-  answers_.came();
-  if (const auto found = lines_.find(answer.request); found != lines_.end()) found->second->on_battle(answer);
+  if (FeedLine* line = note_answer(answer.request)) line->on_battle(answer);
 }
 
 void FeedLines::receive(const FeedNews& news) {
-  answers_.came();
-  if (const auto found = lines_.find(news.feed); found != lines_.end()) found->second->on_news(news);
+  if (FeedLine* line = note_answer(news.feed)) line->on_news(news);
 }
 
 void FeedLines::receive(const FeedRung& news) {
@@ -136,8 +158,9 @@ void FeedLines::receive(const FeedIndex& news) {
 
 void FeedLines::receive(const FeedModeration& news) {
   const auto found = lines_.find(news.feed);
-  if (found != lines_.end() && found->second->open())
-    found->second->listener_.on_moderation(news.blanked, news.muted);
+  if (found == lines_.end() || !found->second->open()) return;
+  found->second->learn(news.liftings);
+  found->second->listener_.on_moderation(news.blanked, news.muted);
 }
 
 void FeedLines::receive(const FeedMixing& news) {
@@ -160,11 +183,11 @@ class FeedLine::Sequel final : Listener {
   }
 
   // The chunk was checked against the first battle.
-  void send(const FeedLine& of, uint32_t number, Bytes chunk) {
+  void send(const FeedLine& of, Unsaved chunk) {
     if (!line.open() || line.media() != of.media()) return;
     // Synthetic frames name their host.
     if (line.media().codec == CodecKind::h264 || line.host() == of.host())
-      line.send(number, std::move(chunk));
+      line.send(chunk.number, std::move(chunk.chunk), chunk.captured);
   }
 
   FeedLine line;
@@ -178,15 +201,31 @@ class FeedLine::Sequel final : Listener {
       line.original_->listener_.on_sequel_needs_key();
   }
   void on_rung(size_t /*rung*/) override {}
+  Time on_lifting(bool of_picture) override {
+    return line.original_->open() ? line.original_->listener_.on_lifting(of_picture) : kNever;
+  }
   void on_ended(const Error& /*why*/) override {}
 };
 
-void FeedLine::copy_to(const BattleId& next, uint32_t number, Bytes chunk) {
+void FeedLine::copy_to(const BattleId& next, Unsaved chunk) {
   // A battle that has refused the copy may yet be created, or seat her.
   if (!sequel_ || sequel_->battle != next ||
       (sequel_->line.over() && lines_.node_.now() >= sequel_->began + kSequelRetry))
     sequel_ = std::make_unique<Sequel>(*this, next);
-  sequel_->send(*this, number, std::move(chunk));
+  if (liftings_before(chunk.captured) == liftings_) sequel_->send(*this, std::move(chunk));
+}
+
+void FeedLine::learn(const Liftings& liftings) {
+  const Liftings last = std::exchange(liftings_, liftings);
+  if (last == liftings || media_.codec != CodecKind::h264) return;
+  const bool of_picture = last.picture != liftings.picture;
+  lifted_.sound = listener_.on_lifting(of_picture);
+  if (of_picture) lifted_.picture = lifted_.sound;
+}
+
+Liftings FeedLine::liftings_before(const Captured& captured) const {
+  return {captured.sound >= lifted_.sound ? liftings_.sound : 0,
+          captured.picture >= lifted_.picture ? liftings_.picture : 0};
 }
 
 FeedLine::FeedLine(FeedLines& lines, Grant grant, Listener& listener)
@@ -219,13 +258,13 @@ void FeedLine::look_at(const BattleId& battle) {
   start(battle, 0, 0);
 }
 
-void FeedLine::send(uint32_t number, Bytes chunk) {
+void FeedLine::send(uint32_t number, Bytes chunk, Captured captured) {
   if (unsaved_.size() >= std::max<size_t>(kMaxUnsaved, kUnsavedFor / media().segment()))
     supersede(unsaved_.begin());
   const ChunkLink link = claimed_link(media_, chunk);
   // The stage refuses it for the gap.
   if (std::exchange(last_number_, number) + 1 != number && link.follows) ++last_sequence_;
-  unsaved_.push_back({number, ++last_sequence_, std::move(chunk), link});
+  unsaved_.push_back({number, ++last_sequence_, std::move(chunk), link, captured});
   // Chunks would pile up on a link that is stuck, and the newest would then wait behind those.
   if (!unanswered()) send_chunks();
 }
@@ -262,8 +301,9 @@ bool FeedLine::check_unanswered() {
 void FeedLine::await_answer() {
   asked_ = std::min(asked_, lines_.node_.now());
   // The loss of another region leaves this node as fit as before for the battles of its own.
-  if (!lines_.node_.fleet().homes().is_abroad(lines_.node_.id(), battle().shard.cell))
-    lines_.answers_.awaited(lines_.node_.now());
+  if (lines_.node_.fleet().homes().is_abroad(lines_.node_.id(), battle().shard.cell)) return;
+  lines_.answers_.awaited(lines_.node_.now());
+  lines_.cells_[battle().shard.cell].awaited(lines_.node_.now());
 }
 
 bool FeedLine::unanswered() const {
@@ -291,8 +331,12 @@ void FeedLine::send_chunks() {
     supersede(unsent());
   for (const Unsaved& unsaved : unsaved_) {
     if (unsaved.sequence <= sent_sequence_) continue;
-    lines_.caller_.send(
-        step::AddChunk{source_, sent_sequence_ = unsaved.sequence, unsaved.chunk, {}, unsaved.link});
+    lines_.caller_.send(step::AddChunk{source_,
+                                       sent_sequence_ = unsaved.sequence,
+                                       unsaved.chunk,
+                                       {},
+                                       unsaved.link,
+                                       liftings_before(unsaved.captured)});
     await_answer();
   }
 }
@@ -330,13 +374,14 @@ void FeedLine::on_news(const FeedNews& news) {
     state_ = State::open;
     deadline_.cancel();
     listener_.on_opened();
+    if (open()) learn(std::exchange(liftings_, {}));
   }
   const auto found = std::ranges::find(unsaved_, news.sequence, &Unsaved::sequence);
   if (found == unsaved_.end()) return;
   const bool saved = news.code == Code::ok;
   ++(saved ? lines_.chunks_saved_ : lines_.chunks_refused_);
   listener_.on_chunk_answered(found->number, {news.code, saved ? "" : explain(news.code)}, advice);
-  if (next && listener_.wants_sequel()) copy_to(*next, found->number, std::move(found->chunk));
+  if (next && listener_.wants_sequel()) copy_to(*next, *found);
   // She has been blanked or muted, or the battle has another next.
   if (saved && sequel_ && !next)
     std::exchange(sequel_, nullptr)->line.leave(command::LeaveSeat::How::stopped);
@@ -419,6 +464,7 @@ void FeedLine::open_as(const Battle& battle, const Host& host, uint64_t ticket, 
   source_.feed.ticket = ticket;
   source_.feed.since = since;
   media_ = battle.spec.media;
+  liftings_ = host.liftings;
   state_ = State::opening;
   resend();
 }

@@ -20,8 +20,11 @@ class FeedLines {
  public:
   FeedLines(Node& node, Leaders& leaders);
 
-  // Whether no stage answers them.
+  // Whether no stage answers them. One silent cell among several may be that cell's fault, and does not
+  // count.
   bool dry() const;
+  // The same for one cell.
+  bool dry(CellNumber cell) const;
   // Whether this node has a way to the shard's leader.
   bool reaches(const LogId& shard) { return caller_.exists(shard) && caller_.served(shard); }
   // The shards that its lines feed or try to, with epoch 0.
@@ -46,9 +49,13 @@ class FeedLines {
  private:
   friend class FeedLine;
 
+  // Null if it has gone.
+  FeedLine* note_answer(uint64_t line);
+
   Node& node_;
-  // Of any stage's answers.
+  // Of any stage's answers, and of each cell's.
   Supply answers_;
+  absl::btree_map<CellNumber, Supply> cells_;
   ShardCaller<FeedRequests, FeedReplies> caller_;
   // By Feed::id.
   absl::btree_map<uint64_t, FeedLine*> lines_;
@@ -66,6 +73,12 @@ class FeedLine {
     std::optional<Index> index{};
   };
 
+  // Nothing in a chunk was captured before these, by a clock of the listener's choice.
+  struct Captured {
+    Time sound = kLongAgo;
+    Time picture = kLongAgo;
+  };
+
   // No call may destroy the line.
   class Listener {
    public:
@@ -76,7 +89,10 @@ class FeedLine {
     virtual void on_rung(size_t rung) = 0;
     // What a moderator has done to the host, as of each chunk.
     virtual void on_moderation(bool /*blanked*/, bool /*muted*/) {}
-    // Likewise, if the battle takes streams.
+    // A bar on her has been lifted, here or in the battle that gets a copy, or was before the line opened.
+    // Gives the first time that is surely later, as Captured states it.
+    virtual Time on_lifting(bool of_picture) = 0;
+    // As of each chunk, if the battle takes streams.
     virtual void on_mixing(const FeedMixing& /*mixing*/) {}
     virtual void on_ended(const Error& why) = 0;
     // Whether the battle that follows is to get a copy of the feed.
@@ -103,7 +119,7 @@ class FeedLine {
   void look_at(const BattleId& battle);
   // Only while it is open. `number` comes back with the answer. A chunk that follows another must have the
   // next number.
-  void send(uint32_t number, Bytes chunk);
+  void send(uint32_t number, Bytes chunk, Captured captured);
   // Tells the battle, and the one that gets a copy. The line goes on until it is ended.
   void leave(command::LeaveSeat::How how);
   void end(const Error& why);
@@ -140,12 +156,15 @@ class FeedLine {
     uint64_t sequence = 0;
     Bytes chunk;
     ChunkLink link;
+    Captured captured;
   };
 
   class Sequel;
 
   void resend();
-  void copy_to(const BattleId& next, uint32_t number, Bytes chunk);
+  void copy_to(const BattleId& next, Unsaved chunk);
+  void learn(const Liftings& liftings);
+  Liftings liftings_before(const Captured& captured) const;
   void on_battle(const Answer& answer);
   void on_news(const FeedNews& news);
   void on_rung(size_t rung);
@@ -175,6 +194,9 @@ class FeedLine {
   Time seen_not_voting_ = kLongAgo;
   bool seen_voting_ = false;
   Media media_;
+  Liftings liftings_;
+  // What is captured from then on follows them.
+  Captured lifted_;
   // What the listener was last told.
   size_t rung_ = kRungs - 1;
   // Both are about the chunk that is answered next.

@@ -72,6 +72,15 @@ struct BattleSpec {
   bool operator==(const BattleSpec&) const = default;
 };
 
+// How often a moderator's bar on a host has been lifted. An unblanking counts for both. What she has captured
+// goes out only if its capture began after the last lifting: see journal/lifted-bars.md.
+struct Liftings {
+  uint64_t sound = 0;
+  uint64_t picture = 0;
+
+  bool operator==(const Liftings&) const = default;
+};
+
 struct Host {
   HostSpec spec;
   // Empty once the host has left.
@@ -83,6 +92,8 @@ struct Host {
   // The highest Feed::since that it has had here. It outlasts the seat and the battle, so that a device which
   // the host has left stays off the air.
   uint64_t since = 0;
+  wire::Since<11> since11{};
+  Liftings liftings{};
 
   // Up to format 8, one byte holds `muted` and whether `since` follows.
   void write(wire::Writer& writer) const {

@@ -117,6 +117,13 @@ void HostSession::on_moderation(bool blanked, bool muted) {
   told_moderation_ = moderation;
 }
 
+Time HostSession::on_lifting(bool /*of_picture*/) {
+  const Time now = hub_.node.now();
+  say(freshness_.mark(now));
+  socket_.send(protocol::ping_frame(++ping_));
+  return now;
+}
+
 void HostSession::on_mixing(const FeedMixing& mixing) {
   if (mixing.damaged) say(protocol::WantKey{});
 }
@@ -156,13 +163,16 @@ void HostSession::forward(protocol::Chunk chunk) {
   }
   const bool follows_a_gap = hub_.node.now() > last_chunk_ + kLongGap;
   last_chunk_ = hub_.node.now();
-  if (follows_a_gap || held_) return hold(std::move(chunk));
-  line_.send(chunk.number, std::move(chunk.chunk));
+  const Time captured = freshness_.take(chunk.mark, last_chunk_, line_.media().segment());
+  if (follows_a_gap || held_) return hold(std::move(chunk), captured);
+  // The pong may have been for a later ping.
+  if (freshness_.awaits_pong()) socket_.send(protocol::ping_frame(ping_));
+  line_.send(chunk.number, std::move(chunk.chunk), {captured, captured});
 }
 
 // She may have stopped while her path was stalled. The connection's end then comes behind the old chunks and
 // before any answer to a ping, however slowly the path gives them out.
-void HostSession::hold(protocol::Chunk chunk) {
+void HostSession::hold(protocol::Chunk chunk, Time captured) {
   if (held_) {
     on_chunk_answered(held_->number, {Code::superseded, "a newer chunk came with this one"}, {});
   } else {
@@ -170,23 +180,26 @@ void HostSession::hold(protocol::Chunk chunk) {
     pinged_ = hub_.node.now();
   }
   held_ = std::move(chunk);
+  held_captured_ = captured;
   // It is repeated, since a client may answer only the last of several pings.
   socket_.send(protocol::ping_frame(ping_));
 }
 
 // A gateway may have answered in her place.
 void HostSession::on_pong(uint16_t payload) {
-  if (held_ && payload == ping_) release_.set_by(pinged_ + kBurstTime);
+  if (payload != ping_) return;
+  if (feeding()) freshness_.note_pong(line_.media().segment());
+  if (held_) release_.set_by(pinged_ + kBurstTime);
 }
 
 void HostSession::release() {
-  if (feeding()) line_.send(held_->number, std::move(held_->chunk));
+  if (feeding()) line_.send(held_->number, std::move(held_->chunk), {held_captured_, held_captured_});
   held_.reset();
 }
 
 void HostSession::on_quiet() {
   if (socket_.unsent() > kMaxUnreadBytes) return end(Code::overloaded, "the host does not read its answers");
-  if (line_.check_unanswered() || hub_.lines.dry()) return quiet_.set_in(kHoldSlack);
+  if (line_.check_unanswered() || hub_.lines.dry(battle().shard.cell)) return quiet_.set_in(kHoldSlack);
   say(protocol::Hold{});
 }
 

@@ -3,6 +3,7 @@
 #include "common/feeds/feed_line.h"
 #include "contracts/protocol/messages.h"
 #include "edge/hosts/feed_forwarder.h"
+#include "edge/hosts/freshness.h"
 #include "edge/sending/receipts.h"
 #include "runtime/http/session.h"
 
@@ -43,6 +44,7 @@ class HostSession : public Session, FeedLine::Listener {
   void on_chunk_answered(uint32_t number, const Error& answer, const FeedLine::Advice& advice) override;
   void on_rung(size_t rung) override;
   void on_moderation(bool blanked, bool muted) override;
+  Time on_lifting(bool of_picture) override;
   void on_mixing(const FeedMixing& mixing) override;
   void on_sequel_needs_key() override;
   void on_ended(const Error& why) override;
@@ -52,7 +54,7 @@ class HostSession : public Session, FeedLine::Listener {
   // Throws Refusal.
   void check(const Bytes& chunk);
   void forward(protocol::Chunk chunk);
-  void hold(protocol::Chunk chunk);
+  void hold(protocol::Chunk chunk, Time captured);
   void release();
   void welcome();
   void say(const auto& message);
@@ -66,10 +68,12 @@ class HostSession : public Session, FeedLine::Listener {
   Time welcomed_ = kNever;
   // The arrival of the last chunk, or else the feed's start.
   Time last_chunk_;
+  Freshness freshness_;
   std::optional<protocol::Chunk> held_;
+  Time held_captured_;
   // Of the next chunk.
   std::string parts_;
-  // Of the ping that the held chunk waits for.
+  // Of the ping that the held chunk or the last mark waits for.
   uint16_t ping_ = 0;
   Time pinged_;
   std::optional<protocol::Moderation> told_moderation_;

@@ -2,6 +2,7 @@
 
 #include "common/battles/rules.h"
 #include "common/feeds/feed_line.h"
+#include "ingest/passing.h"
 
 namespace duelcast::call {
 namespace {
@@ -13,6 +14,12 @@ constexpr size_t kMostPassed = 64;
 constexpr size_t kPacketCost = 200;
 // In bytes: twice what a speaker is asked to send, and a few keyframes at once.
 constexpr Budget::Limits kSending{.share = 0, .per_s = 2 * kPictureBitsPerS / 8.0 + 30'000, .most = 150'000};
+// From a browser's microphone or camera to the node, if nothing holds the packet up.
+constexpr Duration kWayIn = 200ms;
+
+uint64_t count_of(const Liftings& liftings, Kind kind) {
+  return kind == kSound ? liftings.sound : liftings.picture;
+}
 
 bool is_barred(const Host& host, Kind kind) { return host.blanked || (kind == kSound && host.muted); }
 
@@ -51,7 +58,7 @@ void Caller::enter(std::shared_ptr<Circle> circle) {
   circle_ = std::move(circle);
   entered_ = node_.now();
   // Nothing passes until the new battle has been judged.
-  may_send_ = {};
+  close_tracks();
   is_seated_ = false;
   circle_->read();
   owner_.review_soon(circle_->id());
@@ -114,8 +121,7 @@ void Caller::route() {
     is_displaced_ = true;
     owner_.review_soon(circle_->id());
   }
-  for (const Kind kind : kKinds)
-    may_send_[kind] = speaks_ && !is_barred(*stage::find_host(*battle, grant_->host), kind);
+  speaks_ ? open_tracks(*stage::find_host(*battle, grant_->host)) : close_tracks();
 
   const bool has_lost_stage = node_.now() >= std::max(circle_->read_at(), entered_) + Circle::kTrusted;
   State state{circle_->id(), rank_.since, is_displaced_, owner_.draining() || has_lost_stage};
@@ -133,6 +139,22 @@ void Caller::route() {
   if (is_answered_) answer({.revision = revision_, .state = state_});
 }
 
+void Caller::open_tracks(const Host& host) {
+  for (const Kind kind : kKinds) {
+    Track& track = tracks_[kind];
+    const uint64_t liftings = count_of(host.liftings, kind);
+    // A bar also ends with its battle.
+    const bool was_barred = std::exchange(track.is_barred, is_barred(host, kind));
+    if (std::exchange(track.liftings, liftings) < liftings || was_barred)
+      track.lifted = node_.now() + (is_stand_in_ ? ingest::kEncodingTime : kWayIn);
+    track.may_send = !track.is_barred;
+  }
+}
+
+void Caller::close_tracks() {
+  for (Track& track : tracks_) track.may_send = false;
+}
+
 // A host keeps her slot for as long as she is seated, also from one battle to the next.
 std::vector<Guest> Caller::deal_slots(const Battle& battle) {
   for (Slot& slot : slots_) {
@@ -146,6 +168,7 @@ std::vector<Guest> Caller::deal_slots(const Battle& battle) {
     if (slot == slots_.end()) slot = std::ranges::find(slots_, "", &Slot::host);
     if (slot == slots_.end()) continue;
     slot->host = host.spec.id;
+    slot->liftings = host.liftings;
     slot->speaker = circle_->speaker_of(host.spec.id);
     for (const Kind kind : kKinds) connect(*slot, kind, is_barred(host, kind) ? 0 : slot->speaker.voice);
     guests.push_back({host.spec.id, host.spec.name, static_cast<uint8_t>(slot - slots_.begin()),
@@ -176,7 +199,7 @@ void Caller::answer(Answer answer) {
 
 void Caller::end(const Error& why) {
   if (std::exchange(has_ended_, true)) return;
-  may_send_ = {};
+  close_tracks();
   slots_.clear();
   answer({.error = why});
   owner_.review_soon(circle_->id());
@@ -199,20 +222,22 @@ void Caller::on_connected() {
 }
 
 void Caller::on_packet(const Packet& packet) {
-  if (!may_send_[kind_of(packet.codec)] || static_cast<size_t>(packet.codec) >= kCodecs ||
-      packet.payload.size() > Packet::kMostBytes)
-    return;
+  if (static_cast<size_t>(packet.codec) >= kCodecs || packet.payload.size() > Packet::kMostBytes) return;
+  Track& track = tracks_[kind_of(packet.codec)];
+  if (track.clock.take(packet, node_.now()) < track.lifted || !track.may_send) return;
   // A picture that is too rich leaves room for her sound.
   const auto reserve = kind_of(packet.codec) == kSound ? Budget::Reserve::none : Budget::Reserve::half;
   if (sending_.take(node_.now(), packet.payload.size() + kPacketCost, reserve))
-    owner_.pass_on(*circle_, id_, packet);
+    owner_.pass_on(*circle_, {circle_->id(), id_, packet, track.liftings});
 }
 
-void Caller::hear(uint64_t voice, const Packet& packet) {
+void Caller::hear(const Said& said) {
   if (!is_connected_ || !is_seated_) return;
-  const Kind kind = kind_of(packet.codec);
+  const Kind kind = kind_of(said.packet.codec);
   for (size_t slot = 0; slot < slots_.size(); ++slot) {
-    if (slots_[slot].voices[kind] == voice) line_->play(slot, slots_[slot].runs[kind], packet);
+    // The speaker's node may have missed a whole bar.
+    if (slots_[slot].voices[kind] == said.voice && said.after >= count_of(slots_[slot].liftings, kind))
+      line_->play(slot, slots_[slot].runs[kind], said.packet);
   }
 }
 

@@ -5,6 +5,7 @@
 #include "base/budget.h"
 #include "contracts/model/grant.h"
 #include "contracts/model/time_bounds.h"
+#include "ingest/call/capture_clock.h"
 #include "ingest/call/circle.h"
 #include "ingest/call/line.h"
 
@@ -22,7 +23,7 @@ class Caller final : Line::Listener {
     virtual ~Owner() = default;
     // The circle lasts for as long as a caller holds it.
     virtual std::shared_ptr<Circle> circle_of(const BattleId& battle) = 0;
-    virtual void pass_on(Circle& circle, uint64_t voice, const Packet& packet) = 0;
+    virtual void pass_on(Circle& circle, const Said& said) = 0;
     virtual void pass_back(const Circle& circle, const Circle::Speaker& speaker, const Wish& wish) = 0;
     // Has the battle's callers reviewed at the end of this turn.
     virtual void review_soon(const BattleId& battle) = 0;
@@ -43,7 +44,7 @@ class Caller final : Line::Listener {
   void route();
 
   void take(NodeId edge, const Ask& ask);
-  void hear(uint64_t voice, const Packet& packet);
+  void hear(const Said& said);
   void heed(uint64_t voice, Wish wish);
   void end(const Error& why);
 
@@ -62,6 +63,17 @@ class Caller final : Line::Listener {
     // By kind: the voice that may be played, or 0, and the count of its changes.
     std::array<uint64_t, 2> voices{};
     std::array<uint32_t, 2> runs{};
+    Liftings liftings{};
+  };
+  // One kind of her own packets.
+  struct Track {
+    // She is the voice of her host, and this kind is not barred.
+    bool may_send = false;
+    bool is_barred = false;
+    uint64_t liftings = 0;
+    // A packet that was due sooner may have been captured under a bar.
+    Time lifted = kLongAgo;
+    CaptureClock clock{};
   };
   struct Waiting {
     NodeId edge = NodeId::none;
@@ -78,6 +90,8 @@ class Caller final : Line::Listener {
   // These throw Refusal.
   void follow(const Battle& battle);
   void admit(const Battle& battle);
+  void open_tracks(const Host& host);
+  void close_tracks();
   std::vector<Guest> deal_slots(const Battle& battle);
   static void connect(Slot& slot, Kind kind, uint64_t voice);
   void answer(Answer answer);
@@ -106,9 +120,9 @@ class Caller final : Line::Listener {
   bool is_seated_ = false;
   bool is_displaced_ = false;
   bool has_ended_ = false;
-  // It is the voice of its host, and these kinds are not barred.
+  // It is the voice of its host.
   bool speaks_ = false;
-  std::array<bool, 2> may_send_{};
+  std::array<Track, 2> tracks_{};
   Budget sending_;
   Time keyframe_asked_ = kLongAgo;
   std::vector<Slot> slots_;

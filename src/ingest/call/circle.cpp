@@ -82,10 +82,10 @@ Circle::Speaker Circle::speaker_of(std::string_view host) const {
   return best;
 }
 
-void Circle::spread(uint64_t voice, const Packet& packet) {
+void Circle::spread(const Said& said) {
   for (const auto& [node, peer] : peers_) {
     if (peer.present && node_.healthy(node) && node_.world().queued(node) < kMostQueuedBytes)
-      surroundings_.talk.send(node, Said{id_, voice, packet});
+      surroundings_.talk.send(node, said);
   }
 }
 

@@ -54,7 +54,7 @@ class Circle : public std::enable_shared_from_this<Circle> {
   // The host's voice with the highest rank, on any node.
   Speaker speaker_of(std::string_view host) const;
   // To the other nodes.
-  void spread(uint64_t voice, const Packet& packet);
+  void spread(const Said& said);
 
  private:
   struct Peer {

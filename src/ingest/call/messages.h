@@ -49,6 +49,8 @@ struct Said {
   BattleId battle;
   uint64_t voice = 0;
   Packet packet;
+  // So many liftings of a bar on its kind came before its capture.
+  uint64_t after = 0;
 };
 struct Wished {
   BattleId battle;

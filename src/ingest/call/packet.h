@@ -13,6 +13,9 @@ inline constexpr size_t kCodecs = 3;
 enum Kind : uint8_t { kSound, kPicture };
 inline constexpr std::array kKinds = {kSound, kPicture};
 
+// Of the timestamps, by kind.
+inline constexpr std::array<int, 2> kTicksPerS = {48'000, 90'000};
+
 inline Kind kind_of(Codec codec) { return codec == Codec::opus ? kSound : kPicture; }
 
 // The fields are RTP's, as its speaker numbered them.

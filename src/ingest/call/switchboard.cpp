@@ -144,7 +144,7 @@ void Switchboard::take(NodeId /*from*/, const Said& said) {
   if (unreviewed_.contains(said.battle)) review();
   const auto found = battles_.find(said.battle);
   if (found == battles_.end() || found->second.circle->battle() == nullptr || said.voice == 0) return;
-  for (Caller* caller : found->second.callers) caller->hear(said.voice, said.packet);
+  for (Caller* caller : found->second.callers) caller->hear(said);
 }
 
 void Switchboard::take(NodeId /*from*/, const Wished& wished) {
@@ -153,11 +153,11 @@ void Switchboard::take(NodeId /*from*/, const Wished& wished) {
   for (Caller* caller : found->second.callers) caller->heed(wished.voice, wished.wish);
 }
 
-void Switchboard::pass_on(Circle& circle, uint64_t voice, const Packet& packet) {
+void Switchboard::pass_on(Circle& circle, const Said& said) {
   if (circle.battle() == nullptr) return;
   ++packets_;
-  for (Caller* caller : battles_.at(circle.id()).callers) caller->hear(voice, packet);
-  circle.spread(voice, packet);
+  for (Caller* caller : battles_.at(circle.id()).callers) caller->hear(said);
+  circle.spread(said);
 }
 
 void Switchboard::pass_back(const Circle& circle, const Circle::Speaker& speaker, const Wish& wish) {

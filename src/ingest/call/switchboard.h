@@ -34,7 +34,7 @@ class Switchboard final : public Part, Caller::Owner, StageClient::Watcher {
   };
 
   std::shared_ptr<Circle> circle_of(const BattleId& battle) override;
-  void pass_on(Circle& circle, uint64_t voice, const Packet& packet) override;
+  void pass_on(Circle& circle, const Said& said) override;
   void pass_back(const Circle& circle, const Circle::Speaker& speaker, const Wish& wish) override;
   void review_soon(const BattleId& battle) override;
   TimeBounds time() override { return time_.now(); }

@@ -12,6 +12,7 @@ std::optional<Bytes> Chunker::next(protocol::FeedSize size, const std::stop_toke
   troubles_->frames_left_out += all - frames;
   std::optional<Take> take = source_.take({media_, frames, {size.short_side, size.long_side}, beat_}, stop);
   if (!take) return std::nullopt;
+  sound_sent_ = std::min(take->sound_sent, steady_now());
   Bytes chunk = encoder_.encode(*take, size);
   if (!source_.live()) return chunk;
 

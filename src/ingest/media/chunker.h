@@ -20,6 +20,8 @@ class Chunker {
   void align(Index offset) { offset_ = offset; }
   // Of the last chunk, from 0.
   uint32_t number() const { return made_ - 1; }
+  // Likewise. It is as in Take, but no later than its making.
+  Time sound_sent() const { return sound_sent_; }
 
  private:
   Source& source_;
@@ -27,6 +29,7 @@ class Chunker {
   std::shared_ptr<Troubles> troubles_;
   ChunkEncoder encoder_;
   uint32_t made_ = 0;
+  Time sound_sent_;
   std::atomic<Index> offset_ = 0;
   Time beat_ = steady_now();
   std::atomic<Duration> spare_{};

@@ -64,6 +64,8 @@ struct Take {
   // The next beat may be so much more than a segment duration away, with no break in the sound.
   Duration leeway{};
   std::optional<Passed> passed{};
+  // A live source's sender sent none of its sound sooner. kNever if it has none.
+  Time sound_sent = kNever;
 };
 
 // A picture of another size replaces those before it, since a chunk has one size.

@@ -30,6 +30,8 @@ class ChunkSource {
     // `none` for a chunk of her own stream, which was made under that Permit::number.
     Hindrance hindrance = Hindrance::no_permit;
     uint32_t permit = 0;
+    // As `sent`, for its sound alone.
+    Time sound_sent = sent;
   };
   // It hears nothing from within a call of the source, nor after `close`.
   class Listener {

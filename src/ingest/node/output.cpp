@@ -40,7 +40,7 @@ Permit Output::permit() {
   Duration longest = Duration::max();
   for (const auto& [line, wishes] : lines) {
     longest = std::min(longest, wishes.terms.longest_group(source_.now()));
-    if (!wishes.terms.forbid()) continue;
+    if (!wishes.terms.forbid() && picture_sent_ >= wishes.unblanked) continue;
     if (advised_.permit.number == permit_number_) ++permit_number_;
     stream_began_.reset();
     return {};
@@ -67,12 +67,11 @@ void Output::deliver(const ChunkSource::Chunk& chunk) {
   // A starved line leaves the map.
   for (const auto& [line, wishes] : std::map(lines)) {
     const Media& media = line->media();
-    if (chunk.sent >= wishes.since) {
-      if (chunk.bytes.size() <= (is_passed ? media.max_stream_chunk_bytes() : media.max_chunk_bytes()))
-        line->send(chunk.number, chunk.bytes);
-    } else if (now >= picture_changed_ + kStillAfter) {
-      wishes.on_starved();
-    }
+    const size_t most_bytes = is_passed ? media.max_stream_chunk_bytes() : media.max_chunk_bytes();
+    if (chunk.sent >= wishes.since && chunk.bytes.size() <= most_bytes)
+      line->send(chunk.number, chunk.bytes, {chunk.sound_sent, chunk.sent});
+    const Time wanted = std::max(wishes.since, wishes.unblanked);
+    if (chunk.sent < wanted && now >= std::max(wanted, picture_changed_ + kStillAfter)) wishes.on_starved();
   }
 }
 

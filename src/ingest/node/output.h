@@ -21,7 +21,9 @@ class Output {
     Index offset = 0;
     // It must get nothing that she sent before this.
     Time since = kLongAgo;
-    // The chunks hold a still picture from before `since`, so the line would get none until she moves.
+    // Its stage shows no picture that she sent before this.
+    Time unblanked = kLongAgo;
+    // The chunks hold a still picture from before either, so she would stay unseen until she moves.
     std::function<void()> on_starved{};
   };
 

@@ -80,6 +80,12 @@ class Sender::Airing final : stage::FeedLine::Listener {
     output_->follow_wishes();
   }
 
+  Time on_lifting(bool of_picture) override {
+    const Time safe = sender_.source_->now() + kEncodingTime;
+    if (of_picture) output_->lines.at(&line).unblanked = safe;
+    return safe;
+  }
+
   // The chunk's answer comes next.
   void on_mixing(const stage::FeedMixing& mixing) override {
     output_->lines.at(&line).terms.note(mixing, sender_.source_->now());

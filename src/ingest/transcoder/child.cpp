@@ -71,9 +71,9 @@ class Encoder {
     try {
       while (const auto chunk = chunker_.next(feed_size_for(start_.media, rung_), stop)) {
         const Playout::Taken& taken = playout_.taken();
-        const auto oldest_us = static_cast<uint64_t>((taken.oldest - began_).count());
-        node_.send(Report(
-            Made{start_.encoder, chunker_.number(), oldest_us, *chunk, taken.hindrance, taken.permit}));
+        const auto us = [this](Time sent) { return static_cast<uint64_t>((sent - began_).count()); };
+        node_.send(Report(Made{start_.encoder, chunker_.number(), us(taken.oldest), *chunk, taken.hindrance,
+                               taken.permit, us(chunker_.sound_sent())}));
       }
     } catch (const Refusal& refusal) {
       stream_->end(refusal.error());

@@ -65,6 +65,8 @@ struct Made {
   // As in ChunkSource.
   Hindrance hindrance = Hindrance::no_permit;
   uint32_t permit = 0;
+  // As `oldest_us`, for its sound alone.
+  uint64_t sound_us = 0;
 };
 // The Troubles since the last Counts.
 struct Counts {

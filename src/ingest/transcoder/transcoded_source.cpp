@@ -82,8 +82,11 @@ void TranscodedSource::take(const transcoding::Made& made) {
   const auto found = began_.find(made.encoder);
   if (found == began_.end() || static_cast<size_t>(made.hindrance) >= kHindrances.size()) return;
   const Time began = found->second;
-  const Time sent = began + Duration(std::min<uint64_t>(made.oldest_us, (now() - began).count()));
-  listener_->on_chunk(made.encoder, {made.number, sent, made.chunk, made.hindrance, made.permit});
+  const auto at = [&](uint64_t us) {
+    return began + Duration(std::min<uint64_t>(us, (now() - began).count()));
+  };
+  listener_->on_chunk(made.encoder, {made.number, at(made.oldest_us), made.chunk, made.hindrance, made.permit,
+                                     at(made.sound_us)});
 }
 
 void TranscodedSource::take(const transcoding::Counts& counts) {

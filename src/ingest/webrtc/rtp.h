@@ -7,8 +7,7 @@
 
 namespace duelcast::webrtc {
 
-// Of the timestamps, by kind.
-inline constexpr std::array<int, 2> kTicksPerS = {48'000, 90'000};
+using call::kTicksPerS;
 
 struct Rtp {
   uint8_t type = 0;

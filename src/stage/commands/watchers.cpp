@@ -15,6 +15,12 @@ bool may_have_voters(const Node& node, NodeId watcher) {
   return member == nullptr || member->role != Role::ingest;
 }
 
+void tell_feed(auto& feeds, const Staged& staged, const Host& host) {
+  const Feed& feed = staged.timeline.seats[*host.seat].feed;
+  if (staged.battle.spec.media.codec == CodecKind::h264 && feed.ticket != 0)
+    feeds.send(feed.edge, FeedModeration{feed.id, host.blanked, host.muted, {}, host.liftings});
+}
+
 }  // namespace
 
 Watchers::Watchers(Term& term, const Uses& uses, Desk& desk, CutServer& cuts)
@@ -109,6 +115,9 @@ void Watchers::on_change(const Staged& staged) {
   const Battle& battle = staged.battle;
   if (battle.phase != Phase::voting) lost_.erase(battle.id);
   if (staged.sequence != 0) return dismiss(battle.id, &battle);
+  for (const Host& host : battle.hosts) {
+    if (host.seat && host.liftings != Liftings()) tell_feed(uses_.feeds, staged, host);
+  }
   update(battle.id, [&](Subscribers& subscribers) {
     const ClientReplies::Item news = Watched{battle.id, battle};
     for (const NodeId edge : std::views::keys(subscribers.watchers)) uses_.clients.send(edge, news);
@@ -119,8 +128,7 @@ void Watchers::on_change(const Staged& staged) {
 void Watchers::on_chunk(const Staged& staged, Seat seat) {
   const Feed& feed = staged.timeline.seats[seat].feed;
   const Host& host = *std::ranges::find(staged.battle.hosts, std::optional(seat), &Host::seat);
-  if (staged.battle.spec.media.codec == CodecKind::h264)
-    uses_.feeds.send(feed.edge, FeedModeration{feed.id, host.blanked, host.muted});
+  tell_feed(uses_.feeds, staged, host);
   if (staged.battle.next && staged.battle.on_air.countdown == 0 && !host.blanked && !host.muted)
     uses_.feeds.send(feed.edge, FeedSequel{feed.id, *staged.battle.next});
   uses_.feeds.send(feed.edge, FeedRung{feed.id, cuts_.useful_rung(staged.battle.id, seat)});

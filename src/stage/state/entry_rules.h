@@ -41,6 +41,7 @@ struct EntryRules {
   bool tells_later_closes = format >= 11;
   bool notices_lost_voters = format >= 11;
   bool knows_devices = format >= 11;
+  bool counts_liftings = format >= 11;
 };
 
 }  // namespace duelcast::stage

@@ -61,9 +61,7 @@ class ShardState::Applier {
       if (staged != nullptr) {
         close_futile_lobby(*staged);
         check_heard(*staged, step.command);
-        const HostSet blanked = blanked_hosts(staged->battle);
         run_in_order(*staged, step);
-        renew_encoders_feeds(*staged, blanked & ~blanked_hosts(staged->battle));
         run_on_devices(*staged, step.command);
       }
       result = staged != nullptr ? &staged->battle : &create(step).battle;
@@ -88,8 +86,8 @@ class ShardState::Applier {
     const Host& host = staged->battle.hosts[step.source.host];
     const Seat seat = *host.seat;
     Timeline& timeline = staged->timeline;
-    const Code verdict =
-        timeline.add_chunk(host, staged->battle.spec.media, step.sequence, step.digest, step.link);
+    const Code verdict = timeline.add_chunk(host, staged->battle.spec.media, step.sequence, step.digest,
+                                            step.link, step.after);
     if (const Digest* last = timeline.digest(timeline.last_chunk); last != nullptr && *last == step.digest) {
       staged->newest_chunks[seat] = step.digest;
       staged->newest_numbers[seat] = timeline.last_chunk;
@@ -536,26 +534,6 @@ class ShardState::Applier {
                          : run_it();
   }
 
-  static HostSet blanked_hosts(const Battle& battle) {
-    HostSet hosts = 0;
-    for (size_t host = 0; host < battle.hosts.size(); ++host)
-      hosts |= battle.hosts[host].blanked ? only_host(host) : 0;
-    return hosts;
-  }
-
-  // What she sent while she was blanked may still be anywhere on its way. Her node opens a new feed, which
-  // gets only what she sends from then on.
-  void renew_encoders_feeds(Staged& staged, HostSet unblanked) {
-    for (size_t host = 0; host < staged.battle.hosts.size(); ++host) {
-      const std::optional<Seat> seat = staged.battle.hosts[host].seat;
-      if (!has_host(unblanked, host) || !seat || !staged.timeline.seats[*seat].feed.of_encoder) continue;
-      const Feed feed = staged.timeline.seats[*seat].feed;
-      staged.timeline.ended_tickets[host] = feed.ticket;
-      staged.timeline.vacate(*seat);
-      end_feed(feed, Code::superseded);
-    }
-  }
-
   void run_on_devices(Staged& staged, const command::Command& command) {
     Seating seating(staged);
     if (const auto* offer = std::get_if<command::OfferEncoder>(&command))
@@ -572,6 +550,7 @@ class ShardState::Applier {
     if (settled && std::holds_alternative<command::TakeDown>(command)) return false;
     if (rules_.keeps_removals) staged.note_contenders();
     const bool amended = amend(staged.battle, command, wall_ms_);
+    if (amended && rules_.counts_liftings) staged.timeline.note_lifting(staged.battle, command);
     if (amended) changed(staged);
     if (rules_.keeps_removals) staged.note_contenders();
     const bool ends =

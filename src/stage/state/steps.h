@@ -75,6 +75,7 @@ struct TakeChunk {
   Digest digest;
   wire::Since<11> since11{};
   ChunkLink link{};
+  Liftings after{};
 };
 // No member has the chunk any more, so no further cut may name it.
 struct LoseChunk {

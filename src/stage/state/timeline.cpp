@@ -1,5 +1,7 @@
 #include "stage/state/timeline.h"
 
+#include "common/battles/rules.h"
+
 namespace duelcast::stage {
 namespace {
 
@@ -36,22 +38,40 @@ std::vector<ChunkNumber> Timeline::earlier(ChunkNumber chunk) const {
 }
 
 Code Timeline::add_chunk(const Host& host, const Media& media, uint64_t sequence, const Digest& digest,
-                         ChunkLink link) {
+                         ChunkLink link, Liftings after) {
   const Seat seat = *host.seat;
   SeatQueue& queue = seats[seat];
   if (sequence <= queue.sequence) return Code::ok;
   const bool is_next = std::exchange(queue.sequence, sequence) + 1 == sequence;
   const ChunkNumber anchor = std::exchange(queue.anchor, 0);
+  // Synthetic chunks show nobody.
+  if (media.codec != CodecKind::h264) after = host.liftings;
+  if (!host.blanked && after.picture != host.liftings.picture) return Code::superseded;
   if (link.follows && (!is_next || anchor == 0 || queue.since_anchor > media.most_earlier()))
     return Code::needs_key;
   skip(seat);
   queue.waiting.push_back(++last_chunk);
   chunks.emplace(last_chunk, digest);
+  if (after.sound != host.liftings.sound) queue.last_silent = last_chunk;
   if (!link.in_stream()) return Code::ok;
   streamed.emplace(last_chunk, StreamedChunk{seat, link.follows ? anchor : last_chunk});
   if (!host.blanked) queue.anchor = link.has_key ? last_chunk : anchor;
   queue.since_anchor = link.has_key ? 1 : queue.since_anchor + 1;
   return Code::ok;
+}
+
+void Timeline::note_lifting(Battle& battle, const command::Command& command) {
+  const auto* blank = std::get_if<command::BlankHost>(&command);
+  const auto* mute = std::get_if<command::MuteHost>(&command);
+  if ((blank == nullptr || blank->blanked) && (mute == nullptr || mute->muted)) return;
+  Host& host =
+      battle.hosts[find_host(battle, blank != nullptr ? blank->host : mute->host) - battle.hosts.data()];
+  ++host.liftings.sound;
+  if (blank != nullptr) ++host.liftings.picture;
+  if (!host.seat || battle.spec.media.codec != CodecKind::h264) return;
+  SeatQueue& queue = seats[*host.seat];
+  queue.last_silent = last_chunk;
+  if (blank != nullptr) drop_waiting(queue);
 }
 
 void Timeline::lose(ChunkNumber chunk) {
@@ -89,10 +109,10 @@ void Timeline::cut(const Battle& battle, CutHeader header, HostSet removed) {
     const Host& host = battle.hosts[number];
     if (!host.seat) continue;
     const Seat seat = *host.seat;
-    if (host.muted) kept.muted |= 1U << seat;
     kept.header.seating[seat] = number;
     kept.states[seat] = advance(seats[seat], host, battle.spec.media);
-    kept.chunks[seat] = seats[seat].shown;
+    const ChunkNumber shown = kept.chunks[seat] = seats[seat].shown;
+    if (host.muted || (shown != 0 && shown <= seats[seat].last_silent)) kept.muted |= 1U << seat;
   }
   if (cuts.size() > window) drop_oldest_cut();
   drop_needless_streams();

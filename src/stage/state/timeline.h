@@ -30,6 +30,8 @@ struct SeatQueue {
   // That of a chunk which would follow the newest, or 0 if none may. It would need so many earlier chunks.
   ChunkNumber anchor = 0;
   uint8_t since_anchor = 0;
+  // Those up to this one may have sound from a time in which she was muted.
+  ChunkNumber last_silent = 0;
 };
 
 // A chunk of a stream needs all such chunks of its seat from its anchor on.
@@ -91,9 +93,12 @@ struct Timeline {
   // Those that it needs, the oldest first.
   std::vector<ChunkNumber> earlier(ChunkNumber chunk) const;
   // The host has a seat. Gives `needs_key` for a chunk that cannot follow the last. None follows a chunk of a
-  // time in which she was blanked.
+  // time in which she was blanked. One that may have a picture of such a time is `superseded` once that is
+  // over.
   Code add_chunk(const Host& host, const Media& media, uint64_t sequence, const Digest& digest,
-                 ChunkLink link);
+                 ChunkLink link, Liftings after = {});
+  // Counts the lifting if that command, which has just changed the battle, is one.
+  void note_lifting(Battle& battle, const command::Command& command);
   // Keeps it out of further cuts, and those that need it.
   void lose(ChunkNumber chunk);
   // Drops the older of two waiting chunks.

@@ -1,0 +1,47 @@
+# Nothing from under a bar goes out after its lifting
+
+A *bar* is a moderator's muting or blanking of a host.
+
+## The problem
+
+A bar acted on cuts, and a cut shows what was captured about half a second earlier. So the end of each bar went on air. A model-made trial, whose frames and tones told when they were captured,
+heard 0.6 s of a muted time, and 2.2 s after a stalled uplink. The call passed on all that a stall had kept, too. 0.10.0 did the same.
+
+## The rule
+
+The shard counts each host's liftings, for sound and for picture. Whoever takes her media notes when it learnt of the last one, and stamps a chunk or packet with the count only if it can prove that the capture began later.
+The shard compares that stamp in its log. A chunk with an old stamp for its picture is answered `superseded`. One with an old stamp for its sound is shown as muted, so an unmuting costs no frame.
+No two clocks are compared, and a node that has missed the news can only be too careful.
+
+| Source | Proof of the capture's time | Allowed for what no packet shows | Back on air, in the simulator |
+|---|---|---|---|
+| A browser, or `duelcast host` with a live source | The edge sends a Mark, and each chunk names the last one that came before its capture | 0.15 s for the device, beside the sound's lead-in of 0.2 s. 1 s for an encoder | Within 1.2 s |
+| An app that knows no marks | A ping goes with the Mark. After its pong the edge counts chunks, but none that comes in a burst | Three chunks that a browser may hold behind its pong, and 0.4 s of making | Within 2.5 s |
+| RTMP, SRT and WHIP | The packets' ages, as [at a battle's start](playout.md) | 1 s of encoding | Within 2 s |
+| The call | RTP timestamps, against the track's promptest packet | 0.2 s, or 1 s for a WHIP feed's voice | Within 0.3 s |
+
+In the call the listener's node compares the stamp, since the speaker's may have missed a whole bar.
+
+## Options that lost
+
+| Option | Why not |
+|---|---|
+| End the feed at each lifting, as was first done for encoders' pictures | An unmuting would cost up to 2 s of picture. An app brings its waiting chunk to the new feed, and an encoder's new feed began with what its encoder still held. It is deleted |
+| Lift a fixed time later | No time is long enough for a stall |
+| A capture time in each chunk | It needs her clock, and old clients send none |
+| Chunk numbers as an old client's clock | The JavaScript client numbers no chunk that it drops. After a minute on a narrow uplink she would seem half a minute behind, and wait as long |
+| The pong alone | A browser's network process answers while the page is frozen, and a gateway may answer in her place |
+
+## What it costs
+
+Her first words after a lifting are lost: about half a second in a browser, and 1.3 s less her encoder's own delay. Her tile says "muted" until she is heard.
+A new connection knows nothing of the last one's capture times, so a host who has been barred in this battle pays the same wait after each reconnection.
+
+## What is left
+
+- An encoder that holds frames for over 1 s puts the excess on air. That is [the steady delay](bugs/steady-delay-airs-the-break.md), which no stream shows.
+- Format 10 has no room for the stamps, so the rule holds from `finalize` on.
+
+## Tests
+
+`Bars/Lifting.*` and `HostsCall.NothingThatAStallHasKeptIsPassedOnAfterABar` are in the simulator.

@@ -1,0 +1,208 @@
+// What a host captures while she is muted or blanked stays off the air when the bar is lifted.
+#include "common/media/feed_size.h"
+#include "common/media/h264/test_picture.h"
+#include "common/media/sound/test_sound.h"
+#include "common/media/tracks.h"
+#include "stage/studio.h"
+
+namespace duelcast::test {
+namespace {
+
+// The parameter says whether she is blanked, or only muted.
+class Lifting : public Studio, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr Duration kSegment = 250ms;
+  static constexpr auto kTimeTrack = static_cast<TrackKind>(9);
+
+  Lifting() : Studio(1, 1) {}
+
+  void bar() {
+    set(true);
+    bars.emplace_back(sim.now(), kNever);
+  }
+  void lift() {
+    bars.back().second = sim.now();
+    set(false);
+  }
+  void set(bool on) {
+    must(battle,
+         GetParam() ? command::Command(command::BlankHost{"host0", on}) : command::MuteHost{"host0", on});
+  }
+
+  static bool airs(const Tile& tile) { return tile.state == TileState::live && (GetParam() || !tile.muted); }
+  bool is_back_within(Duration limit) {
+    const size_t before = cuts(battle).size();
+    return sim.run_until([&] { return cuts(battle).size() > before && airs(newest(battle).tiles[0]); },
+                         limit);
+  }
+
+  // A chunk has what was captured from its time on, for a segment's duration.
+  void expect_nothing_barred_on_air() {
+    for (const auto& seen : cuts(battle)) {
+      const Tile& tile = seen.cut->tiles[0];
+      if (!airs(tile)) continue;
+      const auto own = find_track(tile.chunk.view(), kTimeTrack);
+      const Time began = own ? wire::decode<Frame>(*own).made() : frame_in(tile.chunk).made();
+      for (const auto& [from, until] : bars)
+        ASSERT_FALSE(began + kSegment > from && began < until)
+            << (until - began) / 1ms << " ms before the lifting";
+    }
+  }
+
+  // Her app, at a real edge.
+  void go_live() {
+    app = &connect(battle, "host0");
+    const Media& media = app->started->media;
+    tracks = wire::decode<std::vector<Track>>(chunk_within(
+        media, feed_size_for(media), {h264::test_picture(64, 64, 0, 0)}, sound::test_sound(media, 0, 0)));
+    tracks.push_back({kTimeTrack, {}});
+    film();
+    ASSERT_TRUE(is_back_within(2s));
+  }
+
+  // A chunk is ready 0.1 s after its end.
+  void film() {
+    sim.after(kSegment, [this] { film(); });
+    tracks.back().data =
+        Bytes(wire::encode(Frame{"app", static_cast<uint64_t>(sim.now().time_since_epoch() / 1us)}));
+    const protocol::Chunk chunk{filmed++, Bytes(wire::encode(tracks)),
+                                names_marks ? std::optional(app->mark) : std::nullopt};
+    sim.after(kSegment + 100ms, [this, chunk] {
+      unsent.push_back(chunk);
+      if (!stalled) send(unsent.size());
+    });
+  }
+
+  void send(size_t count) {
+    for (; count > 0; --count) {
+      app->session->on_message(protocol::encode(unsent.front()));
+      unsent.pop_front();
+    }
+  }
+
+  // The lifting meets every moment of a segment.
+  void lift_often(Duration limit) {
+    for (Duration time = 1s; time < 1s + kSegment; time += 30ms) {
+      bar();
+      sim.run_for(time);
+      lift();
+      ASSERT_TRUE(is_back_within(limit));
+    }
+    expect_nothing_barred_on_air();
+  }
+
+  void lift_in_a_stall(Duration after) {
+    bar();
+    stalled = true;
+    sim.run_for(1s);
+    lift();
+    sim.run_for(after);
+  }
+
+  const BattleId battle = open_battle(true);
+  std::vector<std::pair<Time, Time>> bars;
+  TestHost* app = nullptr;
+  std::vector<Track> tracks;
+  std::deque<protocol::Chunk> unsent;
+  uint32_t filmed = 0;
+  bool names_marks = true;
+  bool stalled = false;
+};
+
+TEST_P(Lifting, AirsNothingEarlierOfAnApp) {
+  go_live();
+  lift_often(1200ms);
+}
+
+TEST_P(Lifting, AirsNothingEarlierOfAnAppThatKnowsNoMarks) {
+  names_marks = false;
+  go_live();
+  lift_often(2500ms);
+}
+
+TEST_P(Lifting, AirsNothingThatAnAppsStallHasKept) {
+  go_live();
+  for (const bool names : {true, false}) {
+    names_marks = names;
+    // With the longer, the edge holds her first chunks.
+    for (const Duration after : {100ms, 1500ms}) {
+      lift_in_a_stall(after);
+      stalled = false;
+      ASSERT_TRUE(is_back_within(3s));
+    }
+  }
+  expect_nothing_barred_on_air();
+}
+
+TEST_P(Lifting, AirsNothingOfABacklogThatANarrowUplinkGivesOutSlowly) {
+  names_marks = false;
+  go_live();
+  app->answers_pings = false;
+  bar();
+  stalled = true;
+  sim.run_for(1500ms);
+  for (int turn = 0; turn < 3; ++turn) {
+    send(1);
+    sim.run_for(1500ms);
+  }
+  lift();
+  for (size_t ahead = unsent.size(); ahead > 0; --ahead) {
+    send(1);
+    sim.run_for(200ms);
+  }
+  app->answers_pings = true;
+  stalled = false;
+  ASSERT_TRUE(is_back_within(3s));
+  expect_nothing_barred_on_air();
+}
+
+TEST_P(Lifting, AirsNothingThatAnAppBringsToANewConnection) {
+  go_live();
+  lift_in_a_stall(5s);
+  app = &connect(battle, "host0", 1, {}, app->started->since);
+  unsent.resize(1);
+  stalled = false;
+  send(1);
+  ASSERT_TRUE(is_back_within(2s));
+  expect_nothing_barred_on_air();
+}
+
+TEST_P(Lifting, AirsNothingEarlierOfAnEncoder) {
+  SimEncoder& obs = encoder("obs");
+  obs.encoding = 900ms;
+  obs.group = 8;
+  ASSERT_TRUE(is_back_within(3s));
+  lift_often(2s);
+  obs.held_up = 2s;
+  lift_often(4s);
+}
+
+TEST_P(Lifting, AirsNothingEarlierIfTheStagesLeaderDiesAtOnce) {
+  go_live();
+  bar();
+  sim.run_for(1s);
+  lift();
+  kill_leader(battle);
+  ASSERT_TRUE(is_back_within(5s));
+  expect_nothing_barred_on_air();
+}
+
+INSTANTIATE_TEST_SUITE_P(Bars, Lifting, testing::Bool(),
+                         [](const auto& each) { return each.param ? "Blanked" : "Muted"; });
+
+using Unmuting = Studio;
+
+TEST_F(Unmuting, CostsNoPicture) {
+  const BattleId battle = open_battle(true);
+  encoder("obs");
+  ASSERT_TRUE(comes_on(battle, "obs"));
+  must(battle, command::MuteHost{"host0"});
+  sim.run_for(1s);
+  const size_t before = cuts(battle).size();
+  must(battle, command::MuteHost{"host0", false});
+  sim.run_for(3s);
+  EXPECT_THAT(states(battle, 0).substr(before), testing::MatchesRegex("L+"));
+}
+
+}  // namespace
+}  // namespace duelcast::test
