@@ -242,6 +242,25 @@ TEST_F(HerDevices, HerPictureGoesAtOnceWhenSheStopsOrIsBlankedAndAlsoFromTheRema
   EXPECT_EQ(showing(next), "");
 }
 
+// After `displaced`, an app that has given up a slow start dials again with no `since`.
+TEST_F(HerDevices, AnAppThatDialsAgainByItselfTakesTheSeatOnlyFromItself) {
+  ASSERT_TRUE(comes_on(battle, "obs"));
+  const auto dial = [&](uint64_t choice) -> TestHost& {
+    return connect(battle, "host0", 0, {}, 0, 0, choice);
+  };
+  const uint64_t since = dial(7).started.value().since;
+  EXPECT_EQ(dial(7).started.value().since, since);
+  wait_for([&] { return obs.dials == 2 && !read_devices(battle).seat.offers.empty(); });
+  sim.run_for(3s);
+  ASSERT_EQ(pick(battle, &obs), Code::ok);
+  EXPECT_FALSE(dial(7).started);
+  EXPECT_TRUE(comes_on(battle, "obs"));
+
+  EXPECT_TRUE(dial(8).started);
+  EXPECT_TRUE(dial(9).started);
+  EXPECT_FALSE(dial(8).started);
+}
+
 class HerDevicesInAnUpgrade : public HerDevices {
  protected:
   HerDevicesInAnUpgrade() : HerDevices(10) {}

@@ -185,12 +185,12 @@ std::vector<History::Kind> StageTest::events(const BattleId& id) {
 }
 
 TestHost& StageTest::connect(const BattleId& id, const std::string& host, size_t edge,
-                             std::optional<Grant> grant, uint64_t since, uint64_t waited_s) {
+                             std::optional<Grant> grant, uint64_t since, uint64_t waited_s, uint64_t choice) {
   TestHost& made = hosts.emplace_back();
   made.sim = &sim;
   made.seed = hosts.size();
   made.session = edges[edge]->feeds.open(made, grant.value_or(Grant{id, "", host}));
-  made.session->on_message(protocol::encode(protocol::StartFeed{id, since, waited_s}));
+  made.session->on_message(protocol::encode(protocol::StartFeed{id, since, waited_s, choice}));
   wait_for([&] { return made.started || made.goodbye; });
   return made;
 }

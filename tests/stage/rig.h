@@ -122,7 +122,8 @@ class StageTest : public testing::Test {
 
   // Returns once the feed is started or refused.
   TestHost& connect(const BattleId& id, const std::string& host, size_t edge = 0,
-                    std::optional<Grant> grant = {}, uint64_t since = 0, uint64_t waited_s = 0);
+                    std::optional<Grant> grant = {}, uint64_t since = 0, uint64_t waited_s = 0,
+                    uint64_t choice = 0);
   // Sends a chunk each period, up to `jitter` late, for as long as `streaming` holds.
   void stream(TestHost& host, Duration jitter = 0s);
 

@@ -38,8 +38,18 @@ async function endWith(id, host, points) {
   await cluster.call("POST", `battles/${id}/end`);
 }
 
-async function openTab(id) {
+/** As on a busy fleet, the first feed's connection is given up between StartFeed and its answer. */
+function loseFirstStart(on) {
+  let dials = 0;
+  return on.routeWebSocket(/feed/, (socket) => {
+    socket.connectToServer();
+    if (++dials === 1) socket.onMessage(() => socket.close());
+  });
+}
+
+async function openTab(id, prepare) {
   const tab = await phone.newPage();
+  await prepare?.(tab);
   tab.on("pageerror", (error) => errors.push(error));
   await tab.goto(`${cluster.edges[0]}/host/#battle=${id}&token=${token()}`);
   return tab;
@@ -74,7 +84,7 @@ after(async () => {
 
 test("a second tab says that she is live elsewhere, claims no mute, and can take her off the air", async () => {
   const id = await create();
-  page = await openTab(id);
+  page = await openTab(id, loseFirstStart);
   await goLive();
   const second = await openTab(id);
   await sees("Ana, you are live on another device", second);
@@ -102,7 +112,7 @@ test("her mute holds in a new tab, and in one that was open already", async () =
 
 test("the word of her other device ends when that stops, and does not hide the battle's end", async () => {
   const id = await create();
-  page = await openTab(id);
+  page = await openTab(id, loseFirstStart);
   await goLive();
   const second = await openTab(id);
   await goLive(second);
@@ -121,7 +131,7 @@ test("an encoder that she has left stays off the air until she taps its button",
   const url = `rtmp://${address}:${rtmp_port}/live/${token({ jti: "obs" })}`;
   const dial = () => cluster.spawn("ffmpeg", [...source.split(" "), "-pix_fmt", "yuv420p", "-f", "flv", url]);
   const first = dial();
-  page = await openTab(id);
+  page = await openTab(id, loseFirstStart);
   await sees("Ana, you are live on your encoder");
   await goLive();
   await until("the encoder's end", () => first.exitCode !== null);

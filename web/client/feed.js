@@ -29,6 +29,8 @@ export class Feed {
   moderation;
   /** Whether it may spread each chunk over time. */
   paces = false;
+  /** A random name for her going live on this device. With it, no dial that the feed makes by itself passes for that. */
+  choice = 0;
   #pacer = new Pacer();
   /**
    * The chunks that this connection has not answered yet, with the times of their first and last parts.
@@ -74,7 +76,7 @@ export class Feed {
       opened: () => {
         this.#pacer.drop();
         this.#askedAt = performance.now();
-        this.#connection.send(encodeStartFeed(this.#battle, this.#since, this.#waitedS()));
+        this.#connection.send(encodeStartFeed(this.#battle, this.#since, this.#waitedS(), this.choice));
       },
       received: (message) => this.#receive(message),
       lost: (code) => {
@@ -109,6 +111,8 @@ export class Feed {
   /** @param {string} battle */
   start(battle) {
     this.close();
+    // A connection can displace this one only in its own battle.
+    if (battle !== this.#battle) this.#unconfirmed = [];
     this.#battle = battle;
     this.#connection.start();
   }

@@ -83,6 +83,7 @@ export class Host {
       keyWanted: () => this.#camera?.keyframes.ask(),
       stopped: (code) => (code === "ended" ? this.#follow(this.battle, false, true) : this.#end(code)),
     });
+    this.#feed.choice = Math.ceil(Math.random() * 2 ** 48);
     for (const track of stream.getTracks()) track.addEventListener("ended", () => this.#end("no_camera"));
     this.#follow(battle, false);
   }

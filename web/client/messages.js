@@ -130,9 +130,13 @@ export function* encodeVotes(votes, doubled, visit = 0, visitShown = true) {
  * @param {string} battle
  * @param {number} since 0 if the host has just chosen this device.
  * @param {number} waitedS How long ago that was, if it was long.
+ * @param {number} choice A random name for that choice, or 0.
  */
-export const encodeStartFeed = (battle, since, waitedS = 0) =>
-  Uint8Array.of(32, ...id(battle), ...(since || waitedS ? varint(since) : []), ...(waitedS ? varint(waitedS) : []));
+export function encodeStartFeed(battle, since, waitedS = 0, choice = 0) {
+  const fields = [since, waitedS, choice];
+  while (fields.at(-1) === 0) fields.pop();
+  return joined([[32], id(battle), ...fields.map((field) => varint(field))]);
+}
 
 /** @param {Uint8Array} bytes */
 const sized = (bytes) => joined([varint(bytes.length), bytes]);

@@ -285,7 +285,10 @@ void FeedLine::end(const Error& why) {
   listener_.on_ended(why);
 }
 
-void FeedLine::read_battle() { lines_.caller_.send(Ask{battle(), id(), command::Read{}}); }
+void FeedLine::read_battle() {
+  lines_.caller_.send(
+      Ask{battle(), id(), command::Read{.devices_of = source_.feed.choice != 0 ? grant_.host : ""}});
+}
 
 void FeedLine::give_way() {
   if (!open()) return;
@@ -417,6 +420,10 @@ void FeedLine::admit(const Answer& answer) {
   const Host* named = find_host(battle, grant_.host);
   barred_ = battle.phase == Phase::ended || (named != nullptr && named->removed);
   const Host& host = host_of(grant_, battle);
+  // A dial that the app makes by itself is no new choice.
+  for (const SeatDevices::Choice& choice : answer.devices.choices) {
+    if (choice.name == source_.feed.choice) asked_since_ = std::max(asked_since_, choice.since);
+  }
   const bool is_sending = is_fed(battle, host) || has_seat_among(answer.sending_unseen, host);
   // She is live in the next battle on another device, so this one leaves the first battle too.
   if (original_ != nullptr && original_->since() < host.since && is_sending) {

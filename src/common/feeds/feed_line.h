@@ -114,6 +114,8 @@ class FeedLine {
   void start(const BattleId& battle, uint64_t since, uint64_t waited_ms);
   // Before `start`, from format 11. The line is an encoder's, and opens only if the shard gives it the seat.
   void offer_as(const EncoderDial& dial, Devices known) { offer_ = {grant_.host, dial, std::move(known)}; }
+  // Before `start`. See protocol::StartFeed.
+  void name_choice(uint64_t choice) { source_.feed.choice = choice; }
   // In place of `start`. The line ends once it has read the battle, and tells as usual if she has no seat
   // there.
   void look_at(const BattleId& battle);

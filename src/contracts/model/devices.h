@@ -61,6 +61,12 @@ struct SeatDevices {
     Index at = 0;
   };
 
+  // See protocol::StartFeed.
+  struct Choice {
+    uint64_t name = 0;
+    uint64_t since = 0;
+  };
+
   Devices known;
   // Empty while an app has the seat, or nothing has.
   std::optional<EncoderDial> holder;
@@ -72,6 +78,8 @@ struct SeatDevices {
   std::vector<Offered> offers;
   // How many of a person's calls it has had.
   uint64_t picks = 0;
+  // Her last few of an app, the newest last.
+  std::vector<Choice> choices;
 };
 
 }  // namespace duelcast

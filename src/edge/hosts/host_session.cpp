@@ -90,6 +90,7 @@ void HostSession::start(const protocol::StartFeed& request) {
   // A request that comes long after Ready may have been held up on its way for all that time.
   const Time now = hub_.node.now();
   const uint64_t held_up_ms = welcomed_ <= now - kStaleChoice ? (now - welcomed_) / 1ms : 0;
+  line_.name_choice(request.choice);
   line_.start(request.battle, request.since,
               held_up_ms + 1000 * std::min<uint64_t>(request.waited_s, UINT32_MAX));
 }

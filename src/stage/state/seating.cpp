@@ -7,6 +7,7 @@ namespace duelcast::stage {
 namespace {
 
 constexpr size_t kMostOffers = 8;
+constexpr size_t kMostChoices = 8;
 
 void note_offer(SeatDevices& seat, const EncoderDial& dial, Index newest) {
   const auto known = std::ranges::find(seat.offers, dial, &SeatDevices::Offered::dial);
@@ -17,6 +18,13 @@ void note_offer(SeatDevices& seat, const EncoderDial& dial, Index newest) {
   if (seat.offers.size() == kMostOffers)
     seat.offers.erase(std::ranges::min_element(seat.offers, {}, &SeatDevices::Offered::at));
   seat.offers.push_back({dial, newest});
+}
+
+void note_choice(SeatDevices& seat, const Feed& feed) {
+  if (feed.choice == 0) return;
+  std::erase_if(seat.choices, [&](const auto& choice) { return choice.name == feed.choice; });
+  if (seat.choices.size() == kMostChoices) seat.choices.erase(seat.choices.begin());
+  seat.choices.push_back({feed.choice, feed.since});
 }
 
 // The `since` of an encoder that no shard has seen.
@@ -128,6 +136,7 @@ void Seating::note_feed(HostNumber host, const Feed& feed) {
   // That connection is about to be ended, so she must not be offered it.
   std::erase_if(seat.offers, [&](const auto& offer) { return offer.dial == seat.holder; });
   seat.holder.reset();
+  note_choice(seat, feed);
   note_chunk(host);
 }
 
