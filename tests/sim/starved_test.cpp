@@ -247,6 +247,33 @@ TEST_P(Starved, AnEdgeThatNoStageAnswersWelcomesNoHostUntilOneDoes) {
   EXPECT_EQ(sum_of("starved", {Role::edge}), 0);
 }
 
+TEST(ASilentStageCell, SilencesNoIdleHostOfAnother) {
+  Cluster cluster({.edges = 2, .relays = 1, .mixers = 1, .stage_cells = 2, .tally_cells = 1}, 1);
+  const BattleId healthy = cluster.create(thin_battle(1));
+  BattleId stuck = healthy;
+  while (stuck.shard.cell == healthy.shard.cell) {
+    if (stuck != healthy) cluster.end(stuck);
+    stuck = cluster.create(thin_battle(1));
+  }
+  cluster.run_for(2s);
+  Edge& edge = cluster.edge(node_id("edge0"))->edge;
+  std::array<Listening, 3> hosts;
+  const auto idle = edge.open_host(hosts[0], {healthy, "", "host0"});
+  idle->on_message(protocol::encode(protocol::StartFeed{healthy}));
+  cluster.run_for(2s);
+  for (const NodeId member : cluster.sim().fleet().find_cell(stuck.shard.cell)->members)
+    cluster.sim().pause(member, true);
+  const auto waiting = edge.open_host(hosts[1], {stuck, "", "host0"});
+  waiting->on_message(protocol::encode(protocol::StartFeed{stuck}));
+  cluster.run_for(1200ms);
+  for (Listening& host : hosts) host.types.clear();
+  const auto newcomer = edge.open_host(hosts[2], {});
+  cluster.run_for(1s);
+  EXPECT_THAT(hosts[0].types, testing::Contains(protocol::Hold::kType));
+  EXPECT_THAT(hosts[1].types, testing::IsEmpty());
+  EXPECT_THAT(hosts[2].types, testing::ElementsAre(protocol::Ready::kType));
+}
+
 TEST_P(Starved, AnEdgeWithoutSegmentsGoesQuietAndKeepsItsViewersIfNoOtherIsBetterOff) {
   start();
   set_outage(Role::mixer, true);

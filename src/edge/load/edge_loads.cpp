@@ -72,14 +72,15 @@ EdgeLoads::EdgeLoads(Node& node, std::function<double()> own)
     : Part(node), own_(std::move(own)), post_(node, [this] { post(); }) {
   node.on<PostLoad>([this](NodeId from, PostLoad post) {
     if (std::ranges::count(peers_, from) == 0) return;
-    posts_[from] = post.permille ? *post.permille / 1000.0 : kClosed;
+    const bool was_open =
+        std::exchange(posts_[from], post.permille ? *post.permille / 1000.0 : kClosed) != kClosed;
     // Lost packets show at both ends of a link. A stall shows at the far one, and an idle node may miss its
     // own.
     const bool stalls = !post.missed && node_.hearing().returns_of(node_.now(), from) > 1;
     firm_[from] = post.permille && post.firm && !stalls ? node_.now() : kLongAgo;
-    // The sound edge loses packets to this machine, and may doubt itself for a moment.
-    sound_[from] =
-        post.permille && (post.firm || (worse_off_ && sound_.contains(from))) ? node_.now() : kLongAgo;
+    // The sound edge loses packets to this machine, so it may doubt itself or be closed for a moment.
+    const bool stays_sound = worse_off_ && sound_.contains(from) && (post.permille || was_open);
+    sound_[from] = stays_sound || (post.permille && post.firm) ? node_.now() : kLongAgo;
     // Posts are too rare to show an idle edge whether it keeps being cut off. A full link makes no node deaf,
     // and after an outage of all no poster is firm, so neither gets more pings from this.
     const Homes& homes = node_.fleet().homes();
