@@ -1,5 +1,6 @@
 // One node that is alive, but has lost whole roles.
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <bit>
 
@@ -248,12 +249,13 @@ TEST_P(Starved, AnEdgeThatNoStageAnswersWelcomesNoHostUntilOneDoes) {
 }
 
 TEST(ASilentStageCell, SilencesNoIdleHostOfAnother) {
+  spdlog::set_level(spdlog::level::critical);
   Cluster cluster({.edges = 2, .relays = 1, .mixers = 1, .stage_cells = 2, .tally_cells = 1}, 1);
-  const BattleId healthy = cluster.create(thin_battle(1));
+  const BattleId healthy = cluster.create(thin_battle(2));
   BattleId stuck = healthy;
   while (stuck.shard.cell == healthy.shard.cell) {
     if (stuck != healthy) cluster.end(stuck);
-    stuck = cluster.create(thin_battle(1));
+    stuck = cluster.create(thin_battle(2));
   }
   cluster.run_for(2s);
   Edge& edge = cluster.edge(node_id("edge0"))->edge;
