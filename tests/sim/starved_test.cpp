@@ -258,6 +258,7 @@ TEST(ASilentStageCell, SilencesNoIdleHostOfAnother) {
     stuck = cluster.create(thin_battle(2));
   }
   cluster.run_for(2s);
+  for (const char* host : {"host0", "host1"}) cluster.host(healthy, host).go_offline(true);
   Edge& edge = cluster.edge(node_id("edge0"))->edge;
   std::array<Listening, 3> hosts;
   const auto idle = edge.open_host(hosts[0], {healthy, "", "host0"});

@@ -160,7 +160,7 @@ TEST_P(Lifting, AirsNothingThatAnAppBringsToANewConnection) {
   go_live();
   lift_in_a_stall(5s);
   app = &connect(battle, "host0", 1, {}, app->started->since);
-  unsent.resize(1);
+  unsent = {unsent.at(3)};
   stalled = false;
   send(1);
   ASSERT_TRUE(is_back_within(2s));
