@@ -55,6 +55,37 @@ TEST_P(WideBattle, IsMixedAtItsHomeAndThenAtItsFirstFallback) {
   expect_exact_final();
 }
 
+// Each relay next to the home has the same layouts, and came by them in an order of its own.
+TEST_P(WideBattle, IsMixedOnceWhileItsRenditionsGoBackHome) {
+  constexpr size_t kLayouts = 100;
+  start(kHomes);
+  battle = cluster->create(thin_battle(6));
+  const std::vector<NodeId> edges = cluster->with_role(Role::edge);
+  for (size_t rank = 1; rank <= Homes::kNeighbours; ++rank) {
+    const size_t edge = std::ranges::find(edges, machine(rank).with_role(Role::edge)[0]) - edges.begin();
+    for (size_t i = 0; i < kLayouts; ++i) {
+      const size_t layout = (i + 7 * rank) % kLayouts;
+      cluster->add_viewer(edge).join(battle, {static_cast<Focus>(layout / 4), static_cast<Size>(layout % 4)});
+    }
+  }
+  const auto mixed_in = [this](Duration span) {
+    const auto mixed = [this] {
+      return cluster->total(Role::mixer, R"(segments_mixed_total{for="viewers"})");
+    };
+    const double before = mixed();
+    cluster->run_for(span);
+    return mixed() - before;
+  };
+  cluster->run_for(4s);
+  const double calm = mixed_in(8s);
+  const Homes::Site home = machine(0);
+  for (const NodeId id : home.with_role(Role::mixer)) cluster->cut(id);
+  cluster->run_for(4s);
+  for (const NodeId id : home.with_role(Role::mixer)) cluster->cut(id, false);
+  EXPECT_LT(mixed_in(8s), 1.1 * calm);
+  EXPECT_EQ(sum(machine(1), Role::mixer, "subscriptions"), 0);
+}
+
 TEST_P(WideBattle, KeepsItsPaceWhenARelayInsideTheTreeLosesPower) {
   start(kHomes);
   cluster->crash(machine(1).with_role(Role::relay)[0], Crash::power);

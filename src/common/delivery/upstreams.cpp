@@ -158,6 +158,17 @@ void Upstreams::on_peer_health(NodeId peer) {
   if (hears_none()) steady_from_ = node_.now() + kUpstreamPatience / 2;
 }
 
+// A rendition is mixed twice from the first node's move to the last. So when too many streams want to go at
+// once, each rendition has its turns, which are the same on all nodes.
+bool Upstreams::may_go_back(const Rendition& rendition, Index index) {
+  constexpr Index kTurnEvery = 8;
+  const Time now = node_.now();
+  if (now >= held_back_ + kSettle && standbys.take(now, 1, Budget::Reserve::half)) return true;
+  if ((index + rendition.battle.nonce + rendition.layout.number()) % kTurnEvery == 0) return true;
+  held_back_ = now;
+  return false;
+}
+
 // The longer the mixers have been full, the less likely a retry is to find room.
 Duration Upstreams::note_all_full() {
   ++refused_;

@@ -64,6 +64,8 @@ class Upstreams : public Part {
   // A relay has reached no mixer, which suggests that others may not either.
   void note_stranded_relay() { relay_stranded_ = node_.now(); }
   bool doubts_relays() const { return node_.now() < relay_stranded_ + 4 * deadline::kSettle; }
+  // Whether a stream that awaits that index may now try a better choice than its upstream.
+  bool may_go_back(const Rendition& rendition, Index index);
   // Notes that every mixer has refused a rendition. Returns how long not to ask for it again.
   Duration note_all_full();
 
@@ -115,6 +117,8 @@ class Upstreams : public Part {
   Time steady_from_;
   Time last_return_ = kLongAgo;
   Time relay_stranded_ = kLongAgo;
+  // When a stream last had to wait to go back.
+  Time held_back_ = kLongAgo;
   Time full_since_;
   Time last_full_;
   uint64_t& refused_;
