@@ -8,6 +8,8 @@ function(bundle name target result)
   execute_process(COMMAND ${ESBUILD} ${name} --bundle --minify --target=${target}
     --log-level=warning --log-override:tsconfig.json=silent
     WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/web OUTPUT_VARIABLE text COMMAND_ERROR_IS_FATAL ANY)
+  # A copy on another site replaces this expression of web/edge.js, so it stays as it is written there.
+  string(REPLACE [["..",location.href]] [["..", location.href]] text "${text}")
   set(${result} "${text}" PARENT_SCOPE)
 endfunction()
 

@@ -3,14 +3,15 @@
 import { canCall } from "./client/call.js";
 import { claimsOf } from "./client/claims.js";
 import { element, write } from "./controls.js";
+import { EDGE } from "./edge.js";
 import { HostCall } from "./host-call.js";
 import { Devices } from "./host-devices.js";
-import { DEAD_LINKS, watchLink } from "./host-link.js";
+import { deadLink, watchLink } from "./host-link.js";
 import { Link } from "./link.js";
+import { t, takeWords } from "./words.js";
 
-const EDGE = new URL("..", location.href).href;
-const ADVICE =
-  "Wear headphones, and keep this page's sound out of your stream. Your encoder's mute does not reach here.";
+const advice = () =>
+  t("Wear headphones, and keep this page's sound out of your stream. Your encoder's mute does not reach here.");
 
 /** @param {string} key */
 const given = (key) => new URLSearchParams(location.hash.slice(1)).get(key) ?? "";
@@ -26,14 +27,14 @@ let stopWatchingLink = () => {};
 
 function addressTrouble() {
   if (!given("battle") || claimsOf(given("token")).role !== "host")
-    return "This is not a host's link, or it is incomplete.";
-  if (!isSecureContext) return "A browser gives its microphone only to an https address.";
-  return canCall() ? "" : "This browser cannot make calls. Use a newer one.";
+    return t("This is not a host's link, or it is incomplete.");
+  if (!isSecureContext) return t("A browser gives its microphone only to an https address.");
+  return canCall() ? "" : t("This browser cannot make calls. Use a newer one.");
 }
 
 function linkTrouble() {
-  if (hosts.ending === "unsupported") return "This service has no call.";
-  return addressTrouble() || (verdict?.code === "unauthorized" ? link.trouble : DEAD_LINKS.get(verdict?.code ?? ""));
+  if (hosts.ending === "unsupported") return t("This service has no call.");
+  return addressTrouble() || (verdict?.code === "unauthorized" ? link.trouble : deadLink(verdict?.code ?? ""));
 }
 
 /** Once she has joined, she is in the call of each battle that seats her. */
@@ -48,6 +49,7 @@ function leave() {
 }
 
 function followAddress() {
+  takeWords();
   if (claimsOf(given("token")).sub !== claimsOf(link.token).sub) leave();
   if (hosts.call && given("battle") !== followedBattle) hosts.leave();
   [link.token, followedBattle, verdict] = [given("token"), given("battle"), undefined];
@@ -62,14 +64,15 @@ function followAddress() {
 
 function draw() {
   requestAnimationFrame(draw);
+  write("title", t("The hosts' call"));
   write("call-trouble", hosts.draw());
-  const waits = devices.stream ? "Waiting for your next battle" : "You are not in the call";
-  write("status", hosts.call ? (hosts.call.connected ? "You are in the call" : "Connecting") : waits);
-  const microphone = devices.muted ? "Your microphone is off." : devices.interruption;
-  write("notice", (!hosts.call && linkTrouble()) || devices.trouble || microphone || ADVICE);
-  write("join", devices.stream ? "Leave the call" : "Join the call");
+  const waits = devices.stream ? t("Waiting for your next battle") : t("You are not in the call");
+  write("status", hosts.call ? (hosts.call.connected ? t("You are in the call") : t("Connecting")) : waits);
+  const microphone = devices.muted ? t("Your microphone is off.") : devices.interruption;
+  write("notice", (!hosts.call && linkTrouble()) || devices.trouble || microphone || advice());
+  write("join", devices.stream ? t("Leave the call") : t("Join the call"));
   element("join").disabled = !devices.stream && !verdict?.seatedIn;
-  write("microphone", devices.muted ? "Unmute me" : "Mute me");
+  write("microphone", devices.muted ? t("Unmute me") : t("Mute me"));
   Object.assign(element("microphone"), { className: devices.muted ? "muted" : "", hidden: false });
 }
 

@@ -1,5 +1,6 @@
 // What the player's page does in a browser that cannot run it: it says so, and offers HLS where the browser has that.
 // It may call nothing that browsers lacked in 2017.
+import { battleUrl } from "./edge.js";
 import { t, takeWords } from "./words.js";
 
 /** @param {string} id */
@@ -8,7 +9,7 @@ const element = (id) => /** @type {HTMLElement} */ (document.getElementById(id))
 /** @param {HTMLVideoElement} video */
 async function playHls(video) {
   const address = new URLSearchParams(location.hash.slice(1));
-  const [battle, query] = [`../v1/battles/${address.get("battle")}`, `?token=${address.get("token")}`];
+  const [battle, query] = [battleUrl(address.get("battle") ?? ""), `?token=${address.get("token")}`];
   const { focuses, sizes } = await (await fetch(battle + query)).json();
   // A battle may offer only some layouts. The first focus is the grid, if it has that.
   video.src = `${battle}/hls/${focuses[0]}.${sizes.slice(0, 2).pop()}.m3u8${query}`;

@@ -1,4 +1,5 @@
 // Plays the other hosts of a call, each in a tile with her name.
+import { t } from "./words.js";
 
 /** @typedef {import("./client/call.js").Guest} Guest */
 
@@ -22,8 +23,8 @@ class Tile {
   /** @param {Guest} guest */
   draw({ name, inCall, muted, blanked, hasPicture }) {
     this.element.className = hasPicture() ? "" : "covered";
-    const state = blanked ? "hidden" : !inCall ? "not in the call" : muted ? "muted" : "";
-    const words = state ? `${name}, ${state}` : name;
+    const present = muted ? t("{name}, muted", { name }) : name;
+    const words = blanked ? t("{name}, hidden", { name }) : inCall ? present : t("{name}, not in the call", { name });
     if (this.#caption.textContent !== words) this.#caption.textContent = words;
   }
 }

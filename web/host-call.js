@@ -2,6 +2,7 @@
 import { Call, canCall } from "./client/call.js";
 import { claimsOf } from "./client/claims.js";
 import { Guests } from "./guests.js";
+import { t } from "./words.js";
 
 // A change of node takes less, and is not worth a word.
 const NOTICEABLE_MS = 2000;
@@ -67,8 +68,10 @@ export class HostCall {
   draw() {
     this.#guests.draw();
     if (this.call?.connected) this.#connectedAt = performance.now();
-    if (this.ending === "displaced") return "You are in the call on another device.";
+    if (this.ending === "displaced") return t("You are in the call on another device.");
     if (!this.call || performance.now() < this.#connectedAt + NOTICEABLE_MS) return "";
-    return this.call.blocked ? "Your network blocks the call. The others cannot hear you." : "The call is connecting.";
+    return this.call.blocked
+      ? t("Your network blocks the call. The others cannot hear you.")
+      : t("The call is connecting.");
   }
 }

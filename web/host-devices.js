@@ -1,8 +1,9 @@
 // The host's camera and microphone, and her mute, which holds in every later stream and tab of this browser.
+import { t } from "./words.js";
 
 const MUTED = "duelcast.host.muted";
 const SIZE = { width: { ideal: 1280 }, height: { ideal: 720 } };
-export const LOST = "Your camera or microphone has stopped.";
+export const lost = () => t("Your camera or microphone has stopped.");
 const MICROPHONE = { echoCancellation: true };
 
 /** Nothing if the browser denies the page its storage. */
@@ -64,9 +65,13 @@ export class Devices {
 
   /** The same in words, if it has taken any. */
   get interruption() {
-    const taken = ["video", "audio"].filter((kind) => this.interrupted.includes(kind));
-    const names = taken.map((kind) => (kind === "video" ? "camera" : "microphone")).join(" and ");
-    return names && `The system has taken your ${names}, as it does for a call. You are back when that ends.`;
+    const [camera, microphone] = ["video", "audio"].map((kind) => this.interrupted.includes(kind));
+    if (camera && microphone)
+      return t("The system has taken your camera and microphone, as it does for a call. You are back when that ends.");
+    if (camera) return t("The system has taken your camera, as it does for a call. You are back when that ends.");
+    return microphone
+      ? t("The system has taken your microphone, as it does for a call. You are back when that ends.")
+      : "";
   }
 
   /** Gives nothing if there is no camera, or if they were closed or opened again meanwhile. */
@@ -105,7 +110,7 @@ export class Devices {
     if (stream !== this.stream) return track?.stop();
     if (!track) return this.#lose();
     if (other) this.#camera = wanted;
-    this.trouble = other ? "" : "Your other camera is not free.";
+    this.trouble = other ? "" : t("Your other camera is not free.");
     stream.addTrack(track);
     stream.removeTrack(old);
     this.#watch(track);
@@ -120,7 +125,7 @@ export class Devices {
     this.close();
     this.onLost();
     // A camera that she had picked may be the one that has gone.
-    [this.trouble, this.#camera] = [LOST, { facingMode: "user" }];
+    [this.trouble, this.#camera] = [lost(), { facingMode: "user" }];
   }
 
   close() {
@@ -140,15 +145,15 @@ const isRefusal = (error) => error instanceof Error && error.name === "NotAllowe
 /** @param {unknown} error */
 const microphoneTrouble = (error) =>
   error instanceof Error && error.name === "NotReadableError"
-    ? "Another app has your microphone, so nobody can hear you."
-    : "No microphone was found, so nobody can hear you.";
+    ? t("Another app has your microphone, so nobody can hear you.")
+    : t("No microphone was found, so nobody can hear you.");
 
 /** @returns {ReturnType<typeof ask>} */
 async function askForMicrophone() {
   try {
     return { stream: await navigator.mediaDevices.getUserMedia({ audio: MICROPHONE }), trouble: "" };
   } catch (error) {
-    return { trouble: isRefusal(error) ? "Allow the microphone." : microphoneTrouble(error) };
+    return { trouble: isRefusal(error) ? t("Allow the microphone.") : microphoneTrouble(error) };
   }
 }
 
@@ -158,7 +163,7 @@ async function askForMicrophone() {
  */
 async function ask(camera) {
   const [{ mediaDevices }, video] = [navigator, { ...SIZE, ...camera }];
-  const refused = { trouble: "Allow the camera and the microphone." };
+  const refused = { trouble: t("Allow the camera and the microphone.") };
   let trouble = "";
   try {
     return { stream: await mediaDevices.getUserMedia({ video, audio: MICROPHONE }), trouble };
@@ -169,7 +174,7 @@ async function ask(camera) {
   try {
     return { stream: await mediaDevices.getUserMedia({ video }), trouble };
   } catch (error) {
-    return isRefusal(error) ? refused : { trouble: "No free camera was found." };
+    return isRefusal(error) ? refused : { trouble: t("No free camera was found.") };
   }
 }
 

@@ -3,17 +3,19 @@ import { claimsOf } from "./client/claims.js";
 import { Refusal } from "./client/dialer.js";
 import { Edges } from "./client/edges.js";
 import { callOnDevices } from "./host-others.js";
+import { t } from "./words.js";
 
 const ASK_AGAIN_MS = 2000;
-/** What a host is told, by the code of a verdict or an ending. */
-export const DEAD_LINKS = new Map([
-  ["ended", "The battle has ended."],
-  ["taken_down", "The battle was taken down."],
-  ["forbidden", "You have no seat in this battle."],
-  ["unknown_battle", "There is no such battle."],
-  ["malformed", "This link is incomplete. Open the whole link."],
-  ["unsupported", "This battle takes no real video."],
-]);
+/** @param {string} code Of a verdict or an ending. What a host is told if it leaves her no way on air, or else nothing. */
+export const deadLink = (code) =>
+  ({
+    ended: t("The battle has ended."),
+    taken_down: t("The battle was taken down."),
+    forbidden: t("You have no seat in this battle."),
+    unknown_battle: t("There is no such battle."),
+    malformed: t("This link is incomplete. Open the whole link."),
+    unsupported: t("This battle takes no real video."),
+  })[code] ?? "";
 
 /**
  * @typedef {import("./show.js").Battle} Battle

@@ -1,4 +1,5 @@
 // The host's other devices in her battle, and her choice among them.
+import { t } from "./words.js";
 
 const TIME_LIMIT_MS = 4000;
 const FAILURE_SHOWN_MS = 4000;
@@ -85,7 +86,7 @@ export class OtherDevices {
     const { devices, error } = await this.#call({ ...change, headers: { "If-Match": this.#tag } });
     if (devices) return;
     const hasChanged = error === "precondition_failed" || error === "conflict";
-    const words = hasChanged ? "Your devices have changed. Try again." : "That may not have got through.";
+    const words = hasChanged ? t("Your devices have changed. Try again.") : t("That may not have got through.");
     [this.#failure, this.#askedAt] = [{ words, at: performance.now() }, -Infinity];
   }
 

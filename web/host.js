@@ -5,15 +5,16 @@ import { canHost } from "./client/camera.js";
 import { claimsOf } from "./client/claims.js";
 import { Host } from "./client/host.js";
 import { element, fill, finalOf, lastResultOf, statusOf, write } from "./controls.js";
+import { EDGE } from "./edge.js";
 import { HostCall } from "./host-call.js";
-import { Devices, LOST } from "./host-devices.js";
-import { DEAD_LINKS, watchLink } from "./host-link.js";
+import { Devices, lost } from "./host-devices.js";
+import { deadLink, watchLink } from "./host-link.js";
 import { OtherDevices } from "./host-others.js";
 import { Link } from "./link.js";
 import { canPlay } from "./screen.js";
 import { Show } from "./show.js";
+import { t, takeWords } from "./words.js";
 
-const EDGE = new URL("..", location.href).href;
 // With no chunk taken for so long, it is more than a change of edge or of battle.
 const NOT_THROUGH_MS = 5000;
 // A view that has not been current for so long is more than a hiccup.
@@ -23,10 +24,11 @@ const SETTLING_MS = 600;
 // How often it asks for her other devices. A page that is live hears at once if another takes over.
 const OTHERS_EVERY_MS = { offAir: 1500, live: 5000 };
 const UNCHECKED = { code: "unchecked" };
-const ENDINGS = new Map([
-  ["displaced", "This page was stopped from another device."],
-  ["no_camera", LOST],
-]);
+
+/** @param {string} code */
+const endingOf = (code) =>
+  ({ displaced: t("This page was stopped from another device."), no_camera: lost() })[code] ??
+  t("You cannot go live ({code}).", { code });
 
 // The battle's picture is only for her to check, so it leaves her downlink to the call.
 const smallestSize = () => (matchMedia("(orientation: landscape)").matches ? "landscape0" : "portrait0");
@@ -117,7 +119,8 @@ async function goLive() {
       if (hosts.ending !== "displaced") hosts.join(battle, { stream, feed: host.since });
     },
     answered: (code, message) => {
-      trouble = code === "ok" || code === "superseded" ? "" : `Your picture cannot be shown: ${message}`;
+      trouble =
+        code === "ok" || code === "superseded" ? "" : t("Your picture cannot be shown: {reason}", { reason: message });
     },
     // If the next battle has no seat for her, it is her own that has ended.
     ended: (code) => leaveAir(code === "forbidden" && host.battle !== fed ? "ended" : code),
@@ -159,24 +162,24 @@ function stop() {
 function leaveAir(code) {
   const [battle, hadSeat] = [live?.host.battle, !!live?.host.since];
   stop();
-  const isDead = DEAD_LINKS.has(code);
+  const isDead = !!deadLink(code);
   if (isDead && code !== "ended") closeShow();
   verdict = isDead ? { code } : { code: "ok", name: verdict.name, start: verdict.start, seatedIn: battle };
-  if (code !== verdict.code) trouble = ENDINGS.get(code) ?? `You cannot go live (${code}).`;
+  if (code !== verdict.code) trouble = endingOf(code);
   // If this device had her seat to the last, no other is on air.
   others.assume(hadSeat && !isDead && code !== "displaced" ? [] : undefined);
   checkLink(!isDead);
 }
 
 function addressTrouble() {
-  if (!given("battle") || !given("token")) return "The address needs #battle=ID&token=TOKEN.";
-  if (claimsOf(given("token")).role !== "host") return "This is not a host's link, or it is incomplete.";
-  if (!isSecureContext) return "A browser gives its camera only to an https address.";
-  return canHost() ? "" : "This browser cannot encode video. Use a newer one, or OBS.";
+  if (!given("battle") || !given("token")) return t("The address needs #battle=ID&token=TOKEN.");
+  if (claimsOf(given("token")).role !== "host") return t("This is not a host's link, or it is incomplete.");
+  if (!isSecureContext) return t("A browser gives its camera only to an https address.");
+  return canHost() ? "" : t("This browser cannot encode video. Use a newer one, or OBS.");
 }
 
 function linkTrouble() {
-  return addressTrouble() || (verdict.code === "unauthorized" ? link.trouble : (DEAD_LINKS.get(verdict.code) ?? ""));
+  return addressTrouble() || (verdict.code === "unauthorized" ? link.trouble : deadLink(verdict.code));
 }
 
 /** She may wait on air for a link that is not valid yet. */
@@ -187,6 +190,7 @@ function mayGoLive() {
 
 /** A new token for the same host changes nothing on air, nor does a battle on her way. Any other address needs a tap. */
 async function followAddress() {
+  takeWords();
   const [own, chosen] = [live, seat()];
   const isRenewal = chosen === followedSeat && !addressTrouble();
   followedSeat = chosen;
@@ -236,29 +240,33 @@ function observe(live) {
 function wordsWhile({ host, sub, waits, liveAt, viewAt, wasBlanked }) {
   const now = performance.now();
   if (!host.feeding) {
-    if (devices.interrupted.length > 0) return ["Connecting", devices.interruption];
-    if (waits) return ["Waiting for a valid link", link.trouble];
-    if (show?.viewer.awaitsToken || show?.awaitingNext) return ["Connecting", show.trouble];
-    return ["Connecting", now - liveAt > NOT_THROUGH_MS ? "Your picture is not getting through." : ""];
+    if (devices.interrupted.length > 0) return [t("Connecting"), devices.interruption];
+    if (waits) return [t("Waiting for a valid link"), link.trouble];
+    if (show?.viewer.awaitsToken || show?.awaitingNext) return [t("Connecting"), show.trouble];
+    return [t("Connecting"), now - liveAt > NOT_THROUGH_MS ? t("Your picture is not getting through.") : ""];
   }
   const stalled = now - viewAt > STALLED_MS;
   const known = host.moderation ?? (stalled ? undefined : show?.hostWithId(host.battle, sub));
-  if (known?.blanked) return ["Nobody sees or hears you", "A moderator has hidden you."];
+  if (known?.blanked) return [t("Nobody sees or hears you"), t("A moderator has hidden you.")];
   if (devices.interrupted.length > 0) return wordsWhileInterrupted();
-  const muted = known?.muted ? "A moderator has muted you." : "";
+  const muted = known?.muted ? t("A moderator has muted you.") : "";
   if (stalled) {
-    const cause = show?.viewer.awaitsToken ? link.trouble : "The battle's picture has stalled.";
-    const doubt = known ? "" : "This page cannot tell if you are seen and heard.";
-    return ["You are sending", `${muted} ${cause} ${doubt}`.trim()];
+    const cause = show?.viewer.awaitsToken ? link.trouble : t("The battle's picture has stalled.");
+    const doubt = known ? "" : t("This page cannot tell if you are seen and heard.");
+    return [t("You are sending"), `${muted} ${cause} ${doubt}`.trim()];
   }
-  return !known && wasBlanked ? ["You are sending", ""] : ["You are live", muted];
+  return !known && wasBlanked ? [t("You are sending"), ""] : [t("You are live"), muted];
 }
 
 /** @returns {[status: string, notice: string]} */
 function wordsWhileInterrupted() {
   const kinds = devices.interrupted;
   const status =
-    kinds.length > 1 ? "Nobody sees or hears you" : kinds[0] === "video" ? "Nobody sees you" : "Nobody hears you";
+    kinds.length > 1
+      ? t("Nobody sees or hears you")
+      : kinds[0] === "video"
+        ? t("Nobody sees you")
+        : t("Nobody hears you");
   return [status, devices.interruption];
 }
 
@@ -266,27 +274,36 @@ const liveElsewhere = () => (live ? undefined : others.all?.find(({ state }) => 
 
 /** @returns {[status: string, notice: string]} */
 function wordsOffAir() {
-  const you = verdict.name ? `${verdict.name}, you are` : "You are";
-  const elsewhere = liveElsewhere();
-  if (elsewhere) {
-    const where = elsewhere.kind === "app" ? "another device" : "your encoder";
+  const [{ name }, elsewhere] = [verdict, liveElsewhere()];
+  if (elsewhere?.kind === "app") {
     return [
-      `${you} live on ${where}`,
-      `Viewers get the picture and sound of ${where}. Muting this page does not mute it.`,
+      name ? t("{name}, you are live on another device", { name }) : t("You are live on another device"),
+      t("Viewers get the picture and sound of another device. Muting this page does not mute it."),
     ];
   }
-  return [others.all ? `${you} off air` : "This device is off air", linkTrouble() || trouble];
+  if (elsewhere) {
+    return [
+      name ? t("{name}, you are live on your encoder", { name }) : t("You are live on your encoder"),
+      t("Viewers get the picture and sound of your encoder. Muting this page does not mute it."),
+    ];
+  }
+  const offAir = name ? t("{name}, you are off air", { name }) : t("You are off air");
+  return [others.all ? offAir : t("This device is off air"), linkTrouble() || trouble];
 }
 
 /** The clock or the result. Her own battle's result stays when the show goes on without her. */
 function battleLine() {
-  if (!live && verdict.decided) return `${verdict.isPast ? "Last battle: " : ""}${finalOf(verdict.decided)}`;
+  if (!live && verdict.decided) {
+    const result = finalOf(verdict.decided);
+    return verdict.isPast ? t("Last battle: {result}", { result }) : result;
+  }
   if (!show) return "";
   const recalled = lastResultOf(show);
   lastResult = recalled || (live ? "" : lastResult);
   // Only a valid token can read the winners from the battle, but her call has told of them too.
   const winners = show.viewer.awaitsToken ? hosts.winnersOf(live?.host.battle) : [];
-  if (winners.length > 0) return `${winners.length > 1 ? "Winners" : "Winner"}: ${winners.join(", ")}`;
+  if (winners.length > 1) return t("Winners: {names}", { names: winners.join(", ") });
+  if (winners.length > 0) return t("Winner: {name}", { name: winners[0] });
   return lastResult || statusOf(show);
 }
 
@@ -298,9 +315,12 @@ function drawOthers() {
   const waiting = others.all?.filter(({ state }) => state !== "live") ?? [];
   const choices = waiting.map(({ id, kind }, place) => ({
     id,
-    label: `Go live on my encoder${waiting.length > 1 ? ` ${place + 1} (${kind.toUpperCase()})` : ""}`,
+    label:
+      waiting.length > 1
+        ? t("Go live on my encoder {number} ({kind})", { number: place + 1, kind: kind.toUpperCase() })
+        : t("Go live on my encoder"),
   }));
-  if (liveElsewhere()) choices.push({ id: "", label: "Take me off air" });
+  if (liveElsewhere()) choices.push({ id: "", label: t("Take me off air") });
   fill("others", choices, () => {
     changedAt.others = performance.now();
     return choices.map(({ id, label }) =>
@@ -328,6 +348,7 @@ function draw() {
   // The page now says where she is live, and stops saying so when she is not.
   if (liveElsewhere()) trouble = "";
   const [status, notice] = live ? wordsWhile(live) : wordsOffAir();
+  write("title", t("Host a Duelcast battle"));
   write("status", status);
   write("battle", battleLine());
   write("clock", !live && verdict.decided && verdict.isPast && show ? statusOf(show) : "");
@@ -339,15 +360,18 @@ function draw() {
       (live && trouble) ||
       notice ||
       devices.trouble ||
-      (devices.muted ? "Your microphone is off." : ""),
+      (devices.muted ? t("Your microphone is off.") : ""),
   );
-  drawButton("live", live ? "Stop" : "Go live");
+  drawButton("live", live ? t("Stop") : t("Go live"));
   element("live").disabled = !live && !mayGoLive();
-  drawButton("look", devices.stream ? "Camera off" : "Check my camera");
+  drawButton("look", devices.stream ? t("Camera off") : t("Check my camera"));
   element("look").hidden = !!live || !isSecureContext;
-  drawButton("microphone", `${devices.muted ? "Unmute" : "Mute"} ${liveElsewhere() ? "this page" : "me"}`);
+  const [mute, unmute] = liveElsewhere()
+    ? [t("Mute this page"), t("Unmute this page")]
+    : [t("Mute me"), t("Unmute me")];
+  drawButton("microphone", devices.muted ? unmute : mute);
   element("microphone").className = devices.muted ? "muted" : "";
-  drawButton("turn", "Turn camera");
+  drawButton("turn", t("Turn camera"));
   element("turn").hidden = !devices.stream || !devices.canTurn;
   element("buttons").hidden = false;
   const mirror = video("mirror");

@@ -1,5 +1,6 @@
 // The script that comes in the player's page, which a new connection carries in one round trip. It brings the first
 // picture on that connection, and then the rest of the player. The build translates it for browsers from 2017 on.
+import { battleUrl } from "./edge.js";
 import { explain } from "./fallback.js";
 import { shapeFor, showOpening } from "./opening.js";
 import { canPlay } from "./screen.js";
@@ -13,7 +14,7 @@ async function open() {
   const address = new URLSearchParams(hash.slice(1));
   const [battle, token, shape] = [address.get("battle"), address.get("token"), shapeFor(address.get("size"))];
   if (!battle || !token) return;
-  const url = `../v1/battles/${encodeURIComponent(battle)}/edges?opening=${shape}&token=${encodeURIComponent(token)}`;
+  const url = `${battleUrl(battle)}/edges?opening=${shape}&token=${encodeURIComponent(token)}`;
   const answer = await (await fetch(url, { signal: AbortSignal.timeout(OPENING_AWAITED_MS) })).json();
   if (!Array.isArray(answer.edges)) return;
   document.getElementById("stage")?.setAttribute("class", shape);

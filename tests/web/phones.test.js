@@ -32,7 +32,9 @@ function longArabic() {
 
 /** Runs in the page. Names each part that is cut, is off the screen, or lies over another. */
 function flaws() {
-  const parts = [...document.querySelectorAll("#stage, #status, #notice, nav button, #votes button, #trouble, #play")];
+  const parts = [
+    ...document.querySelectorAll("#stage, #status, #notice, nav button, #votes button, #trouble, #play, #battle"),
+  ];
   const boxes = parts.filter((part) => !part.hidden).map((part) => [part, part.getBoundingClientRect()]);
   const name = (part) => part.id || `seat ${part.dataset.seat}`;
   const shared = (a, b, from, to) => Math.min(a[to], b[to]) - Math.max(a[from], b[from]) > 0.5;
@@ -59,6 +61,12 @@ async function fitsEveryScreen(what) {
     }
     assert.deepEqual(await page.evaluate(flaws), [], `${what} at ${screen}`);
   }
+}
+
+async function saysNothingInEnglish() {
+  const said = await page.$$eval("[id]", (parts) => parts.flatMap((part) => [part.textContent, part.title]));
+  const labels = await page.$$eval("[aria-label]", (parts) => parts.map((part) => part.ariaLabel));
+  assert.doesNotMatch([...said, ...labels].join(), /[a-z]/i);
 }
 
 before(async () => {
@@ -120,11 +128,19 @@ test("in a long language from right to left, no word is English, and all of its 
   await until("the late vote", async () => (await page.textContent("#notice")) !== counted);
   await fitsEveryScreen("arabic");
 
-  const said = await page.$$eval("[id]", (parts) => parts.flatMap((part) => [part.textContent, part.title]));
-  const labels = await page.$$eval("[aria-label]", (parts) => parts.map((part) => part.ariaLabel));
-  assert.doesNotMatch([...said, ...labels].join(), /[a-z]/i);
+  await saysNothingInEnglish();
   const [left, right] = await page.$$eval("#votes button", (all) => all.map((each) => each.getBoundingClientRect().x));
   assert.ok(left < right, "a vote button is on the side of its host's tile");
+  await takeDown(id);
+});
+
+test("the hosts' page speaks that language too, and fits", async () => {
+  const id = await cluster.create(["ليلى", "نور"], LIGHT);
+  const token = cluster.token({ role: "host", battle: id, sub: "host0" });
+  await page.goto(`${cluster.edges[0]}/host/#battle=${id}&token=${token}${longArabic()}`);
+  await page.waitForSelector('html[dir="rtl"] #battle:not(:empty)');
+  await saysNothingInEnglish();
+  await fitsEveryScreen("host");
   await takeDown(id);
 });
 

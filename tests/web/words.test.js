@@ -19,6 +19,24 @@ test("words.json has just the phrases that the pages say, as they say them", () 
   assert.deepEqual(all(), english);
 });
 
+test("no script or page has a sentence or a label that is not translated", () => {
+  const code = (name) =>
+    read(name)
+      .replace(/\/\*[\s\S]*?\*\/|(^| )\/\/.*/gm, "")
+      .replace(TRANSLATED, "");
+  const looksEnglish = /["`][A-Z][a-z]*( [a-z]+|["`.])|["`}] ?[a-z]+ [a-z]+ [a-z]+/g;
+  const names = ['"Enter"'];
+  const left = scripts.flatMap((name) => code(name).match(looksEnglish) ?? []).filter((text) => !names.includes(text));
+  assert.deepEqual(left, []);
+  for (const name of ["index.html", "host.html", "call.html"])
+    assert.doesNotMatch(
+      read(name)
+        .split("<body>")[1]
+        .replace(/<[^>]*>/g, ""),
+      /[a-z]/i,
+    );
+});
+
 test("a language has its own order, plural forms and numbers, and what it lacks stays English", () => {
   const waiting = { one: "Czeka {count} głos.", few: "Czekają {count} głosy.", other: "Czeka {count} głosów." };
   const words = { "{name} wins with {points}": "{points}: {name}", "{count} votes are waiting.": waiting, Mute: "" };
