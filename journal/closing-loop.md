@@ -38,6 +38,24 @@ The rest after a look is now 100 ms past the deadline and 250 ms before, but bet
 
 With both changes, `bench/run roster 144000 360 57600` had 0.14, 0.12 and 0.14 cores in the leader's busiest second, against 0.19, 0.21 and 0.24. That close is on time, so it gains little from the rest.
 
+## On 32 idle cores
+
+Each was played once, with all of the above.
+
+| Run | Result |
+|---|---|
+| `peak-machines.toml` at 0.014 with every battle timed, on eight machines of which two lose half their cores | Five closes were over a second late, all within what their spells allow, and no `gapless` broke. It failed by joins, taps and finals of 11 s, and the generator fell behind |
+| 40 battles with 40,000 viewers close at once, on a stage 7 times slower | The close was 0.06 s late, and joins took 0.08 s |
+| 30,000 viewers move to the next battle, on a stage 20 times slower | Joins took 0.61 s, and no cut was missed. The 3.9 s of [an earlier run](edges-keep-names.md#a-second-pass) came from four full cores |
+| `bench/run roster`, twice | 133 and 142 ns a voter. Over two fifths of a profile are system calls and wake-ups, and the wait's looks are an eighth |
+
+## Voters who are unheard after a shortage
+
+Load runs had counted up to a third of the voters as unheard after a long shortage, with no vote missing. In the simulator, two edges with 900 voters kept 50, 30 or 20% of their CPU for 70 s, until 3 s before zero. Then 0, 11 and 191 were unheard.
+In the last, nearly all were at one edge that was still seconds behind its sockets. It had read neither their answers to the last probe, nor some Leaves of their earlier visits. In the second, ten had sent a Leave that did not clear them, and hung up.
+
+So the count is true: no edge had heard those voters. Only a later close would lower it, and that already waits 0.4 s for them, or 2.4 s while their edge is short. `voters` is too high there as well, at 1,030 to 1,284, since a viewer whose run is ended for lack of CPU begins a new visit.
+
 ## Leaders
 
 Each cell has five logs for five members. Of the 25 members that logged a late close in the first three seconds, ten led two logs, and none more. That is the [limit for hand-overs](edges-keep-names.md#a-members-shards).

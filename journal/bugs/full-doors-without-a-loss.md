@@ -39,7 +39,7 @@ Each try of a voter then gets in only by chance. No door can read all, since rea
 An unread connection looks the same for a gift and for another battle's spectator, so a close that waits for the first can be forced by the second. Nor may it count the second as unheard.
 
 `Close.HasAFirstVoteThatMeetsFullDoorsWithoutALoss` is expected to fail, and `Close.IsNotHeldUpByFullDoorsWithoutALoss` is its twin.
-No rule of the close can pass both, since its stage gets the same marks in each. The one that waits has no unheard voter, and the one that must not wait has one.
+No rule of any node can pass both. The twin's second story has the same seed and the same events until the gift arrives, 4 s after the scheduled close. It has no spell, so its close must come within 1 s, and by then no node can tell the two apart.
 
 The [waiting line](../waiting-line.md) makes shut doors rarer, and a close now waits for requests on connections that an edge has accepted. A back end that keeps its connections open therefore passes no door.
 One that must dial is covered only by `await_sign_off`. The gate's filter could let in the few addresses that have shown the platform's key, which would not help behind a proxy. That was not built.

@@ -195,13 +195,16 @@ void fill_door(Cluster& cluster, NodeId edge) {
     cluster.sim().after(tick * 100ms, edge, [&cluster, edge] { cluster.edge(edge)->edge.turned_away(); });
 }
 
+// Without the unheard voter, nodes see just what they do in HasAFirstVoteThatMeetsFullDoorsWithoutALoss.
 TEST(Close, IsNotHeldUpByFullDoorsWithoutALoss) {
-  Contest contest(1, 0s, kSixEdges);
-  SimViewer& unheard = contest.cluster.join(contest.battle, {}, 3);
-  contest.run_to(kVoting - 2s);
-  unheard.go_offline(true);
-  for (const NodeId edge : contest.cluster.with_role(Role::edge)) fill_door(contest.cluster, edge);
-  EXPECT_NEAR(contest.judge() / 1ms, kClose / 1ms, 300);
+  for (const bool with_unheard : {true, false}) {
+    Contest contest(1, 0s, kSixEdges);
+    SimViewer* unheard = with_unheard ? &contest.cluster.join(contest.battle, {}, 3) : nullptr;
+    contest.run_to(kVoting - 2s);
+    if (with_unheard) unheard->go_offline(true);
+    for (const NodeId edge : contest.cluster.with_role(Role::edge)) fill_door(contest.cluster, edge);
+    EXPECT_NEAR(contest.judge() / 1ms, kClose / 1ms, 300);
+  }
 }
 
 // Its links are read sooner than its thousands of sockets.
