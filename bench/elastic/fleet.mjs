@@ -22,7 +22,7 @@ const SEGMENT = 1;
 export class LoadedFleet extends Joinable {
   regions = [];
   settings = {};
-  /** Only losses of power are faults. Nothing else excuses a broken promise. */
+  /** Only losses of power and restarts are faults. Nothing else excuses a broken promise. */
   spans = [];
   /** Each has when it began, the `ms` until its first picture, and the `host` of the edge that sent that. */
   joins = [];
@@ -115,6 +115,15 @@ export class LoadedFleet extends Joinable {
     for (const machine of machines) machine.dark = true;
     await Promise.all(machines.map((machine) => this.stop(machine)));
     return from;
+  }
+
+  /** With `whole`, its cells have no majority without it. */
+  async restart(machine, { whole }) {
+    const from = now();
+    await this.stop(machine, "SIGTERM");
+    this.start(machine);
+    await until(async () => (await fetch(`http://${machine.address}:6991/readyz`).catch(() => {}))?.ok, 30_000, 200);
+    this.spans.push({ kind: "term", on: [machine.name], from, to: now(), whole });
   }
 
   /** Ends the load, and gives the checker's verdict. */

@@ -1,7 +1,7 @@
 // Plays each part in a process of its own, and joins their figures.
 import { spawnSync } from "node:child_process";
 
-const PARTS = ["growth", "vanish", "lost", "thousands"];
+const PARTS = ["growth", "vanish", "lost", "writer", "thousands"];
 const SIZES = [320, 3000];
 // Of a figure at the larger size, over that at the smaller.
 const MOST_GROWTH = 1.5;

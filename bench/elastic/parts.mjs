@@ -95,6 +95,32 @@ const PARTS = {
     await sleep(10_000);
     return [whole <= 300, { cells_whole_s: whole }];
   },
+
+  async writer() {
+    const [restarted, ...victims] = fleet.machines.slice(2);
+    await fleet.loseForGood(victims);
+    await fleet.restart(restarted, { whole: true });
+    await sleep(15_000);
+    const newcomer = fleet.add();
+    fleet.start(newcomer);
+    const spares = victims.map(({ zone }) => fleet.add({ lasting: true, zone }));
+    const edit = ["fleet", fleet.fleet];
+    for (const [n, { zone, name, address }] of spares.entries())
+      edit.push("--replace", victims[n].name, `${zone}/${name}=${address}`);
+    const refusal = await fleet.command(edit).catch((error) => error);
+    if (!refusal.stderr.includes("--without-writer")) throw new Error(`the fleet has a writer: ${refusal.stderr}`);
+    const forced = now();
+    await fleet.command([...edit, "--without-writer"]);
+    for (const spare of spares) fleet.start(spare);
+    await expect("join", () => fleet.stateOf(newcomer) === "serving");
+    const writes = seconds(now() - forced);
+    await fleet.awaitWell(60_000);
+    const whole = seconds(now() - forced);
+    // Every majority now has the new members.
+    await fleet.loseForGood([fleet.machines[1], restarted]);
+    await sleep(10_000);
+    return [true, { forced_join_s: writes, forced_cells_whole_s: whole }];
+  },
 };
 
 await fleet.begin(Number(process.env.SEED ?? 1));
