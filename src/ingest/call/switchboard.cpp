@@ -2,14 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "contracts/model/caller_room.h"
 #include "ingest/node/gate.h"
 
 namespace duelcast::call {
 namespace {
 
-constexpr size_t kCallersPerCore = 16;
-// All their packets pass the node's one loop.
-constexpr size_t kMostCallers = 128;
 // Her pages, and the dials that she has given up.
 constexpr size_t kCallersPerHost = 4;
 // Each dial starts a process.
@@ -57,10 +55,7 @@ void Switchboard::on_drain() {
 
 bool Switchboard::drained() const { return callers_.empty() || node_.now() >= leave_by_; }
 
-size_t Switchboard::room() const {
-  if (!open_line_) return 0;
-  return std::min(kMostCallers, kCallersPerCore * std::min(node_.world().cores(), kMostCallers));
-}
+size_t Switchboard::room() const { return open_line_ ? caller_room(node_.world().cores()) : 0; }
 
 Secret Switchboard::add(NodeId edge, const Dial& dial, std::optional<Grant> grant, OpenLine open_line) {
   Caller::Owner& owner = *this;
