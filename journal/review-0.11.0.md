@@ -13,7 +13,7 @@ Each machine had a network namespace of its own. Two battles at a time took gift
 | The real 0.10.0, upgraded, finalized and made joinable by the manual under load, and then losing a machine for good | Held: 16 battles. `--joinable` is refused before `finalize` |
 | `--carry-folders` in a cell of one, after which the old machine returns | Held |
 | A new node secret, machine by machine, with a pause of 140 s after the first | Held. The first machine's members were not moved, since they ran |
-| Two of three names taken by machines with empty disks, while the originals are cut off | The cells wait, and nothing is lost. The originals are then refused, until the newcomers are stopped |
+| Two of three names taken by machines with empty disks, while the originals are cut off | The cells wait, and nothing is lost. The originals are then refused, as their names are in use |
 | `--without-writer`, after which the replaced machines return | One history. The cells wait for their folders |
 | Plain copies of all folders, at new addresses | They are refused as copies |
 | Wrong secrets, names in use, zones, regions and addresses, and a new machine at a dead one's address | Each is refused with its cause, or joins |
@@ -43,7 +43,7 @@ Three battles at a time had up to 450 voters each: this release's JavaScript cli
 One to three faults struck around zero. Edges were stopped for up to 99.7% of the time, killed, cut off or deaf. A member or a relay failed, or some voters lost their way. Edges with room for 50 viewers kept a waiting line.
 
 In 108 closes with 119,986 votes, every final had exactly the counted votes, and `unheard_voters` was never below the voters who lacked one. Only voters who had been cut off lacked any. No close was `forced`.
-Up to 265 of a battle's 450 runs were ended as `overloaded`, and such a close came up to 18 s late, while its edges were still being stopped. After one such shortage and an edge's loss, 179 of 417 of 0.10.0's clients counted as unheard, though no vote was missing.
+Up to 265 of a battle's 450 runs were ended as `overloaded`, and a close in a shortage of 24 s came 18 s late. After one such shortage and an edge's loss, 179 of 417 of 0.10.0's clients counted as unheard, though no vote was missing.
 
 ## Chunks in pieces
 
@@ -54,7 +54,7 @@ Then every mixer, relay and edge was restarted, and the last seconds' segments w
 
 | Tried | Outcome |
 |---|---|
-| Thirteen wrong tokens or keys | The call takes only a seated host's and the platform's. WHIP takes any host's, and waits for her battle, as RTMP does |
+| Twelve wrong or missing tokens | The call takes only a seated host's and the platform's. WHIP takes any host's, and waits for her battle, as RTMP does |
 | 500 offers of Chromium with random damage, and one of 1.5 MB | Each got 201, 400 or 413. No process was left behind |
 | 6,000 random datagrams, 600 connections with random bytes, and 400 datagrams that name a live connection | The live feed went on |
 | An offer that never connects, under the token of a host who is live | She keeps her seat |

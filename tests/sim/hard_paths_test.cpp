@@ -160,6 +160,27 @@ TEST_F(HardPaths, ALastingLagMakesNoLinkSeemToKeepFailingEither) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(doubts, 0), "doubts");
 }
 
+// Edges send each other only notices, one in each second.
+TEST(ALongLag, LeavesNoLinkSeemingToKeepFailingOnceItIsOver) {
+  spdlog::set_level(spdlog::level::critical);
+  for (const Duration lag : {300ms, 450ms, 600ms, 900ms}) {
+    Cluster cluster({.edges = 7, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
+    cluster.run_for(3s);
+    cluster.lag(lag);
+    cluster.run_for(10s);
+    cluster.lag(0ms);
+    cluster.run_for(20s);
+    int false_alarms = 0;
+    for (const Time end = cluster.now() + 5s; cluster.now() < end; cluster.run_for(50ms)) {
+      for (const NodeId edge : cluster.with_role(Role::edge)) {
+        for (const NodeId other : cluster.with_role(Role::edge))
+          false_alarms += cluster.sim().node(edge).healthy(other) ? 0 : 1;
+      }
+    }
+    EXPECT_EQ(false_alarms, 0) << lag / 1ms;
+  }
+}
+
 // The tap waits behind a vote that TCP has yet to resend, and no mixer can serve it.
 TEST_F(HardPaths, ATapJustAfterAnOutageIsRefusedByItsEdgeInTime) {
   const BattleId battle = cluster.create(thin_battle(2, 1000s));

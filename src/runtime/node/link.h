@@ -68,6 +68,7 @@ class Link : public LinkEnd::Listener {
   Duration write_gap() const;
   void write_held();
   void signal(LinkEnd::Signal signal, Time now);
+  bool seems_slow_alone(Time now) const;
   void send_probe(Time now);
   void time_way(Duration round_trip);
   // Whether the peer is on another machine.
