@@ -11,8 +11,8 @@ async function playHls(video) {
   const address = new URLSearchParams(location.hash.slice(1));
   const [battle, query] = [battleUrl(address.get("battle") ?? ""), `?token=${address.get("token")}`];
   const { focuses, sizes } = await (await fetch(battle + query)).json();
-  // A battle may offer only some layouts. The first focus is the grid, if it has that.
-  video.src = `${battle}/hls/${focuses[0]}.${sizes.slice(0, 2).pop()}.m3u8${query}`;
+  // A battle may offer only some layouts. The first is the upright grid, if it has that, and the browser picks the rung.
+  video.src = `${battle}/hls/${focuses[0]}.${sizes[0].slice(0, -1)}.m3u8${query}`;
   video.controls = true;
   // If the tap is too long ago by now, the video's own button starts it.
   video.play().catch(() => {});
