@@ -23,8 +23,10 @@ Medians of five visits in round trips of 150 ms, each to a rendition that nobody
 | That, and one call for the directions, the battle, the init segments and a still | 4.7 | 6.0 | 11.2 |
 | **A page of 8 kB that makes that call, with gzip, and then loads the rest** | 2.7 | 3.0 | 11.3 |
 
+The whole benchmark then gave 3.0, 3.9 and 11.8 for nine visits, with over two runnable threads for each core.
+
 The one file needed two round trips, and had to be parsed whole before it asked for anything. It also has no way to notice that its end was lost: Chromium leaves such a document `loading` for ever, with no event.
-Without gzip the call's answer has 16 to 18 kB, and with it 11.
+Without gzip the call's answer has 16 to 18 kB, and with it 11. The rest of the player has 25 kB. With its spaces kept it had 40, which barely fitted its two round trips.
 
 ## What it costs
 

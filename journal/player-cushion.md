@@ -11,7 +11,7 @@ In a model-made trial, Chromium played into a PulseAudio sink with a delay of 36
 |---|---|---|---|
 | 0.10.0, from that trial | No hole | 0 to 4 holes | 3 or 4 holes |
 | Add `AudioContext.outputLatency`, asked every 20 s | No hole | No hole | Could not be measured |
-| **At a stall, take what was still in hand, and add 0.15 s** | Not changed, as it needs a stall | 1 hole of 0.25 s | 1 hole of 0.27 s, in each of two runs |
+| **At a stall, take what was still in hand, and add 0.15 s** | Not changed, as it needs a stall | 1 hole of 0.25 s | 1 hole of 0.27 s in two runs, and none in a third |
 
 `outputLatency` looked like the direct answer, and was the first guess. It gave 90 ms for the sink of 43, and 270 for that of 183. But opening a second stream changed the sink itself, whose delay rose from 360 to between 450 and 670 ms.
 It also opens an output on every phone, most of which need nothing, and says nothing until the page has been tapped.
