@@ -44,4 +44,5 @@ A new connection knows nothing of the last one's capture times, so a host who ha
 
 ## Tests
 
-`Bars/Lifting.*` and `HostsCall.NothingThatAStallHasKeptIsPassedOnAfterABar` are in the simulator.
+`Bars/Lifting.*` and `HostsCall.NothingThatAStallHasKeptIsPassedOnAfterABar` are in the simulator. With the rule switched off, each failed, with up to 5.5 s of a bar on air.
+The trial that had found the leak ran again on real processes, with four kinds of H.264 over RTMP and over SRT, stalls, a paused ingest node and a dead leader. Nothing of any bar was on air.

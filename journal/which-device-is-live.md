@@ -66,3 +66,29 @@ The upgrade's stories found one more bug: an encoder that had gone on air before
 | In format 10, a left encoder's redial took the seat after its node had restarted or its connection had broken | Announcing it to the desks for 30 s covers neither a restart of both desks nor a break, which looks like her starting it anew. Distrusting dials at a young node needs the same wait and covers less | No dial displaces an app that is sending. The desks' old notice of a rival tells an encoder from an app. She can still move to an encoder by stopping the app first |
 | Of two encoders with one token, the displaced one's "left" also held for the live one after `finalize` | A mark that only the connection keeps would let it go on air as a spare | In format 10 each dial that goes on air counts as a pick, and the displaced connection pins its twin |
 | A connection that had just broken passed for a twin of its redial | Counting as twins only those whose offers overlap would miss a true twin for a second, and put it on air later | A connection that ends withdraws its offer |
+
+### Why the last two cases stay
+
+- **Before `finalize`,** a left encoder that dials while no app is sending looks the same as her starting it anew, which is 0.10.0's only way to go on air with it. That release's edges have no call for a pick, so refusing the dial would lock her out.
+- **A pick within 5 s of an unnoticed break.** The broken connection and a true twin whose uplink has just failed send the same bytes, and either is followed by a dial with that token. Unpinning the pick when the other connection times out would let the true twin on air unattended. The present rule errs towards off the air, and costs her a tap.
+
+## An app that took the seat back
+
+A test of the hosts' page timed out once on a busy machine: she had picked her encoder, and the page never said so.
+
+| Guess | Trial | Result |
+|---|---|---|
+| Any load does it | 80 plays on four cores, five at once, 30 of them beside 28 busy loops | All passed. The scheduler favours processes that sleep |
+| The page offered her the encoder's dying connection | 25 plays with its questions delayed by up to 1.1 s | It was never listed |
+| Her first StartFeed was slow | The stage paused for 2.5 s at her tap | The same timeout |
+
+The page had given that connection up for another edge's. Such a connection can still start late and displace its successor, so for 30 s a client took `displaced` for that, and went live anew.
+That undid her pick, and disconnected her encoder. It equally undid *Take me off air* and a second tab's *Go live*.
+
+| Option | Verdict |
+|---|---|
+| Date the repeat by the connection that was given up | That one can be dated up to 8 s later, so the repeat would still beat a pick in that time |
+| Say in Goodbye whether an encoder has displaced the feed | It leaves the second tab |
+| Name each going live by a random number, and give all its feeds the date of the first | Built. The client's rule stays as it is, so it also works with edges of 0.10.0 |
+
+Three tests of the page now lose the first StartFeed. Each failed without the fix.

@@ -15,3 +15,8 @@ A node that has been deaf gives a silent peer 1.5 s, so in 810007 a dead mixer w
 - **Tried:** racing an upstream that has answered since the deafness and then fallen silent. In the simulator that shortened some waits from 1.45 to 1.05 s and lengthened others, so it was left out.
 - **Test:** `HardPaths.AJoinIsAnsweredInTimeByAnEdgeThatWasDeafAsItsMixerFailed`, which is expected to fail. Its joins take up to 1.7 s, where the service bar allows 1.5.
 - **Viewers too:** in a model-made closing check on a busy machine, a viewer with a tap or Join open got no Hold for 0.8 to 1.2 s just after an outage, five times (auditor seeds 951925414, 1019884371 and 665552220). That is not traced, and has no test of its own.
+
+## One slow cell silenced other cells' hosts (fixed)
+
+An edge kept one account of all stages' answers. If one cell owed an answer while the hosts of all others happened to send nothing, it took every stage for silent, and withheld their Holds and new hosts' Ready. The auditor's `apart-slow-stage` showed that once.
+Hold now goes by the host's own cell. Ready names no battle, so it is withheld only if two cells are silent, or the region's only one. `ASilentStageCell.SilencesNoIdleHostOfAnother` failed without that.

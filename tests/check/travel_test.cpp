@@ -63,7 +63,7 @@ TEST(TravellingViewer, DialsAgainWithItsOpenTapAndVote) {
   client::Viewer second(there, edges(0), 2, nobody);
   first.join(here.now, battle, kGrid, {here.now});
   first.switch_to(here.now, kBig, {here.now});
-  first.vote(here.now, battle, {3, 4}, 1);
+  first.vote_unenrolled(here.now, battle, {3, 4}, 1);
   travel(first, second);
   there.accept(second);
   EXPECT_EQ(there.attempts, std::vector<client::EdgeNumber>{7});

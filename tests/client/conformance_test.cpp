@@ -171,7 +171,7 @@ class TracePlay : client::Transport, client::ViewerListener, client::HostListene
       viewer_->switch_to(now_, wire::decode<Layout>(bytes), {});
     } else if (verb == "vote") {
       const auto [battle, id, host] = wire::decode<std::tuple<BattleId, VoteId, HostNumber>>(bytes);
-      viewer_->vote(now_, battle, id, host);
+      viewer_->vote_unenrolled(now_, battle, id, host);
     } else if (verb == "open") {
       const client::Slot slot = newest_at(bytes.at(0));
       open_.push_back(slot);

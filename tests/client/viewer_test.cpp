@@ -120,7 +120,7 @@ TEST_F(ViewerTest, DialsAboutOnceInOneAndAHalfSecondsOnADarkLink) {
 
 TEST_F(ViewerTest, ALastingRefusalOfTheSecondConnectionStopsItOnlyIfTheFirstIsSilent) {
   watch();
-  viewer_.vote(now, kBattle, {1, 0}, 0);
+  viewer_.vote_unenrolled(now, kBattle, {1, 0}, 0);
   edge_says(VoteAnswers{{{take<CastVote>().tag, {Verdict::retry}}}});
   viewer_.on_closed(now, newest, Code::unauthorized);
   EXPECT_TRUE(viewer_.watching());
@@ -128,6 +128,15 @@ TEST_F(ViewerTest, ALastingRefusalOfTheSecondConnectionStopsItOnlyIfTheFirstIsSi
   viewer_.on_closed(now, newest, Code::unauthorized);
   EXPECT_THAT(ends_, ElementsAre(Code::unauthorized));
   EXPECT_TRUE(in_use.empty());
+}
+
+TEST_F(ViewerTest, VotesOnlyWhileItIsEnrolled) {
+  EXPECT_FALSE(viewer_.vote(now, {1, 0}, 0));
+  watch();
+  EXPECT_TRUE(viewer_.vote(now, {2, 0}, 0));
+  viewer_.set_hidden(now, true);
+  EXPECT_FALSE(viewer_.vote(now, {3, 0}, 0));
+  EXPECT_EQ(viewer_.open_votes(), 1);
 }
 
 TEST_F(ViewerTest, CountsTheBytesOfBothConnections) {
@@ -143,7 +152,7 @@ TEST_F(ViewerTest, SendsItsPooledVotesWhenTheRunEnds) {
   watch();
   edge_says(Terms{800, 600});
   takes_resends_ = true;
-  viewer_.vote(now, kBattle, {1, 0}, 0);
+  viewer_.vote_unenrolled(now, kBattle, {1, 0}, 0);
   edge_says(RunEnded{Code::ended, {}});
   wait(600ms);
   EXPECT_EQ(take<CastVote>().id, (VoteId{1, 0}));
@@ -270,7 +279,7 @@ TEST_F(ViewerTest, SlowAnswersInAFinaleCauseNoDialling) {
   watch();
   edge_says(Terms{1300, 600});
   for (uint64_t vote = 0; vote < 30; ++vote) {
-    viewer_.vote(now, kBattle, {vote, 0}, 0);
+    viewer_.vote_unenrolled(now, kBattle, {vote, 0}, 0);
     wait(500ms);
     edge_says(Receipt{static_cast<uint16_t>(1 + sent.size())});
     edge_sends(11 + vote);
@@ -303,7 +312,7 @@ TEST_F(ViewerTest, StopsForABadToken) {
 TEST_F(ViewerTest, HandsOverAResendThatTheOwnerTakes) {
   watch();
   takes_resends_ = true;
-  viewer_.vote(now, kBattle, {5, 6}, 1);
+  viewer_.vote_unenrolled(now, kBattle, {5, 6}, 1);
   wait_with_holds(1s);
   EXPECT_EQ(sent.size(), 1);
   EXPECT_EQ(viewer_.open_votes(), 0);

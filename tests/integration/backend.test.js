@@ -13,7 +13,10 @@ import { fileURLToPath } from "node:url";
 import WebSocket from "ws";
 import { Duelcast, signToken } from "../../examples/backend/duelcast.ts";
 import { OWN_ROOM, Viewer } from "../../web/client/index.js";
+import { voteUnenrolled } from "../support/careless-app.js";
 import { binary, Cluster, until } from "../support/cluster.js";
+
+voteUnenrolled(Viewer);
 
 globalThis.WebSocket ??= WebSocket;
 

@@ -2,7 +2,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import WebSocket from "ws";
 import { GRID, Viewer } from "../../web/client/index.js";
+import { voteUnenrolled } from "../support/careless-app.js";
 import { Cluster, until } from "../support/cluster.js";
+
+voteUnenrolled(Viewer);
 
 let sockets = 0;
 globalThis.WebSocket = class extends WebSocket {

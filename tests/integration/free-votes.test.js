@@ -3,7 +3,10 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import WebSocket from "ws";
 import { GRID, Viewer } from "../../web/client/index.js";
+import { voteUnenrolled } from "../support/careless-app.js";
 import { Cluster, until } from "../support/cluster.js";
+
+voteUnenrolled(Viewer);
 
 globalThis.WebSocket = WebSocket;
 const LIMIT = { timeout: 30_000 };

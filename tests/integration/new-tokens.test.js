@@ -10,7 +10,10 @@ import WebSocket from "ws";
 import { personOf } from "../../web/client/claims.js";
 import { GRID, Viewer } from "../../web/client/index.js";
 import { decode, encodeVotes } from "../../web/client/messages.js";
+import { voteUnenrolled } from "../support/careless-app.js";
 import { binary, Cluster, until } from "../support/cluster.js";
+
+voteUnenrolled(Viewer);
 
 globalThis.WebSocket = WebSocket;
 const LAYOUT = { focus: GRID, size: 0 };

@@ -65,7 +65,7 @@ bool SimViewer::switch_to(Layout layout) {
 
 VoteId SimViewer::vote(HostNumber host) {
   const VoteId id{machines_.sim().rng()(), machines_.sim().rng()()};
-  viewer_.vote(machines_.now(), viewer_.battle(), id, host);
+  viewer_.vote_unenrolled(machines_.now(), viewer_.battle(), id, host);
   line_.arm();
   return id;
 }

@@ -6,6 +6,14 @@ import { Viewer } from "../../web/client/index.js";
 
 const battle = "ab".repeat(16);
 
+test("a new vote of a viewer who is not enrolled is not sent", async (t) => {
+  const viewer = new Viewer(["http://127.0.0.1:1"], "token", {});
+  t.after(() => viewer.close());
+  assert.equal((await viewer.vote(battle, 1)).verdict, "not_enrolled");
+  viewer.join(battle, { focus: 0, size: 0 });
+  assert.equal((await viewer.vote(battle, 1)).verdict, "not_enrolled");
+});
+
 test("what would be sent as another host, vote or layout is thrown back", (t) => {
   const viewer = new Viewer(["http://127.0.0.1:1"], "token", {});
   t.after(() => viewer.close());

@@ -4,6 +4,9 @@ import { test } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
 import { GRID, Viewer } from "../../web/client/index.js";
 import { CODES, VERDICTS } from "../../web/client/messages.js";
+import { voteUnenrolled } from "../support/careless-app.js";
+
+voteUnenrolled(Viewer);
 
 const BATTLE = "ab".repeat(16);
 const ROUND_TRIP_MS = 250;

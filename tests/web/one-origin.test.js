@@ -3,6 +3,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Viewer } from "../../web/client/index.js";
+import { voteUnenrolled } from "../support/careless-app.js";
+
+voteUnenrolled(Viewer);
 
 /** Gives the edge that has opened within 3.5 s, and those whose sockets had their turn. */
 async function dial(t, { roundTripMs, hung }) {

@@ -51,7 +51,10 @@ test("after a long outage, votes find the one edge of five that comes back", asy
   }
   await link.impair("dark", edges);
   const answers = pages.map(async (page) => {
-    const { verdict } = await page.evaluate((id) => window.viewer.vote(id, 0), battle);
+    const { verdict } = await page.evaluate(
+      (id) => window.viewer.vote(id, 0, crypto.randomUUID().replaceAll("-", "")),
+      battle,
+    );
     return { verdict, at: performance.now() };
   });
   await sleep(DARK_MS);

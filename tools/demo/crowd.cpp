@@ -18,15 +18,16 @@ Crowd::Voter::Voter(Gateway& gateway, const client::Edges& edges, const std::str
 }
 
 Crowd::Crowd(Gateway& gateway, const BattleId& battle, const Keys& keys, size_t hosts)
-    : battle_(battle),
-      hosts_(hosts),
-      alarm_(gateway.network(), [this](Time now) { vote(now); }),
-      random_(random_number()) {
+    : hosts_(hosts), alarm_(gateway.network(), [this](Time now) { vote(now); }), random_(random_number()) {
   const client::Edges edges = gateway.find_edges(battle, own_token(keys, battle));
   client::ViewerListener& listener = *this;
-  for (size_t i = 0; i < kVoters; ++i)
-    voters_.emplace_back(gateway, edges, own_token(keys, battle), listener);
-  alarm_.set(client::steady_now());
+  const Time now = client::steady_now();
+  for (size_t i = 0; i < kVoters; ++i) {
+    Voter& voter = voters_.emplace_back(gateway, edges, own_token(keys, battle), listener);
+    voter.viewer.join(now, battle, {}, {now});
+    voter.socket.review_deadline();
+  }
+  alarm_.set(now);
 }
 
 bool Crowd::finished() const {
@@ -42,11 +43,13 @@ std::vector<uint64_t> Crowd::acknowledged() const {
 
 // Half of the votes go to a favourite that changes, so that the lead does too.
 void Crowd::vote(Time now) {
+  closed_ =
+      closed_ || std::ranges::none_of(voters_, [](const Voter& voter) { return voter.viewer.has_run(); });
   if (closed_) return;
   const size_t favourite = rounds_++ / kRoundsOfAFavourite;
   for (Voter& voter : voters_) {
     const HostNumber host = (random_() % 2 == 0 ? favourite : random_()) % hosts_;
-    voter.viewer.vote(now, battle_, random_vote_id(), host);
+    voter.viewer.vote(now, random_vote_id(), host);
     voter.socket.review_deadline();
   }
   alarm_.set(now + kRound);

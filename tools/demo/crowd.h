@@ -13,7 +13,7 @@ namespace duelcast::tools {
 
 class Crowd final : client::ViewerListener {
  public:
-  // Votes until voting closes, and sends some votes twice.
+  // Watches, votes until voting closes, and sends some votes twice.
   Crowd(Gateway& gateway, const BattleId& battle, const Keys& keys, size_t hosts);
 
   // Voting has closed, and every vote has its answer.
@@ -34,7 +34,6 @@ class Crowd final : client::ViewerListener {
   void vote(Time now);
   void on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) override;
 
-  BattleId battle_;
   size_t hosts_;
   std::deque<Voter> voters_;
   client::Alarm alarm_;

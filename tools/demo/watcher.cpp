@@ -56,11 +56,10 @@ void Watcher::switch_to(Layout layout) {
 }
 
 void Watcher::vote_for(Seat seat) {
-  if (!viewer_.enrolled()) return;
   const HostNumber host = view_.header.seating[seat];
   if (host == kNoHost) return screen_.say(fmt::format("Nobody is in seat {}.", seat));
   const VoteId id = random_vote_id();
-  if (viewer_.vote(client::steady_now(), viewer_.battle(), id, host)) voted_for_[id] = view_.name_of(host);
+  if (viewer_.vote(client::steady_now(), id, host)) voted_for_[id] = view_.name_of(host);
   socket_.review_deadline();
 }
 

@@ -224,7 +224,8 @@ void ScriptedViewer::vote(Time now, const Action& action, const VoteId& id) {
       if (!alive.expired()) vote(client::steady_now(), action, id);
     });
   }
-  if (!viewer_.vote(now, context_.platform.id(battle), id, action.host % context_.plan[battle].hosts)) {
+  if (!viewer_.vote_unenrolled(now, context_.platform.id(battle), id,
+                               action.host % context_.plan[battle].hosts)) {
     context_.note("votes skipped with too many unanswered");
     witness_.on_vote_skipped(now);
   }

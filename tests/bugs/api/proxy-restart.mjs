@@ -3,10 +3,13 @@
 import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { Viewer } from "../../../web/client/index.js";
+import { voteUnenrolled } from "../../support/careless-app.js";
 import { haproxyRecipe } from "../../support/haproxy.js";
 import { control, now, play, program, range, run, sleep, start, until } from "../lab/case.mjs";
 import { insist, request, sign } from "../lab/platform.mjs";
 import { Socket } from "../lab/socket.mjs";
+
+voteUnenrolled(Viewer);
 
 const NAME = "http://127.5.0.1:8000";
 const VIEWERS = 100;
