@@ -3,6 +3,7 @@ import { spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { connect, createServer } from "node:net";
+import { pipeline } from "node:stream";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isolate, run } from "../../tests/bugs/lab/process.mjs";
 import { Cluster } from "../../tests/support/cluster.js";
@@ -13,6 +14,9 @@ import { FPS, PLAYERS } from "./players.mjs";
 const SETTLE_S = 12;
 const MEASURED_S = 12;
 const FAULT_S = 6;
+// The top rung of the test pictures does not fit.
+const NARROW_BYTES_PER_S = 600_000 / 8;
+let narrow = false;
 
 isolate();
 const cluster = await new Cluster().start("--cell-size", "1");
@@ -57,7 +61,21 @@ const PHASES = {
   },
   // The cell has no other member, so it comes back without the hosts' chunks.
   restart: () => signalStage("SIGSTOP", "SIGKILL"),
+  async narrow() {
+    narrow = true;
+    await sleep(FAULT_S * 1000);
+  },
 };
+
+async function* downlink(chunks) {
+  for await (const chunk of chunks) {
+    for (let at = 0; at < chunk.length; at += 4096) {
+      const part = chunk.subarray(at, at + 4096);
+      if (narrow) await sleep((1000 * part.length) / NARROW_BYTES_PER_S);
+      yield part;
+    }
+  }
+}
 
 /** Passes bytes on unchanged, and counts the requests among them. */
 async function meter(origin, port) {
@@ -66,8 +84,7 @@ async function meter(origin, port) {
   const server = createServer((player) => {
     const upstream = connect(theirs, hostname);
     player.on("data", (bytes) => (counts.requests += bytes.toString().match(/^GET /gm)?.length ?? 0));
-    player.pipe(upstream).pipe(player);
-    for (const socket of [player, upstream]) socket.on("error", () => player.destroy() && upstream.destroy());
+    pipeline(player, upstream, downlink, player, () => {});
   });
   await once(server.listen(port, "127.0.0.1"), "listening");
   return counts;
