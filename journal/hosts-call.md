@@ -88,4 +88,6 @@ Her full picture is too large for the call, and encoding a small one would make 
 | Cores for each of six | 0.032, 0.032 | 0.049, 0.051 | 0.05, 0.025 |
 | Delay in the call of six | 89, 87 | 82, 83 | |
 
+A later run without MediaMTX gave 49 ms clean, 134 on the bad path, 129 on the narrow one, 1.14 s until she was heard again, and 0.027 cores.
+
 The goal for cores is missed. The prototype took 0.019 for each of two or three hosts, in one process. Where the rest goes has not been profiled. All six talk all the time here, so Opus's silence suppression would gain nothing in this figure, though much in a real call.

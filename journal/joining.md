@@ -63,6 +63,17 @@ All runs shared a 32-core machine with other builds and tests, at a load of 55 t
 
 Those late closes had [two causes](#late-closes), which are mended.
 
+After that, each part ran at its default load of 16 battles on eight cores of a quiet machine, four parts at a time.
+
+| `bench/run elastic` | Outcome |
+|---|---|
+| `growth`, seeds 1 to 4 | All held. `join_s` was 5.7, 6.3, 6.0 and 6.1. The latest of 371 closes was 0.89 s late, and in the other runs 0.45, 0.18 and 0.36 s. The stop took 7.2 to 7.9 s |
+| `vanish` | It held. The last slow join began 12.1 s after the loss, and the p95 was 0.02 s before and after |
+| `lost` | It held. The cells were whole after 129 s |
+| `writer` | A waiting machine served 9.0 s after the forced edit, and the cells were whole after 9.5 s. All 71 finals were exact. **One check broke:** when two more machines lost power at once, one of 87 viewers had no picture for 2.65 s. That was not traced |
+
+The first try of `writer`, on busy cores, broke two checks. Its record had called the third keeper's restart a minority's fault, though the cells had no majority without it.
+
 By the editions, a machine serves 4.3 s after its start.
 
 | In the simulator | 320 machines | 1,280 | 3,000 |
@@ -73,7 +84,18 @@ By the editions, a machine serves 4.3 s after its start.
 | A courier's packets a second: mean, most | 9.1, 82 | | 10.0, 91 |
 | The most peers of a courier within 2 s | 20 | | 37 |
 
-The worst node has 1.5 times the links in a fleet of nine times the size, and that was not traced. The nodes of 3,000 machines take 22 minutes and 10 GB to simulate.
+The worst node has 1.5 times the links in a fleet of nine times the size. It is always a stage member, and its links follow its own cell's battles, which fall to the cells by chance. The busiest of 187 cells had six, and the busiest of 20 had four.
+
+| A stage member's mean links, 7 s after an edition | 320 machines | 1,280 | 3,000, at the first edition only |
+|---|---|---|---|
+| With no battle in its cell | 29.5 | 30.7 | 31.5 |
+| With two | 42.8 | 44.8 | 46.1 |
+| With four | 53.7 | 58.6 | 60.4 |
+| All members | 40.0 | 42.2 | 43.3 |
+
+So at equal work the links grow by 7 to 12%. Part of that is links which the edition has made idle and which close after 8 s: later, the means of all were 39.4, 39.8 and 42.5. The rest was not traced.
+
+The nodes of 3,000 machines take 22 minutes and 10 GB to simulate.
 The last row grows until the tree is full: at an edition a parent has its old children and its new ones. 1,600 seeds of an earlier mix of random faults had one history each.
 
 ## Late closes

@@ -55,8 +55,9 @@ We had first put disposable frames aside, as they gain little alone. But an erro
 It applies only while most of a cut's hosts send streams, so that no battle of lone chunks looks worse than before. A browser's stream gains less than OBS's, and its layouts were not measured.
 FFmpeg and openh264 decode such frames alike. They are H.264's commonest temporal layer, but no phone has been tried.
 
-**The target is still missed.** One round of `bench/run feeds` on four busy cores gave 0.645 of 0.10.0's cores for the peak, 0.60 for the tail, and 1.4 dB more for the median layout. The worst layout lost 0.44 dB.
+**On a busy machine the target was missed.** One round of `bench/run feeds` on four busy cores gave 0.645 of 0.10.0's cores for the peak, 0.60 for the tail, and 1.4 dB more for the median layout. The worst layout lost 0.44 dB.
 Before any of these changes it gave 0.67, 0.60 and 2.1 dB, which is less gain than the probe promised. The rivals run minutes apart there, and the decoders' ratio moved by 17% between the two rounds, though nothing had changed in them. So it needs a quiet machine.
+[There](passing-through.md#the-result) the same code took 0.52 to 0.58, which meets the target. In a profile of a mixer and its decoders on the busy machine, FFmpeg's decoding had 53%, the lean encoder 27% and scaling 7%, and no function of ours over 9%.
 
 ## What failed
 

@@ -71,6 +71,17 @@ The median layout gained 1.5, 1.5 and 1.7 dB. In four tries of each kind, a cold
 | One Opus encoder across overlapping spans, and the port's thread writing straight to the transcoder | 0.026 to 0.028. By threads, the first saved 0.005 and the second 0.003 |
 | Opus at complexity 5, freed memory kept, and one pulse a second | 0.021. These were not measured apart |
 
+## The first picture of a battle
+
+A resting decoder must catch up from her last keyframe when a battle seats her. If that takes over half a second, her voice goes on air under a black picture. On a machine with a load of 60 to 100, that had lasted about a second.
+We started ten battles for one host with a keyframe every 250 frames, at a load of 55. Her tile had its placeholder for 0.3 s twice, 0.5 s six times and 0.8 s twice, and was never black. With 0.10.0 it took 0.3 s once and 0.5 s nine times.
+
+| Option | Why it was not built |
+|---|---|
+| Catch up on several threads | FFmpeg took 0.42 to 0.62 s for a whole group on one thread, and 0.30 to 0.36 s on three. Threads also delay each later frame, so the decoder would have to be replaced at her next keyframe |
+| Keep the debt under 150 frames between battles | It would double such a host's idle cost (computed) |
+| Keep the placeholder until the decoder has caught up | It trades the black for her first words |
+
 ## What is left
 
 - Of an unwatched battle's 0.18 cores, 0.08 are the two cells' and the idle nodes'. A third of ingest's is its event loop, which wakes 300 times a second. Longer naps would save much of that, but the hosts' call crosses the same loop.
