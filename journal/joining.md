@@ -70,7 +70,7 @@ After that, each part ran at its default load of 16 battles on eight cores of a 
 | `growth`, seeds 1 to 4 | All held. `join_s` was 5.7, 6.3, 6.0 and 6.1. The latest of 371 closes was 0.89 s late, and in the other runs 0.45, 0.18 and 0.36 s. The stop took 7.2 to 7.9 s |
 | `vanish` | It held. The last slow join began 12.1 s after the loss, and the p95 was 0.02 s before and after |
 | `lost` | It held. The cells were whole after 129 s |
-| `writer` | A waiting machine served 9.0 s after the forced edit, and the cells were whole after 9.5 s. All 71 finals were exact. **One check broke:** when two more machines lost power at once, one of 87 viewers had no picture for 2.65 s. That was not traced |
+| `writer` | A waiting machine served 9.0 s after the forced edit, and the cells were whole after 9.5 s. All 71 finals were exact. **One check broke:** when two more machines lost power at once, one of 87 viewers had no picture for 2.65 s. That was not traced. In the simulator, 120 losses of two machines of five cost 1.6 s at worst |
 
 The first try of `writer`, on busy cores, broke two checks. Its record had called the third keeper's restart a minority's fault, though the cells had no majority without it.
 
