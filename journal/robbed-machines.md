@@ -75,6 +75,16 @@ On a machine that is 70% taken, an edge now sheds at once only from 150 ms, when
 
 The run's 19 breaks of `bitrate` were all beside stolen cores. Its two examples had two segments 40 and 70 ms too close, which fits a run that catches up with no room for jitter. That room is needed only for pairs, so longer segments now keep half of it.
 
+## The run with those rules
+
+**It was worse:** 45,837 runs were ended, and `bitrate` broke 124 times. The worst robbed machines were empty in time, as meant. But their viewers had filled twenty others to 45,000 and more, beside machines with 6,000 and three idle cores.
+
+- **Nothing evened the machines out again.** One that had shed offered no room for 40 s, and afterwards was sent viewers only by an edge in trouble. The heavy ones had under 0.5 idle cores in the finale, found no neighbour with room, and ended runs in the rush that followed it.
+- **150 ms was no cure for the moves that feed on themselves.** A machine with 54,000 viewers and four idle cores lost 1.7 to 2.6 cores for three seconds, which it could have borne. It sent away 20,000 a second until 4,000 were left, with no core idle, and they arrived too late for their pictures.
+  Three such cases fit most of the 67,000 broken `gapless` of viewers who had just moved.
+
+So a full machine now sheds slowly however late it is, one pause starts no round on a crowded one, and a heavy machine that is on time passes viewers to lighter neighbours. A loop that is full on its own core still sheds at once.
+
 ## Not built
 
 A stream that is late pings its upstream up to 33 times a second, for however long that lasts. In the collapse that made 4,200 of a machine's 36,000 packets a second, and acknowledgements for them. Its looks are about a tenth of a dark edge's CPU.

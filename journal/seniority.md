@@ -95,11 +95,35 @@ The [scenario of the cliff](overload-levels.md#what-each-change-gained-by-itself
 | 0.7, in the VM's first round | Under 0.1 | Under 3 | **183** | 1.7 | 0 |
 | 0.45 | 0.6 | 3.6 | 6,048 | 15.9 | 11, where there were 1,136 |
 
+## Four ideas that gained nothing
+
+c9b815ab got a switch for each. Every cell is one run on four cores of the quiet machine, with shares by 4,000.
+
+- **A.** All paired runs go by seniority, and not seven eighths of them.
+- **B.** Pairing speeds up from 25 ms, and no run parts until 5 s after the last trouble.
+- **C.** Input waits while a paired run does, for up to 0.1 s, and then gets 1 ms at a time.
+- **D.** The last eighth keep single segments until the edge is 140 ms late.
+
+| `live_share` | None | A | AB | AD | ABD | AC | ABC | ABCD |
+|---|---|---|---|---|---|---|---|---|
+| 1.25 times, by a crowd | 0.67 | 0.72 | 0.66 | 0.71 | 0.45 | 0.36 | 0 | 0.07 |
+| 4 times, by a crowd | 0.27 | 0.15 | 0.25 | 0.41 | 0.27 | 0.46 | 0.30 | 0.22 |
+| 1.25 times, by lost cores | 0.75 | | 0.85 | | 0.81 | | | 0.48 |
+| 1.5 times, by lost cores | 0.68 | 0.44 | 0.62 | 0.56 | 0.74 | 0.08 | 0.40 | 0.73 |
+| 4 times, by lost cores | 0.65 | | 0.67 | | 0.70 | | | 0.20 |
+
+A, B and D are within the noise. **C, our best hope, is worse,** and with it the cliff's scenario closed 4 to 5 s late at both 0.7 and 0.8. Without a switch that scenario held at both. None of the four was kept.
+
+**The aim is missed with no overload at all.** Edges that were short from the start passed the service bar with 3,600 and 4,800 viewers, and failed with 4,200 and 5,400. But only 84% of the 3,600 were live, and 39% of the 4,800.
+The bar allows a mean stall of 1.5%, and one stall costs a viewer just over that in 20 s. So at the capacity most viewers may stall once, while a live one never does. Paired viewers bear 50 ms, and the throttle stops an edge for 42 ms or more at a time.
+Single segments would keep about 3,200 live, which is two thirds of 4,800.
+
 ## What is left
 
 - **Seniority ends runs sooner than even sharing did,** which ended none at 0.8 or 0.7. The last eighth can bear only an eighth of the backlog that all could. A larger share would bear more, and keep fewer live.
-- **Near the capacity, paired viewers stall.** A throttle hands out its time every 50 ms, which is all the slack that they have. Input is read ahead of them, though it could wait for longer than they can. Reading it after the paired runs is the next thing to try.
+- **Near the capacity, paired viewers stall.** A throttle hands out its time every 50 ms, which is all the slack that they have.
+- **A throttled edge looks half idle until it is late.** At 98% of its share one posted a load of 0.6, parted its pairs and took 470 of its neighbour's viewers. It should remember the CPU that it got when it was last short, and go by that.
 - A large crowd costs more live viewers than a loss of cores does. That was not traced.
 - Once runs have ended, a close can be 16 s late. That was not traced either.
 - In the simulator, edges with under half their CPU still keep too few, since its handshakes do not wait for spare time.
-- Only lateness ends runs, so a shortage of packets or bytes ends none. The benchmark plays neither, and its `tls` profile has not been run.
+- Only lateness ends runs, so [a shortage of packets or bytes](shortage-bench.md#too-few-packets-or-bytes) ends none.

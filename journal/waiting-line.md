@@ -59,7 +59,9 @@ The last three waited for edges that were too starved to answer calls, and never
 | 4 times, by lost cores | 1.88, 0.74 | 0 |
 
 The line and the back-off were not measured apart. In the last row the edges' floor failed, so most viewers were racing and not waiting, and they were not back within 20 s.
-A second run, once newcomers no longer went round, gave 0.37 and 0.38 for crowds of 2 and 4 times, and lost no vote. At 4 times by lost cores it gave 0.05, and all were back after 3 s. That build also judged a lossy edge after two looks. So the round was not the cause of what is over 0.3. Our guess is the first attempts of those whom the door ignores, which keep their whole life. It was not traced.
+A second run, once newcomers no longer went round, gave 0.37 and 0.38 for crowds of 2 and 4 times, and lost no vote. At 4 times by lost cores it gave 0.05, and all were back after 3 s. That build also judged a lossy edge after two looks. So the round was not the cause of what is over 0.3. 
+A later trace of a crowd of 12,000 found 2,300 dials and 2,600 repeated SYNs a second. Its viewers arrive over many seconds, since a short edge answers their questions for directions slowly. We take the repeats for their first two attempts, which have their whole life and fall into the measured 20 s.
+A short life for the second would give about 0.31, but would leave a viewer on a long path waiting for 20 s whenever its first edge is dead. Directions that say "all are full" would cost nothing, and were not built.
 
 ## What is left
 

@@ -131,7 +131,7 @@ TEST_F(ASlowEdge, SpreadsWhatItCannotCarryAndNobodyMovesTwice) {
 }
 
 TEST_F(ASlowEdge, OnACrowdedMachineBearsASecondOfLatenessThatNoViewerNotices) {
-  hardware(victim).cores.working = 0.85;
+  for (const NodeId edge : edges) hardware(edge).cores.working = 0.75;
   cluster->run_for(1s);
   for (int wait = 0; wait < 10; ++wait) {
     cluster->sim().stall(victim, 70ms);
@@ -305,7 +305,7 @@ TEST_F(FullEdges, CostTheirViewersNoPictureThoughACrowdTriesToJoin) {
   const auto bridged = std::ranges::count_if(people, [](const SimViewer* viewer) {
     return std::ranges::any_of(viewer->segments, &Layout::is_bridge, &Segment::layout);
   });
-  EXPECT_KNOWN_BUG(EXPECT_EQ(bridged, 0), "bridged");
+  EXPECT_EQ(bridged, 0);
 }
 
 // Lone votes keep these loops busy, and leave the timers on time.

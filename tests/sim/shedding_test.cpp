@@ -36,13 +36,15 @@ TEST_F(Delivery, AnEdgeShedsNobodyToAnIdleOneOnAFullMachine) {
   start({.edges = 3, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
   crowd(900);
   const auto edges = cluster->with_role(Role::edge);
-  const auto viewers_of = [&](NodeId edge) { return cluster->sim().node(edge).metrics().value("viewers"); };
-  const double before = viewers_of(edges[1]);
+  const auto joins_at = [&](NodeId edge) {
+    return cluster->sim().node(edge).metrics().value(R"(joins_total{outcome="joined"})");
+  };
+  const double before = joins_at(edges[1]);
   cluster->sim().hardware(edges[1]).cores.working = 0.92;
   cluster->run_for(2s);
   EXPECT_GT(shed_by_overloaded(std::span(edges).first(1)), 20);
   cluster->run_for(3s);
-  EXPECT_EQ(viewers_of(edges[1]), before);
+  EXPECT_EQ(joins_at(edges[1]), before);
   EXPECT_EQ(cluster->total(Role::edge, "viewers"), 900);
 }
 
@@ -67,7 +69,7 @@ class RobbedMachines : public Delivery {
 };
 
 TEST_F(RobbedMachines, OneShedsBeforeAnybodyIsLateAndThenRests) {
-  play({0.35}, 10s);
+  play({0.35}, 15s);
   EXPECT_THAT(viewers_of(0), testing::AllOf(testing::Gt(60), testing::Lt(190)));
   EXPECT_EQ(growth(Role::edge, "viewers_shed_total", [&] { play({0.35}, 20s); }), 0);
   EXPECT_EQ(cluster->total(Role::edge, "viewers"), 1800);
@@ -81,6 +83,14 @@ TEST_F(RobbedMachines, OneIsSentNoViewersInALull) {
   cluster->sim().hardware(edges[0]).cores.working = 0.5;
   EXPECT_GT(shed_by_overloaded(std::span(edges).last(1)), 20);
   EXPECT_LE(viewers_of(0), before);
+}
+
+TEST_F(RobbedMachines, OneIsGivenViewersAgainOnceTheTheftIsOver) {
+  play({0.5}, 15s);
+  const double robbed = viewers_of(0);
+  play({}, 60s);
+  EXPECT_GT(viewers_of(0), robbed + 50);
+  EXPECT_EQ(stalls(), 0);
 }
 
 TEST_F(RobbedMachines, AllKeepTheirViewersAndTakeNewcomers) {

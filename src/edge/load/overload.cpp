@@ -47,6 +47,10 @@ constexpr Duration kOverRemembered = 10s;
 constexpr Duration kShortageRemembered = 30s;
 // While trouble lasts. A higher level is logged ten times as soon.
 constexpr Duration kLogEvery = 10s;
+// A loop that has a core for less of its busy time is late because of its machine.
+constexpr double kWaitsBelow = 0.8;
+// Edges with this load are given nobody for the sake of even machines. It leaves room for a finale.
+constexpr double kLightBelow = 0.7;
 // Whether the runs are sinking takes a look at many, so it is asked no more often.
 constexpr Duration kSoundEvery = 250ms;
 
@@ -264,11 +268,28 @@ void Overload::pace_pairs(Duration span) {
   paired_share_ = std::clamp(paired_share_ + per_s * to_seconds(span), 0.0, 1.0);
 }
 
-// A round's moves cost the machine as much as their viewers do in seconds. On a crowded one they would make
-// all its edges late enough for the next round, so it bears all that its viewers do not notice.
-bool Overload::sheds_at_once() const {
-  const Duration borne = loads_.machine().crowded() ? deadline::kReportAfter : kBehindFrom;
-  return hands_on() && !signs_.idles && std::max(signs_.lateness, signs_.last_lateness) >= borne;
+bool Overload::machine_is_full() const { return loads_.machine().full() && meter_.on_core() < kWaitsBelow; }
+
+// A round's moves cost the machine as much as their viewers do in seconds. On a full one they would make all
+// its edges late enough for the next round.
+bool Overload::sheds_at_once() const { return is_pressed() && !machine_is_full(); }
+
+// On a crowded machine, that takes lateness which viewers notice, and more than one pause.
+bool Overload::is_pressed() const {
+  const bool late = loads_.machine().crowded() && meter_.on_core() < kWaitsBelow
+                        ? signs_.lateness >= kBehindFrom && signs_.last_lateness >= deadline::kReportAfter
+                        : std::max(signs_.lateness, signs_.last_lateness) >= kBehindFrom;
+  return hands_on() && !signs_.idles && late;
+}
+
+// A machine that has taken others' viewers would be the first to fail in a finale, when moves cost most.
+double Overload::lighter_neighbours() const {
+  if (!loads_.machine().heavy() || level_ >= Level::late || signs_.jammed || signs_.rush || node_.in_doubt())
+    return 0;
+  double sum = 0;
+  for (const auto& [edge, room] : loads_.with_room())
+    sum += std::clamp(kLightBelow - loads_.of(edge), 0.0, room);
+  return sum;
 }
 
 size_t Overload::movers_due(int64_t staying) {
@@ -276,18 +297,21 @@ size_t Overload::movers_due(int64_t staying) {
   const bool choked = signs_.choked;
   // In the first round the measure still has the cost from before the shortage.
   const double most = meter_.carried().singly / std::max(meter_.sending_share(), kLeastShare);
-  const bool measured = !choked && sheds_at_once() && shedding_.share(now, runs_) > 0 &&
+  const bool measured = !choked && is_pressed() && shedding_.share(now, runs_) > 0 &&
                         static_cast<double>(staying) < kFullBusyShare * most;
-  const double busy_share =
-      signs_.busy_share / (sheds_at_once() ? std::max(counted_share(), kLeastShare) : 1);
+  const double busy_share = signs_.busy_share / (is_pressed() ? std::max(counted_share(), kLeastShare) : 1);
   const double unpaired_share = busy_share * (1 + (signs_.pairing ? kUnpairingAdds * paired_share_ : 0));
   const double robbed_share = signs_.robbed ? CpuLoad::kRelieved / (1 - loads_.machine().excess()) : 0;
-  return shedding_.due(now, {.wanted = hands_on(),
-                             .busy_share = std::max(choked ? 1 : unpaired_share, robbed_share),
-                             .late = choked || sheds_at_once(),
-                             .staying = static_cast<double>(staying),
-                             .fitting = measured && !signs_.robbed ? kRelievedSendingShare * most : 0,
-                             .room = node_.in_doubt() && !choked ? 0 : loads_.room()});
+  const size_t due =
+      shedding_.due(now, {.wanted = hands_on(),
+                          .busy_share = std::max(choked ? 1 : unpaired_share, robbed_share),
+                          .late = choked || is_pressed(),
+                          .machine_full = !choked && machine_is_full(),
+                          .staying = static_cast<double>(staying),
+                          .fitting = measured && !signs_.robbed ? kRelievedSendingShare * most : 0,
+                          .room = node_.in_doubt() && !choked ? 0 : loads_.room()});
+  return due > 0 ? due
+                 : shedding_.spare(LoopMeter::kLookEvery, static_cast<double>(staying), lighter_neighbours());
 }
 
 size_t Overload::endings_due() {

@@ -58,6 +58,8 @@ class Overload {
   size_t movers_due(int64_t staying);
   // It is so late that those who go should not wait for their next segment.
   bool sheds_at_once() const;
+  // Its loop waits for cores that are all taken. Moves add to that, so only those of a slow round are made.
+  bool machine_is_full() const;
   // How many runs must end now.
   size_t endings_due();
   // Whether it has ended so many more than it had to, to gain the time for telling them, and has done that.
@@ -91,6 +93,8 @@ class Overload {
 
  private:
   bool hands_on() const { return gives_up(Comfort::kept_viewers) && !signs_.rush; }
+  bool is_pressed() const;
+  double lighter_neighbours() const;
   double counted_share() const;
   double sending_load() const;
   double need() const;

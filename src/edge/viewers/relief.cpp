@@ -28,7 +28,7 @@ bool Relief::handing_on(Time now) const { return now < chose_at_ + kGoneWithin; 
 // fits.
 bool Relief::hands_on(Time now, const Run& run) {
   if (!audience_.overload.signs().stalls || run.behind(now) < deadline::kLatePicture + run.pair_wait() ||
-      audience_.loads().room() == 0)
+      audience_.overload.machine_is_full() || audience_.loads().room() == 0)
     return false;
   note_mover();
   return true;
