@@ -76,11 +76,22 @@ void Lane::gather(const LogId& shard, Bytes batch, size_t votes, uint32_t round,
   Sender sender{std::move(reply), shard, batch, batch, votes, round};
   if (look_up) {
     sender.logged = state_.look_up(batch.view(), sender.known);
-    sender.logged_votes = std::ranges::count(sender.known, Verdict::retry, &VoteAnswer::verdict);
+    if (!proposals_.empty() && node_.now() > proposals_.front().made + deadline::kVoteAnswer)
+      leave_out_pending(sender);
+    sender.logged_votes = std::ranges::count(sender.known, VoteAnswer{Verdict::retry});
   }
   batch_bytes_ += sender.logged.size();
   senders_.push_back(std::move(sender));
   tally_.gathered(votes);
+}
+
+void Lane::leave_out_pending(Sender& sender) {
+  const auto note = [this](Sender& earlier) {
+    if (!std::exchange(earlier.pending, true)) pending_.add(earlier.logged.view());
+  };
+  for (Proposal& proposal : proposals_) std::ranges::for_each(proposal.senders, note);
+  std::ranges::for_each(senders_, note);
+  sender.logged = pending_.sift(sender.logged.view(), sender.known, LaneState::kSpilled);
 }
 
 // What a spilled battle holds in a shut round never grows, so its other votes need no entry.
@@ -226,8 +237,17 @@ void Lane::answer(Proposal& proposal) {
   auto next = answers_.begin();
   for (Sender& sender : proposal.senders) {
     const bool looked_up = !sender.known.empty();
-    for (VoteAnswer& answer : sender.known) {
-      if (answer.verdict == Verdict::retry) answer = *next++;
+    if (sender.pending) pending_.remove(sender.logged.view());
+    // A copy of a vote that has not counted stays kSpilled, so it comes again and gets an entry of its own.
+    std::vector<VoteAnswer> since;
+    if (std::ranges::count(sender.known, LaneState::kSpilled) > 0) state_.look_up(sender.batch.view(), since);
+    for (size_t place = 0; place < sender.known.size(); ++place) {
+      VoteAnswer& answer = sender.known[place];
+      if (answer == VoteAnswer{Verdict::retry}) {
+        answer = *next++;
+      } else if (answer == LaneState::kSpilled && since[place].saved()) {
+        answer = since[place];
+      }
     }
     if (!looked_up) {
       sender.known.assign(next, next + static_cast<ptrdiff_t>(sender.logged_votes));
@@ -276,6 +296,7 @@ void Lane::on_follow() {
     for (const Sender& sender : proposal.senders) sender.reply({});
   }
   batch_bytes_ = 0;
+  pending_ = {};
   orders_ = {};
 }
 

@@ -10,6 +10,7 @@
 #include "tally/held_answers.h"
 #include "tally/lane_state.h"
 #include "tally/leases.h"
+#include "tally/pending_votes.h"
 #include "tally/split_batch.h"
 
 namespace duelcast {
@@ -71,8 +72,11 @@ class Lane : public Machine {
     Bytes logged;
     size_t logged_votes = 0;
     uint32_t round = 0;
-    // Empty, or one for each vote. Those that are logged have Verdict::retry.
+    // Empty, or one for each vote. Those that are logged have Verdict::retry, and those that an earlier
+    // sender has in the log have LaneState::kSpilled.
     std::vector<VoteAnswer> known{};
+    // Its logged votes are among the pending ones.
+    bool pending = false;
   };
   struct Proposal {
     LogIndex index = 0;
@@ -85,6 +89,7 @@ class Lane : public Machine {
   void admit(NodeId from, const tally::Votes& votes, bool released);
   void gather(const LogId& shard, Bytes batch, size_t votes, uint32_t round, bool look_up,
               HeldAnswers::Reply reply);
+  void leave_out_pending(Sender& sender);
   void forward(const LogId& shard, std::map<LaneState::Place, LaneState::Part> parts, size_t votes,
                const tally::Votes& message, HeldAnswers::Reply reply);
   void answer(Proposal& proposal);
@@ -113,6 +118,8 @@ class Lane : public Machine {
   uint64_t next_proposal_ = 0;
 
   std::deque<Proposal> proposals_;
+  // Only while commits are slow.
+  PendingVotes pending_;
   std::vector<VoteAnswer> answers_;
   uint64_t& answered_;
   uint64_t& shed_;

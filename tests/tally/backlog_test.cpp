@@ -108,6 +108,46 @@ TEST_F(Backlog, ALaneLogsNoVoteThatItHasWhenItComesLateByAnotherEdge) {
   EXPECT_EQ(again->at(5000), (VoteAnswer{Verdict::counted, 5000 % 3}));
 }
 
+class CopiedVotes : public Backlog {
+ protected:
+  // The lane's answers to `copy`, which comes while its disks are still saving `first`.
+  std::vector<VoteAnswer> answers_to(const std::vector<Vote>& first, const std::vector<Vote>& copy) {
+    constexpr uint64_t kRequest = 1;
+    rig.sim.work_time = [](NodeId, Workers) { return 600ms; };
+    rig.cast(first);
+    rig.sim.run_for(400ms);
+    std::optional<tally::Answers> given;
+    rig.sim.tap = [&given](NodeId /*from*/, NodeId /*to*/, const Bytes& message) {
+      wire::Reader reader(message);
+      if (take_type(reader) != tally::Answers::kType) return;
+      if (auto answers = reader.get<tally::Answers>(); answers.request == kRequest)
+        given = std::move(answers);
+    };
+    BatchWriter batch;
+    for (const Vote& vote : copy) batch.add(rig.ballot.poll, vote);
+    rig.sim.node(nth(Role::edge, 1))
+        .send(rig.lane_leader(), tally::Votes{kRequest, rig.ballot.lanes[0], batch.take(), /*slow=*/true});
+    EXPECT_TRUE(rig.sim.run_until([&] { return given.has_value(); }));
+    rig.sim.tap = [](NodeId, NodeId, const Bytes&) {};
+    return given.value_or(tally::Answers{}).answers;
+  }
+};
+
+TEST_F(CopiedVotes, AreAnsweredFromTheEntryThatIsBeingSaved) {
+  EXPECT_THAT(answers_to({{{1, 0}, 0, 500}, {{2, 0}, 1}}, {{{2, 0}, 0}, {{3, 0}, 1}, {{1, 0}, 0, 7}}),
+              ElementsAre(VoteAnswer{Verdict::already_counted, 1}, VoteAnswer{Verdict::counted, 1},
+                          VoteAnswer{Verdict::already_counted, 0, true, 500}));
+  EXPECT_EQ(rig.metric(rig.lane_leader(), "tally_votes_total"), 3);
+  EXPECT_EQ(rig.bar(), 502);
+}
+
+TEST_F(CopiedVotes, GoBackToTheirSenderIfThatEntryRefusesThem) {
+  rig.watcher->orders_for(rig.ballot.lanes[0]).bar.push_back({rig.ballot.poll, 1U << 1U});
+  rig.sim.run_for(200ms);
+  EXPECT_THAT(answers_to({{{1, 0}, 1}}, {{{1, 0}, 0}}), ElementsAre());
+  EXPECT_THAT(answers_to({{{2, 0}, 0}}, {{{1, 0}, 0}}), ElementsAre(VoteAnswer{Verdict::counted, 0}));
+}
+
 TEST_F(Backlog, OtherBattlesAndVotesCastAloneTakeTurnsWithIt) {
   slow_down();
   const auto backlog = rig.cast(many_votes(0, 100'000));
