@@ -48,8 +48,10 @@ class Window {
     return {now, bytes, bytes_};
   }
 
-  void answered(Time now, const Ticket& ticket) {
-    const Duration delay = now - ticket.sent;
+  // The peer has `held` the answer for that long, for a reason that has nothing to do with this flow.
+  void answered(Time now, const Ticket& ticket, Duration held = {}) {
+    const Duration delay =
+        now - ticket.sent - std::clamp<Duration>(held, 0us, std::max<Duration>(now - ticket.sent, 0us));
     path_ = std::min(path_, delay);
     if (delay - path_ <= limits_.queue) {
       late_since_ = kNever;

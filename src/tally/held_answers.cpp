@@ -16,7 +16,7 @@ void HeldAnswers::lead(LogIndex index) { inherited_ = reported_ = index; }
 
 void HeldAnswers::give_up() {
   for (const auto& [shard, account] : std::exchange(accounts_, {})) {
-    for (const Held& held : account.held) held.reply({});
+    for (const Held& held : account.held) held.reply({}, 0s);
   }
 }
 
@@ -124,7 +124,7 @@ Time HeldAnswers::release(Account& account) {
     if (!confirmed || held.looked_up || account.ordered >= held.index) {
       withheld_ += state_.revise(held.batch.view(), confirmed, held.answers);
     }
-    held.reply(std::move(held.answers));
+    held.reply(std::move(held.answers), node_.now() - held.since);
   }
   return kNever;
 }

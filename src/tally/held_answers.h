@@ -17,8 +17,8 @@ class HeldAnswers {
   // A vote whose shard is silent for longer is answered `retry`, at once from then on.
   static constexpr Duration kLongestHold = deadline::kLatestHandBack;
 
-  // Without answers, the batch goes back to its sender.
-  using Reply = std::function<void(std::vector<VoteAnswer>)>;
+  // Without answers, the batch goes back to its sender. `held` is as in tally::Answers.
+  using Reply = std::function<void(std::vector<VoteAnswer>, Duration held)>;
   // The answers to a batch that the entry at `index` has decided.
   struct Held {
     LogIndex index = 0;
@@ -27,6 +27,7 @@ class HeldAnswers {
     Bytes batch;
     std::vector<VoteAnswer> answers;
     Reply reply;
+    Time since;
   };
 
   HeldAnswers(Node& node, const LaneState& state);

@@ -50,10 +50,11 @@ tally::Obeyed Lane::obeyed(const LogId& shard) const {
   return obeyed;
 }
 
-void Lane::admit(NodeId from, const tally::Votes& votes, bool released) {
+void Lane::admit(NodeId from, const tally::Votes& votes, std::optional<Duration> waited) {
   const auto [shard, count] = summarize(votes.batch.view());
-  const auto reply = [this, from, request = votes.request](std::vector<VoteAnswer> answers) {
-    node_.send(from, tally::Answers{request, std::move(answers)});
+  const auto reply = [this, from, request = votes.request, waited](std::vector<VoteAnswer> answers,
+                                                                   Duration held = 0s) {
+    node_.send(from, tally::Answers::of(request, std::move(answers), waited.value_or(0s) + held));
   };
   if (!leads_) return reply({});
   if (votes.lane != id()) return reply(std::vector(count, VoteAnswer{Verdict::expired}));
@@ -61,7 +62,7 @@ void Lane::admit(NodeId from, const tally::Votes& votes, bool released) {
     shed_ += count;
     return reply(std::vector(count, VoteAnswer{Verdict::retry}));
   }
-  const bool waits = !released && (briefing_.awaits(shard) || !in_touch_with(shard, node_.now()));
+  const bool waits = !waited && (briefing_.awaits(shard) || !in_touch_with(shard, node_.now()));
   if (waits && !state_.all_closed(votes.batch.view()))
     return held_.gave_up_on(shard) ? briefing_.turn_away(shard, from, votes)
                                    : briefing_.hold(shard, from, votes);
@@ -109,7 +110,7 @@ void Lane::forward(const LogId& shard, std::map<LaneState::Place, LaneState::Par
       gather(shard, part.batch.take(), count, round, true, put);
     } else if (place == LaneState::kNowhere ||
                (shared && tally_.forwarder().is_slow(line, SplitBatch::kPatience))) {
-      put(std::vector(count, VoteAnswer{Verdict::retry}));
+      put(std::vector(count, VoteAnswer{Verdict::retry}), 0s);
     } else {
       tally_.forwarder().add(line, part.batch.take().view(), count, tally::Start::direct, message.slow, put);
       reporter_.note_forward();
@@ -166,7 +167,7 @@ void Lane::release(const LogId& shard) {
     return in_touch_with(shard, batch.since) || state_.all_closed(batch.votes.batch.view());
   };
   for (const Briefing::Waiting& batch : briefing_.release(shard, ready))
-    admit(batch.from, batch.votes, /*released=*/true);
+    admit(batch.from, batch.votes, node_.now() - batch.since);
 }
 
 bool Lane::in_touch_with(const LogId& shard, Time when) const { return leases_.covers(shard, when); }
@@ -254,14 +255,15 @@ void Lane::answer(Proposal& proposal) {
       next += static_cast<ptrdiff_t>(sender.logged_votes);
     }
     if (std::ranges::count(sender.known, LaneState::kSpilled) > 0) {
-      sender.reply({});
+      sender.reply({}, 0s);
       continue;
     }
     held_.hold(sender.shard, {.index = proposal.index,
                               .looked_up = looked_up,
                               .batch = std::move(sender.batch),
                               .answers = std::move(sender.known),
-                              .reply = std::move(sender.reply)});
+                              .reply = std::move(sender.reply),
+                              .since = node_.now()});
   }
 }
 
@@ -293,7 +295,7 @@ void Lane::on_follow() {
   briefing_.give_up();
   proposals_.push_back({.senders = std::exchange(senders_, {})});
   for (const Proposal& proposal : std::exchange(proposals_, {})) {
-    for (const Sender& sender : proposal.senders) sender.reply({});
+    for (const Sender& sender : proposal.senders) sender.reply({}, 0s);
   }
   batch_bytes_ = 0;
   pending_ = {};

@@ -25,7 +25,7 @@ class Lane : public Machine {
 
   Lane(Node& node, Tally& tally, CountReporter& reporter, LogNumber number);
 
-  void take(NodeId from, const tally::Votes& votes) { admit(from, votes, /*released=*/false); }
+  void take(NodeId from, const tally::Votes& votes) { admit(from, votes, std::nullopt); }
   void take(NodeId from, const tally::Orders& orders);
   void take(const tally::Confirm::Item& item);
   // The shard has answered a question that was asked then.
@@ -85,8 +85,8 @@ class Lane : public Machine {
     uint64_t number = 0;
   };
 
-  // `released` votes have waited in the briefing.
-  void admit(NodeId from, const tally::Votes& votes, bool released);
+  // Votes that the briefing has released have `waited` there.
+  void admit(NodeId from, const tally::Votes& votes, std::optional<Duration> waited);
   void gather(const LogId& shard, Bytes batch, size_t votes, uint32_t round, bool look_up,
               HeldAnswers::Reply reply);
   void leave_out_pending(Sender& sender);

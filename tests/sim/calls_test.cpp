@@ -132,8 +132,7 @@ TEST(Close, WaitsNoLongerForABacklogThatGoesThroughRelays) {
   Contest contest(1, 0s, {.edges = 16, .relays = 4, .mixers = 2, .stage_cells = 1, .tally_cells = 1});
   contest.run_to(1s);
   start_backlog(contest, *contest.viewers[1], 10s);
-  const Duration closed = contest.judge();
-  EXPECT_KNOWN_BUG(EXPECT_LT(closed, 14s), "closed");
+  EXPECT_LT(contest.judge(), 14s);
 }
 
 TEST(Close, WaitsForAnEdgeThatDiedWithTheStagesLeader) {

@@ -23,7 +23,9 @@ class Backlog : public testing::Test {
   }
 
   // An answer then takes over 400 ms, so the window stays small for a while.
-  void slow_down() { rig.stage_commit = 450ms; }
+  void slow_down() {
+    rig.sim.work_time = [](NodeId, Workers) { return 450ms; };
+  }
   void freeze_stage(bool frozen = true) { rig.sim.pause(nth(Role::stage, 0), frozen); }
   void cut_off_edge(bool cut = true) {
     for (const NodeId member : rig.members()) rig.sim.block(nth(Role::edge, 0), member, cut);

@@ -7,7 +7,9 @@ namespace {
 
 class Finale : public testing::Test {
  protected:
-  static constexpr size_t kEdges = 4;
+  static constexpr size_t kEdges = 16;
+
+  Finale() { rig.ballot.lanes.resize(1); }
 
   // Each edge casts so many votes every 10 ms.
   void vote(size_t votes, Duration span) {
@@ -38,7 +40,7 @@ class Finale : public testing::Test {
     rig.sim.after(stalled + rig.sim.between(0us, 160ms), [this, node] { rob(node); });
   }
 
-  VoteRig rig{{.edges = kEdges, .logs = 1}};
+  VoteRig rig{{.edges = kEdges, .relays = 2, .tally_cells = 2, .logs = 1}};
 
  private:
   uint64_t next_ = 0;
@@ -56,9 +58,9 @@ TEST_F(Finale, IsCarriedAtOnceThoughAnAnswerWasLateBeforeIt) {
   EXPECT_LT(longest_wait_ms(), 600);
 }
 
-TEST_F(Finale, LeapsToTenTimesThatRateWithinTwoRoundTrips) {
+TEST_F(Finale, IsAnsweredInTimeFromItsStartAtTwentyTimesThatRate) {
   rig.stage_commit = 50ms;
-  vote(300, 2s);
+  vote(340, 1s);
   EXPECT_LT(longest_wait_ms(), deadline::kVoteAnswer / 1ms);
 }
 
@@ -72,6 +74,16 @@ TEST_F(Finale, LeavesNoBacklogAfterAStall) {
   EXPECT_LT(longest_wait_ms(), 1200);
 }
 
+TEST_F(Finale, WaitsNoLongerThanItsStageIsSlowAlsoBehindRelaysAndASpill) {
+  const LogId further = replica_of(rig.sim, rig.members(102)[0]).id(0);
+  rig.watcher->orders_for(rig.ballot.lanes[0]).spill.push_back({rig.ballot.poll, {further}});
+  rig.sim.run_for(200ms);
+  rush(2s);
+  rig.stage_commit = 700ms;
+  rush(4s);
+  EXPECT_LT(longest_wait_ms(), 1400);
+}
+
 TEST_F(Finale, LeavesNoBacklogOnAWayThroughRobbedMachines) {
   rig.stage_commit = 120ms;
   rob(nth(Role::stage, 0));
@@ -79,6 +91,19 @@ TEST_F(Finale, LeavesNoBacklogOnAWayThroughRobbedMachines) {
   vote(1, 3s);
   rush(10s);
   EXPECT_LT(longest_wait_ms(), 1500);
+}
+
+// The leader's link takes each vote in once and out twice, and carries a third of them.
+TEST_F(Finale, WaitsAtTheEdgesIfItsOwnVotesFillALink) {
+  SimNetwork::Machine& link = *rig.sim.network().machine_of(rig.lane_leader());
+  link.budget = {.queue = 10s, .bytes_per_s = kEdges * 100 * 100 * 17};
+  Duration longest_queue{};
+  for (int step = 0; step < 60; ++step) {
+    vote(100, 50ms);
+    longest_queue = std::max(longest_queue, link.free_at - rig.sim.now());
+  }
+  EXPECT_LT(longest_queue, deadline::kVoteQueue);
+  EXPECT_LT(longest_wait_ms(), 9000);
 }
 
 }  // namespace

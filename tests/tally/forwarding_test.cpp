@@ -41,7 +41,7 @@ TEST(Forwarding, VotesThatWaitForOneCellLeaveRoomForAnothers) {
   const auto refused = [&](CellNumber cell, size_t votes, const LogId& shard = VoteRig::kShard) {
     const auto answered = std::make_shared<bool>();
     merger.add({{shard, {7, cell, 0}}}, batch.view(), votes, tally::Start::direct, false,
-               [answered](auto /*answers*/) { *answered = true; });
+               [answered](auto /*answers*/, Duration /*held*/) { *answered = true; });
     return *answered;
   };
   EXPECT_FALSE(refused(102, BatchMerger::kMaxWaitingVotes));

@@ -56,6 +56,7 @@ constexpr auto kNodeFigures =
                                {"votes", "duelcast_edge_lane_votes_total", 1},
                                {"votes", "duelcast_tally_votes_total", 1},
                                {"lane_wait_s", "duelcast_edge_lane_wait_milliseconds_total", 1e-3},
+                               {"stage_wait_s", "duelcast_edge_stage_wait_milliseconds_total", 1e-3},
                                {"vote_detours", "duelcast_vote_detours_total", 1},
                                {"backlog_bytes", "duelcast_log_backlog_bytes", 0},
                                {"held_answers", "duelcast_tally_held_answers", 0},

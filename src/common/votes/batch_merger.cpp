@@ -22,7 +22,7 @@ BatchMerger::BatchMerger(Node& node, Leaders& leaders)
 
 void BatchMerger::add(const tally::Line& line, std::string_view batch, size_t votes, tally::Start start,
                       bool slow, Done done) {
-  if (!room_.admits(line_holder(line))) return done(std::vector<VoteAnswer>(votes));
+  if (!room_.admits(line_holder(line))) return done(std::vector<VoteAnswer>(votes), 0s);
   Batch& merged = window_.batch_for(line);
   merged.bytes.append(batch);
   merged.votes += votes;
@@ -58,14 +58,15 @@ void BatchMerger::send(const tally::Line& line, Batch& batch) {
                                 .spilled = line.spilled,
                                 .round = line.round},
                                batch.votes, batch.start,
-                               [this, place, holder = line_holder(line), shares = std::move(batch.shares)](
-                                   uint64_t /*request*/, auto answers) {
+                               [this, place, holder = line_holder(line),
+                                shares = std::move(batch.shares)](const tally::Answers& given) {
+                                 std::span<const VoteAnswer> answers = given.answers;
                                  under_way_.erase(place);
                                  for (const Share& share : shares) {
                                    const auto own = answers.first(std::min(share.votes, answers.size()));
                                    answers = answers.subspan(own.size());
                                    room_.give_back(holder, share.votes);
-                                   share.done(own);
+                                   share.done(own, given.held());
                                  }
                                });
 }

@@ -11,8 +11,8 @@ namespace duelcast {
 // Passes other nodes' batches on, merged by lane and shard.
 class BatchMerger {
  public:
-  // Gets the answers to one batch, or none if it has been given up.
-  using Done = std::function<void(std::span<const VoteAnswer>)>;
+  // Gets the answers to one batch, or none if it has been given up. `held` is as in Answers.
+  using Done = std::function<void(std::span<const VoteAnswer>, Duration held)>;
 
   // The edges' windows keep it far lower.
   static constexpr size_t kRoom = 2'000'000;

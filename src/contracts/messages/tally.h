@@ -30,13 +30,24 @@ struct Answers {
   uint64_t request = 0;
   // One for each vote. None means that this node no longer has the batch, as when it does not lead.
   std::vector<VoteAnswer> answers;
+  wire::Since<11> eleven{};
+  // How much sooner they would have come without the waits for their stage. Fewer votes would not shorten
+  // those, so they must not shrink a window.
+  uint32_t held_ms = 0;
+
+  static Answers of(uint64_t request, std::vector<VoteAnswer> answers, Duration held) {
+    return {request, std::move(answers), {}, static_cast<uint32_t>(held / 1ms)};
+  }
+  Duration held() const { return 1ms * held_ms; }
 
   void write(wire::Writer& writer) const {
     writer.put(request);
+    if (writer.format() >= 11) writer.put(held_ms);
     write_answers(writer, answers);
   }
   void read(wire::Reader& reader) {
     reader.get(request);
+    if (reader.format() >= 11) reader.get(held_ms);
     read_answers(reader, answers);
   }
 };

@@ -92,14 +92,16 @@ void VoteLine::send(Batch batch) {
 }
 
 // Without answers, the sender has found no way for about a minute.
-void VoteLine::land(uint64_t request, std::span<const VoteAnswer> answers) {
-  const Flight flight = std::move(flights_.extract(request).mapped());
+void VoteLine::land(const tally::Answers& given) {
+  const std::span<const VoteAnswer> answers = given.answers;
+  const Flight flight = std::move(flights_.extract(given.request).mapped());
   const std::vector<Ticket>& tickets = flight.batch.tickets;
   const Time now = context_.node.now();
   const size_t decided = answers.size() - std::ranges::count(answers, Verdict::retry, &VoteAnswer::verdict);
   context_.answered_votes += answers.size();
   context_.waited_ms += answers.size() * static_cast<uint64_t>((now - flight.sent.sent) / 1ms);
-  decided == 0 ? window_.failed(now, flight.sent) : window_.answered(now, flight.sent);
+  context_.held_ms += answers.size() * given.held_ms;
+  decided == 0 ? window_.failed(now, flight.sent) : window_.answered(now, flight.sent, given.held());
   if (decided == tickets.size() && flight.dropped.empty()) {
     context_.held.settle(tickets, answers);
   } else {

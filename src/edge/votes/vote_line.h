@@ -34,6 +34,8 @@ class VoteLine {
         node.metrics().counter("edge_lane_votes_total", "Votes that lanes have answered.");
     uint64_t& waited_ms = node.metrics().counter("edge_lane_wait_milliseconds_total",
                                                  "How long those were under way, without their waits here.");
+    uint64_t& held_ms = node.metrics().counter("edge_stage_wait_milliseconds_total",
+                                               "The part of that in which lanes waited for a stage.");
   };
 
   VoteLine(Context& context, const tally::Line& line);
@@ -109,7 +111,7 @@ class VoteLine {
   void enqueue(uint64_t serial, Ticket ticket, bool alone);
   void send(Batch batch);
   void send_queued();
-  void land(uint64_t request, std::span<const VoteAnswer> answers);
+  void land(const tally::Answers& given);
   // Tells the vote's senders to retry, and says whether it is kept.
   bool hand_back(uint64_t serial, Ticket ticket);
   void pause(uint64_t serial, Ticket ticket);
