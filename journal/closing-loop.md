@@ -34,7 +34,7 @@ The members that stayed busy led closes that [doors held](shut-doors.md). Past i
 
 A bare walk through the tree takes 7 ms, and the look makes three. So a flat table might gain another factor of two.
 
-The rest after a look is now 100 ms past the deadline and 250 ms before, but between 5 and 100 µs for each entry. One held close then takes at most 6% of that core, where it could take 85%. Both figures are computed from the table.
+The rest after a look is now 100 ms past the deadline and 250 ms before, but between 5 µs and 1 ms for each entry. One held close then takes at most 6% of that core, where it could take 85%. Both figures are computed from the table.
 
 With both changes, `bench/run roster 144000 360 57600` had 0.14, 0.12 and 0.14 cores in the leader's busiest second, against 0.19, 0.21 and 0.24. That close is on time, so it gains little from the rest.
 
@@ -48,6 +48,14 @@ Each was played once, with all of the above.
 | 40 battles with 40,000 viewers close at once, on a stage 7 times slower | The close was 0.06 s late, and joins took 0.08 s |
 | 30,000 viewers move to the next battle, on a stage 20 times slower | Joins took 0.61 s, and no cut was missed. The 3.9 s of [an earlier run](edges-keep-names.md#a-second-pass) came from four full cores |
 | `bench/run roster`, twice | 133 and 142 ns a voter. Over two fifths of a profile are system calls and wake-ups, and the wait's looks are an eighth |
+
+## On 64 machines
+
+The next run had all of this, but rested 100 µs for each entry at most. The mean member missed 7 periods in its worst second, where it had missed 19, and only one member missed any from 55 s on, on a machine that had lost 3.5 cores. A loop's busy share was now about 1.25 times its cores.
+Five members still used 0.7 to 0.9 cores, while over a hundred closes each waited. At that cap each of those could take up to a hundredth of a core, so the cap is now 1 ms. That cause is computed, and no profile of those members exists.
+
+One battle without a fault stated an unheard voter, while its edge's cores were stolen. In the simulator, edges that stalled for up to 0.25 to 0.4 s at a time did that in 2 of 12 runs, with 5 and 6 of 120 voters. The close gave up on them after 0.4 s.
+It now waits 0.75 s if fewer than four voters are open, which left 4 and 0. Wide battles always have more open, so their finals come no later.
 
 ## Voters who are unheard after a shortage
 

@@ -40,3 +40,6 @@ In the simulator, 126 voters tapped on 42 edges of 21 machines. Three edges died
 
 The rule rests on chance where the named edges are drawn. With a quarter of all doors wholly shut, one mover in 16,000 meets seven of them in a row. It then counts as unheard.
 The fewest turns are left to a viewer whose own link has put its screen nearly 4 s behind, and who is handed on just before its last tap. It has two, and the first is at an edge that has been told to expect it.
+
+On 64 machines the rule did not save the next run's closes. About 20 neighbouring machines were overloaded together, their doors were mostly shut, and the cells there closed up to 34 s late. Nearly all others were on time.
+A client's spares lie beyond such a stretch, so the wait could also ask that far doors be shut. That was not built: a back end may have no spares, and such a stretch fails a run by its joins anyway.

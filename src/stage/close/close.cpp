@@ -19,16 +19,19 @@ constexpr Duration kEagerAhead = 3 * kEagerCallEvery;
 constexpr Duration kWatchersReturn = 3s;
 // So long after the deadline, the close no longer waits for single voters to be cleared.
 constexpr Duration kLastClearing = 400ms;
+// The same if they are the last few, so that nobody may be unheard. The close is still within its second.
+constexpr Duration kVeryLastClearing = 750ms;
 // It waits so much longer at most for an edge that is behind.
 constexpr Duration kMostBehind = 2s;
 // The log says what held up a close that is this late.
 constexpr Duration kLateClose = 1s;
 constexpr size_t kLoggedWaits = 8;
 // A look at a roster takes up to a microsecond for each entry, and all of a member's battles may close at
-// once. So a rest follows. Where the usual one would delay the close, a large roster gets as little as the
-// second.
-constexpr Duration kRestForEntry = 100us;
+// once. So it comes once a call, with a rest between these two for each entry.
 constexpr Duration kLeastRestForEntry = 5us;
+constexpr Duration kMostRestForEntry = 1ms;
+// Before the last ping no look can end the wait.
+constexpr Duration kRestBeforeLastPing = 100us;
 // Once the marks have reached the deadline, only the next look ends the wait.
 constexpr Duration kLookWhenSettled = 2 * kEagerCallEvery;
 constexpr int64_t kSpectatorsPerEntry = 4;
@@ -70,6 +73,13 @@ int64_t entries_to_look_at(const Roster& roster) {
   int64_t spectators = 0;
   for (const Roster::Life& life : std::views::values(roster.lives)) spectators += std::ssize(life.spectators);
   return std::ssize(roster.entries) + spectators / kSpectatorsPerEntry;
+}
+
+bool has_few_open_runs(const Roster& roster) {
+  uint64_t open = 0;
+  return std::ranges::all_of(std::views::values(roster.lives), [&](const Roster::Life& life) {
+    return (open += roster.open_runs(life)) < roster::kFewVoters;
+  });
 }
 
 // The first that is kept of the cuts whose countdown has run out.
@@ -297,8 +307,9 @@ void Close::hear_voters(Time due) {
   const bool settled = time_of(roll_.sum().settled) >= quiet_.deadline;
   if (std::exchange(heard_settled_, settled) == settled && now < next_hearing_) return;
   const int64_t size = entries_to_look_at(staged_.roster);
-  const Time wanted = std::max(hear_from_, now + (settled ? kLookWhenSettled : deadline::kCallEvery));
-  next_hearing_ = std::clamp(wanted, now + kLeastRestForEntry * size, now + kRestForEntry * size);
+  const Duration usual = settled ? kLookWhenSettled : deadline::kCallEvery;
+  next_hearing_ = std::max(now + std::clamp(usual, kLeastRestForEntry * size, kMostRestForEntry * size),
+                           std::min(hear_from_, now + kRestBeforeLastPing * size));
   const bool heard = attendance_.heard(staged_.roster, term_.node.fleet(),
                                        {.now = age_at(now),
                                         .zero = age_at(due - deadline::kGrace),
@@ -338,7 +349,9 @@ bool Close::awaits_clearings() {
     busy |= life.summary.busy || life.summary.behind;
     if (life.summary.behind) behind_ = now;
   }
-  return busy && now < std::clamp(behind_, quiet_.deadline, quiet_.deadline + kMostBehind) + kLastClearing;
+  if (!busy) return false;
+  if (now < std::clamp(behind_, quiet_.deadline, quiet_.deadline + kMostBehind) + kLastClearing) return true;
+  return now < quiet_.deadline + kVeryLastClearing && has_few_open_runs(staged_.roster);
 }
 
 const absl::flat_hash_set<roster::Name>& Close::banned_names() {
