@@ -308,3 +308,25 @@ Since then, [a close waits for shut doors only where most are shut](shut-doors.m
 a vote window outlasts its edge's stalls, and a robbed machine sheds before its edges are late. Each was shown on one machine, where no stolen cores and no tunnel can be had at this size. So 64 machines are asked:
 
 12. Which of the quarter's failures are left, and does the top battle answer its votes in time again?
+
+**The top battle is close to passing, and the peak did worse.** The build was cff9a3df, and the two runs cost 50 core-hours with the start. Other tenants took 1.1 cores of the mean machine.
+
+| At 500 ms, p99 | Tap, and if a fault hit it | Join | Vote | Final | `gapless`, `switch`, `bitrate` broken | Runs ended | Stalled | Viewers a core |
+|---|---|---|---|---|---|---|---|---|
+| `peak-machines.toml` at 0.24 | Over 1% refused in both | 8.5 s | 8.7 s | 25.8 s | 102,330, 318 and 124 | 45,837 | 2.0% | 10,300 |
+| `top-battle-machines.toml` | 0.81 and 0.81 s | 0.58 s | 0.88 s | 7.0 s | 1, 1 and 0 | 0 | 0.02% | 12,600 |
+
+The top battle's 30.4 million votes were exact. Its final waited for the lost edge, and showed within 1.83 s of the close as it came. Both violations were on machines whose cores were being stolen,
+and one robbed machine had not seated all its viewers by time 0.
+
+In the peak, the generator was 55 ms late. Ten bars were stale, two checks found an unheard voter in one battle without a fault, and one final never showed. Those three could not be traced from the records.
+
+- **The machines were very uneven.** Eight robbed ones had handed on nearly all their viewers. Their neighbours took up to 60,000 and had 6 cores busy while calm, and six healthy ones had 6,000 to 13,000. The finale adds a core to each.
+  About 20 neighbouring machines were then full together, shut their doors, handed viewers to each other and ended runs. Nearly all the late closes were theirs.
+- **Three machines shed 20,000 viewers a second** after a short theft, which made two thirds of the broken `gapless`.
+- **A robbed member won the top battle's shard** after the first fault. Its commits took up to 1.5 s, and the edges' vote windows took that for a queue.
+- Only one stage member missed periods at the last close.
+
+Heavy machines now pass viewers to lighter neighbours, a full one sheds slowly, a short member stands last in elections, and windows leave out the stage's time. The simulator shows each, but not their sum on robbed machines:
+
+13. Does the quarter now stay even through its finale?
