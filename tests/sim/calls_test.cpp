@@ -206,6 +206,18 @@ TEST(Close, IsNotHeldUpByFullDoorsWithoutALoss) {
   }
 }
 
+// The edge's stall delays its last ping, whose answer then comes about 0.55 s after the scheduled close.
+TEST(Close, WaitsWithinItsSecondForTheLastVoterToBeHeard) {
+  Contest contest(1, 0s, kSixEdges);
+  SimViewer& far = contest.cluster.add_viewer(5);
+  far.line().latency = 400ms;
+  far.join(contest.battle, {});
+  contest.run_to(kClose - 1050ms);
+  contest.cluster.sim().stall(edge_of(far), 700ms);
+  EXPECT_NEAR(contest.judge() / 1ms, (kClose + 600ms) / 1ms, 180);
+  EXPECT_EQ((*contest.cluster.command(contest.battle, command::Read{}))->voter_count.value().unheard, 0);
+}
+
 // Its links are read sooner than its thousands of sockets.
 TEST(Close, WaitsForAnEdgeToReadWhatHadReachedIt) {
   Contest contest(1, 0s, kSixEdges);
