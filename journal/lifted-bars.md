@@ -22,6 +22,9 @@ No two clocks are compared, and a node that has missed the news can only be too 
 
 In the call the listener's node compares the stamp, since the speaker's may have missed a whole bar.
 
+A bar also ends with its battle. An encoder feeds the next battle's lobby all the while, so a model-made tester's viewers, who followed there, got 0.3 to 0.5 s from under the bar in 4 plays of 4.
+Its node now keeps her out of the next battle until 1 s after the bar, as an app's copy always was. That tester found nothing in 80 other steps on real processes, with every kind of source, stalls, pauses and killed nodes.
+
 ## Options that lost
 
 | Option | Why not |

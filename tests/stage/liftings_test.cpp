@@ -37,8 +37,8 @@ class Lifting : public Studio, public testing::WithParamInterface<bool> {
   }
 
   // A chunk has what was captured from its time on, for a segment's duration.
-  void expect_nothing_barred_on_air() {
-    for (const auto& seen : cuts(battle)) {
+  void expect_nothing_barred_on_air(std::optional<BattleId> other = {}) {
+    for (const auto& seen : cuts(other.value_or(battle))) {
       const Tile& tile = seen.cut->tiles[0];
       if (!airs(tile)) continue;
       const auto own = find_track(tile.chunk.view(), kTimeTrack);
@@ -175,6 +175,24 @@ TEST_P(Lifting, AirsNothingEarlierOfAnEncoder) {
   lift_often(2s);
   obs.held_up = 2s;
   lift_often(4s);
+}
+
+TEST_P(Lifting, KeepsAnEncodersBarredTimeOutOfTheNextBattle) {
+  bar();
+  const BattleId next = open_battle(true);
+  must(battle, command::NameNext{next});
+  encoder("obs").encoding = 900ms;
+  sim.run_for(4s);
+  lift();
+  ASSERT_TRUE(comes_on(next, "obs", 2s));
+  sim.run_for(1s);
+  // What is on its way at the bar's start is from before it.
+  bar();
+  sim.run_for(2s);
+  end_battle(battle);
+  bars.back().second = sim.now();
+  ASSERT_TRUE(comes_on(next, "obs", 2s));
+  expect_nothing_barred_on_air(next);
 }
 
 TEST_P(Lifting, AirsNothingEarlierIfTheStagesLeaderDiesAtOnce) {

@@ -160,6 +160,7 @@ void FeedLines::receive(const FeedModeration& news) {
   const auto found = lines_.find(news.feed);
   if (found == lines_.end() || !found->second->open()) return;
   found->second->learn(news.liftings);
+  found->second->barred_next_ = news.blanked || news.muted ? news.next : std::nullopt;
   found->second->listener_.on_moderation(news.blanked, news.muted);
 }
 
@@ -472,6 +473,7 @@ void FeedLine::open_as(const Battle& battle, const Host& host, uint64_t ticket, 
   source_.feed.since = since;
   media_ = battle.spec.media;
   liftings_ = host.liftings;
+  if (host.blanked || host.muted) barred_next_ = battle.next;
   state_ = State::opening;
   resend();
 }

@@ -148,6 +148,8 @@ class FeedLine {
   // When the battle was last read, or kLongAgo if it was voting then.
   Time seen_not_voting() const { return seen_not_voting_; }
   const Media& media() const { return media_; }
+  // The battle that follows, while she is blanked or muted in this one.
+  const std::optional<BattleId>& barred_next() const { return barred_next_; }
 
  private:
   friend class FeedLines;
@@ -196,6 +198,7 @@ class FeedLine {
   Time seen_not_voting_ = kLongAgo;
   bool seen_voting_ = false;
   Media media_;
+  std::optional<BattleId> barred_next_;
   Liftings liftings_;
   // What is captured from then on follows them.
   Captured lifted_;

@@ -82,6 +82,7 @@ class Sender::Airing final : stage::FeedLine::Listener {
 
   Time on_lifting(bool of_picture) override {
     const Time safe = sender_.source_->now() + kEncodingTime;
+    sender_.keep_out_of_next(line);
     if (of_picture) output_->lines.at(&line).unblanked = safe;
     return safe;
   }
@@ -93,6 +94,7 @@ class Sender::Airing final : stage::FeedLine::Listener {
 
   void on_ended(const Error& why) override {
     stop();
+    sender_.keep_out_of_next(line);
     sender_.on_feed_ended(line, why);
   }
 
@@ -135,10 +137,21 @@ void Sender::on_chunk(uint64_t output, const ChunkSource::Chunk& chunk) {
   constexpr double kChunksRemembered = 40;
   transcoded_share_ =
       std::lerp(transcoded_share_, chunk.hindrance == Hindrance::none ? 0 : 1, 1 / kChunksRemembered);
+  for (const auto& airing : airings_) {
+    if (!airing->line.over()) keep_out_of_next(airing->line);
+  }
   const auto found = std::ranges::find_if(
       airings_, [&](const auto& airing) { return airing->output_ && airing->output_->number == output; });
   // The copy keeps an output whose last line leaves it meanwhile.
   if (found != airings_.end()) std::shared_ptr((*found)->output_)->deliver(chunk);
+}
+
+// That battle's viewers go on to the next, which therefore gets nothing that she captures under its bar.
+void Sender::keep_out_of_next(const stage::FeedLine& line) {
+  for (const auto& airing : airings_) {
+    if (airing->output_ && &airing->line != &line && airing->line.battle() == line.barred_next())
+      airing->output_->lines.at(&airing->line).since = source_->now() + kEncodingTime;
+  }
 }
 
 void Sender::learn(const Devices& known) {

@@ -75,6 +75,7 @@ class Sender final : ChunkSource::Listener {
   void note_dial_as_pick(uint64_t since);
   void note_left();
   void give_way();
+  void keep_out_of_next(const stage::FeedLine& line);
   void end_if_replaced();
   std::shared_ptr<Output> output_for(const stage::FeedLine& line);
   std::shared_ptr<Output> new_output(const Media& media);

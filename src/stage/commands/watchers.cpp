@@ -18,7 +18,8 @@ bool may_have_voters(const Node& node, NodeId watcher) {
 void tell_feed(auto& feeds, const Staged& staged, const Host& host) {
   const Feed& feed = staged.timeline.seats[*host.seat].feed;
   if (staged.battle.spec.media.codec == CodecKind::h264 && feed.ticket != 0)
-    feeds.send(feed.edge, FeedModeration{feed.id, host.blanked, host.muted, {}, host.liftings});
+    feeds.send(feed.edge,
+               FeedModeration{feed.id, host.blanked, host.muted, {}, host.liftings, staged.battle.next});
 }
 
 }  // namespace
@@ -116,7 +117,8 @@ void Watchers::on_change(const Staged& staged) {
   if (battle.phase != Phase::voting) lost_.erase(battle.id);
   if (staged.sequence != 0) return dismiss(battle.id, &battle);
   for (const Host& host : battle.hosts) {
-    if (host.seat && host.liftings != Liftings()) tell_feed(uses_.feeds, staged, host);
+    if (host.seat && (host.blanked || host.muted || host.liftings != Liftings()))
+      tell_feed(uses_.feeds, staged, host);
   }
   update(battle.id, [&](Subscribers& subscribers) {
     const ClientReplies::Item news = Watched{battle.id, battle};
