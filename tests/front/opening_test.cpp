@@ -48,6 +48,17 @@ TEST_F(Opening, LeavesOutAPictureThatIsLate) {
   EXPECT_THAT(keys_of(ok("GET", address, viewer)), ElementsAre("edges", "spares", "battle", "inits"));
 }
 
+TEST_F(Opening, SendsAViewerOnFromAnEdgeThatCannotReadTheBattle) {
+  const std::string unread = create(R"("media": {"codec": "h264"})");
+  sim.isolate(node_id("edge0"), true);
+  for (const std::string& shown : {token({id_of(unread)}), viewer}) {
+    const Time asked = sim.now();
+    EXPECT_THAT(keys_of(ok("GET", unread + "/edges?opening=portrait", shown)),
+                ElementsAre("edges", "spares"));
+    EXPECT_LT(sim.now() - asked, 1s);
+  }
+}
+
 TEST_F(Opening, ShowsNothingThatOtherCallsWouldRefuse) {
   EXPECT_THAT(refusal("GET", address, token({.room = "other"})), StartsWith("403"));
   EXPECT_THAT(refusal("GET", battle + "/edges?opening=square", viewer), StartsWith("400"));

@@ -11,7 +11,9 @@
 namespace duelcast::api {
 namespace {
 
-// The picture holds up the directions, so one that takes longer is left out.
+// The battle and the picture hold up the directions, so one that takes longer is left out. A viewer needs
+// those most from an edge that is cut off.
+constexpr Duration kBattleWait = 500ms;
 constexpr Duration kPictureWait = 200ms;
 
 // Those of the shape that the battle offers, from the lowest up, or else those of the other.
@@ -53,9 +55,18 @@ void answer_with_opening(const Call& call, bool landscape, boost::json::object d
                      packs = takes_gzip(call.request)](const boost::json::object& answer) {
     respond(packs ? gzipped(HttpResponse::json(answer)) : HttpResponse::json(answer));
   };
-  call.with_battle(
-      [&edge = call.edge, grant = call.claims->grant, landscape, directions = std::move(directions),
-       send](const BattlePtr& battle) { add_opening(edge, *battle, grant, landscape, directions, send); });
+  const Grant& grant = call.claims->grant;
+  const auto add = then<BattlePtr>(call.respond, [=, &edge = call.edge](const BattlePtr& battle) {
+    add_opening(edge, *battle, grant, landscape, directions, send);
+  });
+  const auto only_direct = [send, directions = std::move(directions)] { send(directions); };
+  const auto late = std::make_shared<Timer>(call.node, only_direct);
+  late->set_in(kBattleWait);
+  call.edge.battle(call.battle_id(), &grant, {}, [=](const Result<BattlePtr>& battle) {
+    if (!late->pending()) return;
+    late->cancel();
+    battle || !is_transient(battle.error().code) ? add(battle) : only_direct();
+  });
 }
 
 }  // namespace duelcast::api
