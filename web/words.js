@@ -76,7 +76,7 @@ async function download(url) {
   while (url === address) {
     const response = await fetch(url, { credentials: "omit" }).catch(() => undefined);
     const text = await response?.text().catch(() => undefined);
-    if (response && text !== undefined && response.status < 500) {
+    if (response && text !== undefined && response.status < 500 && response.status !== 429) {
       if (!response.ok) throw new Error(`its address answers ${response.status}`);
       return url === address ? JSON.parse(text) : undefined;
     }

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
-import { speak, t } from "../../web/words.js";
+import { speak, t, takeWords } from "../../web/words.js";
 
 const folder = new URL("../../web/", import.meta.url);
 const read = (name) => readFileSync(new URL(name, folder), "utf8");
@@ -60,4 +60,19 @@ test("a file that is no language is refused with its fault, and changes nothing"
   assert.throws(() => speak({ lang: "fr_FR", words: {} }), RangeError);
   for (const Mute of [null, 5, { one: 5 }]) assert.throws(() => speak({ lang: "fr", words: { Mute } }), /"Mute" needs/);
   assert.equal(t("Mute"), "Stumm");
+});
+
+test("a server that is busy or out of reach is asked again for the words", async ({ mock }) => {
+  const language = { lang: "it", words: { Mute: "Muto" } };
+  const answers = [undefined, ...[503, 429].map((status) => new Response("", { status })), Response.json(language)];
+  mock.method(globalThis, "fetch", async () => answers.shift() ?? Promise.reject(new TypeError("offline")));
+  mock.timers.enable({ apis: ["setTimeout"] });
+  const documentElement = { classList: { toggle() {}, remove() {} } };
+  Object.assign(globalThis, { location: { hash: "#words=it.json" }, document: { documentElement } });
+  takeWords();
+  while (!documentElement.lang) {
+    await new Promise(setImmediate);
+    mock.timers.tick(1000);
+  }
+  assert.deepEqual([documentElement.lang, t("Mute")], ["it", "Muto"]);
 });
