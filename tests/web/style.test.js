@@ -35,7 +35,8 @@ test("the picture has the style, fills a phone, and has its tiles where taps loo
   }
   const { browser, page } = await openPhone();
   t.after(() => browser.close());
-  await page.setViewportSize({ width: 390, height: 844 });
+  // Just high enough for the whole width, above two lines of words and two rows of buttons.
+  await page.setViewportSize({ width: 390, height: 832 });
   await page.goto(`${cluster.edges[0]}/player/#battle=${battle}&token=${cluster.token({ role: "viewer", battle })}`);
   const sees = (...where) => page.waitForFunction(shows, where, { timeout: 10_000 });
   await sees(0.05, 0.125, [0, 255, 0]);
@@ -56,7 +57,13 @@ test("the picture has the style, fills a phone, and has its tiles where taps loo
   await sees(0.68, 0.168, [0, 48, 64]);
 
   // On a shorter phone, the picture gives way only to the controls and the two lines of words.
-  await page.setViewportSize({ width: 390, height: 720 });
-  await page.waitForFunction(() => innerHeight === 720);
-  assert.ok((await page.locator("#stage").boundingBox()).width >= 342);
+  // The column of signs limits it at the first height, and the words and the row of vote buttons at the second.
+  for (const [height, least] of [
+    [720, 342],
+    [664, 322],
+  ]) {
+    await page.setViewportSize({ width: 390, height });
+    await page.waitForFunction((wanted) => innerHeight === wanted, height);
+    assert.ok((await page.locator("#stage").boundingBox()).width >= least, `at 390x${height}`);
+  }
 });
