@@ -54,11 +54,19 @@ On 32 idle cores those two changed nothing. There the cause is [the window's](vo
 | With both changes | 0.36, 0.36, 0.35 | 0.11 s |
 | And a first window of 32 kB | 0.12, 0.14, 0.15 | 0.12 s |
 
-The larger first window was only a trial. It puts eight times as much on a way that is slow or dead, and five tests of that failed. [`finale-leap.patch`](finale-leap.patch) leaps only after a first quick answer. It passes them and the simulator, but gave 0.35, 0.26 and 0.18 s in three runs by itself, so it is not in force.
+The larger first window was only a trial. It puts eight times as much on a way that is slow or dead, and five tests of that failed. A single leap after a first quick answer passed them, but gave 0.35, 0.26 and 0.18 s.
+
+A window now [leaps to the rate that any answer shows](vote-window.md#on-robbed-machines). In turns on 32 idle cores, abdaeba3 and the same with that change:
+
+| | Before | After |
+|---|---|---|
+| 5,000 battles: p99, s | 0.38, 0.29, 0.38 | 0.20, 0.21, 0.18 |
+| One battle: p99, s | 0.054, 0.059, 0.053 | 0.050, 0.050, 0.051 |
+| Twice the capacity: viewers' p99, s | 0.27, 0.25, 0.23 | 0.21, 0.20, 0.22 |
+| Twice the capacity: million votes a second | 8.9, 9.7, 9.2 | 10.0, 10.8, 10.5 |
 
 ## What is left
 
-- **Finales over 5,000 battles** need about 5 cores for 3 million votes a second, so four cores refused 10 million sends. On 32, answers took 0.40, 0.40 and 0.36 s at p99, and 0.8.0's 0.56, 0.43 and 0.44.
-  Release 0.3.0 had 0.10 to 0.12 s. Those runs were before the changes above.
+- **Finales over 5,000 battles** need about 5 cores for 3 million votes a second, so four cores refused 10 million sends. On 32, answers take 0.2 s at p99, where release 0.3.0 had 0.10 to 0.12 s with no window.
 - **`sharing sizes`** needs twelve cores for its mixers. On four it carried two battles with fixed and with automatic sizes. Three of its runs with more battles broke `gapless`, with the mixers on 2.8 to 3.4 of the four cores.
   `sharing taps` gave 1.01 mixed for each watched.

@@ -76,6 +76,14 @@ the edges have given up on it, and bridges waited behind that queue. `tests/sim/
 Two mixers give 57%. The case of three misses the test's bar of 50%, and is not in the suite. There a mixer is 40 times slower than the estimate, admission believes
 in 5 times at most, and so streams keep going home to it while the third mixer idles. The simulator also charges a batch of bridges as much as a picture.
 
+## Going home together
+
+On 64 machines the top battle mixed 1.24 segments for each one watched. When its home returned, the home's mixers and the fallbacks both had nearly all 600 renditions for six seconds.
+Each of six relays moved a tenth of its streams a period, in an order of its own, and a rendition is mixed twice until the last has moved. Small rehearsals gave 1.03, presumably since few relays there share a rendition.
+
+Once the budget holds streams back, each rendition now moves at every eighth index, which is the same on all nodes. In the simulator the 8 s after a return fell from 1.36 times the calm work to under 1.1.
+Using those turns always, with no budget, was simpler. But a node with few streams then stayed up to eight periods at a worse choice, and three tests of slow machines failed.
+
 ## What is left
 
 An edge that stands by at a relay makes that relay subscribe for real. If the battle's mixer looks dead just then, the relay picks another, which

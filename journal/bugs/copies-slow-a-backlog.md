@@ -1,6 +1,6 @@
 # Copies of votes make a backlog on a slow tally disk last over twice as long
 
-Open.
+Fixed.
 
 - **Found by** `Calls.AFarEdgeWithABacklogOrTheRelaysAboveIt/Flaps` under `DUELCAST_RESHUFFLE`, in 4 of 100 shuffles. It has been shown only in the simulator.
 - **Showed** as "waited in vain for the result". The result does come, after 40 to 43 s where the test waits until 40 s. It is `exact` and has every timely vote. The tally had decided 27,000 to 30,000 votes, where 10,000 gifts and under 1,000 free votes were cast.
@@ -13,6 +13,5 @@ Open.
 | 16 | 15.2 to 20.7 | 12.4 to 12.7 |
 | 56 | 16.9 to 28.6 | 12.4 to 12.7 |
 
-- **Fix:** none was tried. Turning copies off is none, since they are how votes get round a broken way. A lane could answer a copy from the entry that it already has under way.
-- **Not tried:** a backlog so long that the copies take the close to its limit of 60 s. It would then be `forced`.
-- **Test:** `Close.WaitsNoLongerForABacklogThatGoesThroughRelays`, which is expected to fail. It passes with copies turned off.
+- **Fix:** once a lane's oldest entry has waited 250 ms, its leader keeps hashes of the votes under way, and answers a copy when their entry is applied. If that entry refuses the vote, the copy goes back to its sender and comes again. Turning copies off is no fix, since they are how votes get round a broken way.
+- **Test:** `Close.WaitsNoLongerForABacklogThatGoesThroughRelays`, whose close with 16 edges must come within 14 s, and the tally's `CopiedVotes`.
