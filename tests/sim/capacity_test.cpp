@@ -569,6 +569,17 @@ TEST_P(ASlowMember, LeadsAgainOnlyOnceItHasItsCoreAndRestsLongerEachTime) {
   EXPECT_EQ(led_by(victim), 2);
 }
 
+// A busy member is given no log, so the slow one would keep what it won.
+TEST_P(ASlowMember, WinsNoElectionThatAnotherCan) {
+  const NodeId victim = members.front();
+  waits_for_core(victim, 5s);
+  cluster->run_for(6s);
+  ASSERT_EQ(led_by(victim), 0);
+  cluster->crash(members[1]);
+  cluster->run_for(500ms);
+  EXPECT_EQ(led_by(members[2]), 6);
+}
+
 TEST_P(ASlowMember, HandsOnItsLogsThoughTheMembersAreFarApart) {
   const NodeId victim = members.front();
   keep_voting(1s);
