@@ -18,6 +18,9 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Old cuts, and how old they are](cut-ages.md)
 - [Needless waits](needless-waits.md)
 - [Taps that a fault hits](hit-taps.md)
+- [A still on the page's own connection](first-picture.md)
+- [A buffer that learns the sound's delay](player-cushion.md)
+- [HLS in bundles of a second](hls-bundles.md)
 
 ## Mixing and sound
 
@@ -44,6 +47,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [SRT in a sandbox](srt-sandbox.md)
 - [Live sources](live-sources.md)
 - [One rule for a live sender's timing](playout.md)
+- [Nothing from under a bar goes out after its lifting](lifted-bars.md)
 
 ## Sending to viewers
 
@@ -86,6 +90,8 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Edges keep names, and the stage keeps bits](edges-keep-names.md)
 - [Why a final is late after a lost edge](late-finals.md)
 - [The close fixes the winners](winners.md)
+- [Which shut doors hold a close](shut-doors.md)
+- [What filled a stage member's loop at the last close](closing-loop.md)
 
 ## The platform's calls
 
@@ -166,3 +172,4 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [One schedule for all checks](ci-schedule.md)
 - [Cases that failed now and then](steady-cases.md)
 - [Checks that failed now and then](steady-checks.md)
+- Model-made reviews of [joining, the roster, pieces and the call](review-0.11.0.md), and of [the player's page and HLS](review-of-the-page.md)
