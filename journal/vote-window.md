@@ -87,5 +87,8 @@ It then kept the shard, since a hand-over needs a member that is under 55% busy.
 - Answers say how long their lane waited for the stage, and the window leaves that out. Fewer votes cannot shorten that wait, since a stage commits counts. Without a word from the lane, an edge
   needs about three seconds at its smallest windows to tell such a delay from a queue. In the simulator, behind a stage that takes 0.7 s, this alone brings the longest wait from 5.0 s to 1.1 s.
 
+A third run then answered the peak's votes within 1.30 s at p99. At most 36,000 queued at the edges, in the second of the crash. Other changes came with these two, and the machines differ from run to run.
+In its finale lanes answered in 0.2 to 0.3 s on average, of which the stage took about 0.06 s.
+
 The 1.0 s that the slowest 1% take in calm seconds is not the tally's. In the top battle no calm vote took over 1.02 s, which is two segments, and in the peak's calm seconds lanes answered in 0.1 s on average.
 We take it for the viewers whose edges pool their votes, and whose answers then ride on the next segment.
