@@ -330,3 +330,23 @@ In the peak, the generator was 55 ms late. Ten bars were stale, two checks found
 Heavy machines now pass viewers to lighter neighbours, a full one sheds slowly, a short member stands last in elections, and windows leave out the stage's time. The simulator shows each, but not their sum on robbed machines:
 
 13. Does the quarter now stay even through its finale?
+
+**It is the best quarter of this release, and it still failed.** The build was cd3b543e, and the run cost 38 core-hours with the start. Other tenants took 0.9 cores of the mean machine, and 4.4 of the worst.
+
+| p99 | Tap, and if a fault hit it | Join | Vote | Final | `gapless`, `switch`, `bitrate` broken | Runs ended | Stalled | Viewers a core |
+|---|---|---|---|---|---|---|---|---|
+| Measured | 1.26 s, and over 1% refused at one fault | 1.499 s | 1.30 s | 3.3 s | 32,465, 1 and 14 | 1,826 | 0.6% | 10,000 |
+| The limit | 1 s and 2 s | 1.5 s | 1.5 s | 3 s | 0 | 0 | 1.5% | |
+
+The 8.4 million votes were exact, no bar was stale, and the generator kept its schedule. Two closes were later than their spells allow, by 3.6 s at most, where 207 and 541 had been.
+The one that we read had changed its leader, and then found no well edge near its home.
+
+Four fifths of the broken `gapless` were on a machine whose cores were being stolen just then. The worst case shows how that goes. A machine had 45,000 viewers and 5 busy cores, and lost 2 more to other tenants within two seconds.
+It handed on 5,000 viewers a second, but its edges were a second behind after four seconds, and sent 20,000 bridges in the next three. Moving a viewer costs as much as serving it for seconds, so a faster move does not help.
+Only more idle cores would, and the finale leaves 1.8 on the mean machine.
+
+## The whole peak with 0.11.0
+
+No quarter has passed, so the whole peak is not expected to. It is played to see where its time goes, and what only its size breaks, while there is still time to mend that:
+
+14. Do 248 machines seat 8 million viewers and give a verdict in time, and what fails there that does not fail on 64?
