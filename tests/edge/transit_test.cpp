@@ -74,6 +74,7 @@ class Path : private Socket {
   Duration way_up{};
   Duration pong_wait{};
   Duration viewer_clock = 1000h;
+  bool may_rise = false;
   bool may_probe = true;
   bool omits_rare_reports = false;
   uint32_t resends_of_each = 0;
@@ -85,6 +86,8 @@ class Path : private Socket {
   size_t reports = 0;
   size_t writes = 0;
   size_t stalls = 0;
+  // From the start of the last segment's sending to its showing, which a tap has to wait for.
+  Duration lead{};
   std::optional<std::string> excess;
 
  private:
@@ -121,7 +124,9 @@ class Path : private Socket {
     acknowledgements_.emplace_back(kind_ == Kind::behind_a_proxy ? now_ : arrived_ + one_way_, size);
     flight_.unsent += size;
     if (shared == nullptr) return;
-    stalls += player_.play(arrived_, media_.segment()).stall > 0us ? 1 : 0;
+    const check::Player::Showing showing = player_.play(arrived_, media_.segment());
+    stalls += showing.stall > 0us ? 1 : 0;
+    lead = showing.at - began;
     most_in_flight = std::max<size_t>(most_in_flight, sent_ - received_);
     flight_.resends += resends_of_each;
     flight_.packets += 100;
@@ -170,8 +175,9 @@ class Path : private Socket {
       if (sent_ == 0) prefix += protocol::framed(protocol::Joined{});
       outlet.send_segment(now_, prefix, {zeros_.slice(0, size)}, true, [this] { return now_; });
       slot_ += media_.segment();
-      if (const Index next = sent_ + (unfinished_ ? 2 : 1);
-          media_.has_chains() && media_.starts_group(next)) {
+      const Index next = sent_ + (unfinished_ ? 2 : 1);
+      outlet.transit().expect_picture(media_, next, may_rise);
+      if (media_.has_chains() && media_.starts_group(next)) {
         const bool tapped = (next - 1) / media_.group() % groups_between_taps == 0;
         chained_ = (chained_ && !tapped) || transit.suits_chains(outlet.pacer());
       }
@@ -403,6 +409,44 @@ TEST(Transit, AChainKeepsRoomForOneRepairInEveryPicture) {
     path.play(60s);
     EXPECT_EQ(path.stalls, 0) << busy_percent;
   }
+}
+
+std::unique_ptr<Path> weak_phone(Duration round_trip = 200ms) {
+  auto path = std::make_unique<Path>(round_trip, Kind::direct, kChained);
+  path->busy_percent = 60;
+  path->groups_between_taps = 100;
+  path->resends_of_each = 1;
+  path->link_ratio = 2;
+  return path;
+}
+
+// A picture may wait for the repair of the one before, and then need one of its own.
+TEST(Transit, ALongLossyPathHasAMarginBeyondThePlayersBuffer) {
+  for (const bool may_rise : {false, true}) {
+    const auto path = weak_phone();
+    path->may_rise = may_rise;
+    path->delay_of = [](size_t index) { return index > 40 && index % 24 == 5 ? 370ms : 0ms; };
+    path->play(120s);
+    EXPECT_EQ(path->stalls > 0, may_rise);
+    EXPECT_EQ(path->excess, std::nullopt);
+    // The player has not run ahead on early pictures.
+    EXPECT_GT(path->behind(), -300ms);
+    EXPECT_NEAR(path->outlet.transit().pace().usual(path->bytes()) / 1ms, 119, 5);
+  }
+}
+
+TEST(Transit, NoMarginDelaysTapsOnAShortPathOrOnceLossesAreRare) {
+  const auto lead_of = [](Duration round_trip, uint32_t later_resends) {
+    const auto path = weak_phone(round_trip);
+    path->play(10s);
+    path->resends_of_each = later_resends;
+    path->play(20s + 600ms);
+    return (path->lead - round_trip / 2) / 1ms;
+  };
+  const int64_t usual = lead_of(80ms, 0);
+  EXPECT_NEAR(lead_of(80ms, 1), usual, 15);
+  EXPECT_NEAR(lead_of(200ms, 0), usual, 15);
+  EXPECT_GT(lead_of(200ms, 1), usual + 50);
 }
 
 TEST(Transit, AProxyThatTurnsALittleSlowerHoldsNoShortSegmentBack) {

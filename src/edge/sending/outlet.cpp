@@ -132,8 +132,9 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
                                 picture ? pacer_.plain_bytes() : size};
   const bool rich = shape.rich();
   const Duration paced = picture ? steering_.prepare(socket_, shape) : 0us;
-  const Duration unfinished =
-      picture && terms_.report_every <= 1 && !gathering() ? transit_.least_way(size) : 0us;
+  const bool may_keep_end = picture && terms_.report_every <= 1 && !gathering();
+  const Duration guard = may_keep_end && rich ? transit_.guard_of(now, size) : 0us;
+  const Duration unfinished = may_keep_end ? std::max(guard, transit_.least_way(size)) : 0us;
   const bool gathers = gathering() || (pacer_.deep() && !rich && unfinished == 0us);
   const std::string trailer = rich && !gathers && steering_.has_lost() ? protocol::framed(terms_) : "";
   const std::string ping = picture && terms_.vote_gap_ms == 0 && transit_.wants_ping(now) ? ping_at(now) : "";
@@ -155,12 +156,14 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
     unfinished > 0us ? socket_.send_unfinished(frames, segment) : socket_.send(frames, &segment);
   }
   trailed_ = !trailer.empty();
+  guarded_ = guard > 0us;
   if (unfinished == 0us) send_trailers();
   last_beat_ = now;
   const Time written = gathers ? now : clock();
   pacer_.postpone(written - now);
   steering_.sent_segment(written);
-  transit_.sent_segment(written, bytes, picture, std::max(paced, unfinished), terms_.report_every, shape);
+  transit_.sent_segment(written, bytes, picture, std::max(paced, unfinished), terms_.report_every, shape,
+                        guarded_);
   if (unfinished > 0us) finish_at_ = written + unfinished;
   chasers_ = rich ? 0 : kChasers;
 }
@@ -234,7 +237,8 @@ void Outlet::hold(Time now) {
 
 Time Outlet::flush(Time now) {
   if (gathering()) return now;
-  if (now < finish_at_) return finish_at_;
+  // A margin gives way to a message that has a deadline.
+  if (now < finish_at_ && !(guarded_ && pressing_)) return finish_at_;
   finish_segment();
   // What has been held up must be charged before more is let go.
   if (transit_.unacknowledged()) look(now);

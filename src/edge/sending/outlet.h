@@ -127,6 +127,7 @@ class Outlet {
   bool parting_ = false;
   uint8_t chasers_ = 0;
   bool trailed_ = false;
+  bool guarded_ = false;
   bool said_ready_ = false;
   bool turned_out_ = false;
   bool pressing_ = false;

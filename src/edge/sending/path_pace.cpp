@@ -21,7 +21,7 @@ Duration scaled(Duration span, size_t to_bytes, uint32_t from_bytes) {
 }  // namespace
 
 void PathPace::learn(const Arrival& picture, Duration period) {
-  const auto& [sent, delay, paced, bytes, disturbed, plain_bytes] = picture;
+  const auto& [sent, delay, paced, bytes, disturbed, plain_bytes, guarded] = picture;
   learn_service(picture, period);
   last_plain_bytes_ = plain_bytes;
   last_sent_ = sent;
@@ -33,7 +33,7 @@ void PathPace::learn(const Arrival& picture, Duration period) {
     largest_delay_ = last_delay_;
   }
   const bool first = std::exchange(last_bytes_, bytes) == 0;
-  if (disturbed && delay > usual(bytes)) return;
+  if (guarded || (disturbed && delay > usual(bytes))) return;
   // It has only shared the hiccup of the one before.
   if (own_[0] < delay / 4) return;
 

@@ -20,6 +20,8 @@ class PathPace {
     bool disturbed = false;
     // Of a plain picture of its rung.
     uint32_t plain_bytes = bytes;
+    // Its end was kept back for a margin, so it does not show the path's pace.
+    bool guarded = false;
   };
 
   void learn(const Arrival& picture, Duration period);

@@ -11,6 +11,8 @@ namespace {
 // Of one segment's packets. A radio link rarely loses so many at random.
 constexpr uint32_t kFewestHeavyLosses = 3;
 constexpr double kHeavyLossShare = 0.05;
+constexpr int64_t kOftenIsOneIn = 250;
+constexpr int64_t kLossesRemembered = 8;
 constexpr int kPicturesToWearOff = 100;
 constexpr uint32_t kWindowsRemembered = 4;
 // The cap has room for about so much picture beside another.
@@ -24,6 +26,9 @@ bool Steering::Picture::rich() const {
 
 void Steering::look(Time now, const Flight& flight) {
   if (flight.resends > now_.resends) lost_at_ = now;
+  const int64_t change =
+      kOftenIsOneIn * static_cast<int32_t>(flight.resends - now_.resends) - (flight.packets - now_.packets);
+  loss_credit_ = std::clamp<int64_t>(loss_credit_ + change, 0, kOftenIsOneIn * kLossesRemembered);
   now_ = {flight.resends, flight.packets};
   recovering_ = flight.recovering;
   window_ = flight.window;

@@ -35,6 +35,8 @@ class Steering {
   void sent_segment(Time now);
 
   bool has_lost() const { return lost_at_ != Time(); }
+  // Of late, at least one packet in 250.
+  bool loses_often() const { return loss_credit_ > 0; }
   // Without BBR, the bytes that a round trip can be trusted with on a path that loses packets, or else
   // nothing.
   std::optional<size_t> safe_window(Time now) const;
@@ -64,6 +66,8 @@ class Steering {
   uint32_t window_ = 0;
   // Over the last few pictures, once TCP has proved to go by losses.
   uint32_t mean_window_ = 0;
+  // Each loss raises it, and each packet lowers it.
+  uint16_t loss_credit_ = 0;
   bool recovering_ = false;
   // TCP sends in bursts until its first restart, which costs a fraction of the CPU.
   bool paced_ = false;

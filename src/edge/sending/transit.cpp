@@ -25,7 +25,7 @@ constexpr Duration kPingsApart = 1s;
 }  // namespace
 
 void Transit::sent_segment(Time now, size_t bytes, bool picture, Duration paced, uint8_t report_every,
-                           const Steering::Picture& shape) {
+                           const Steering::Picture& shape, bool guarded) {
   const uint8_t count = sent_.empty() ? 1 : sent_.back().count + 1;
   Sent sent{now,
             written_ += bytes,
@@ -38,6 +38,7 @@ void Transit::sent_segment(Time now, size_t bytes, bool picture, Duration paced,
             picture,
             shape.rich()};
   sent.period = shape.period;
+  sent.guarded = guarded;
   sent.asked = report_every != 0 && count % report_every == 0;
   sent.rare = sent.asked && report_every > 1;
   reports_each_ = report_every == 1;
@@ -59,6 +60,10 @@ void Transit::sent_segment(Time now, size_t bytes, bool picture, Duration paced,
   looked_ = now;
 }
 
+void Transit::expect_picture(const Media& media, Index index, bool may_rise) {
+  may_guard_ = !may_rise && index % media.group() != media.group() / 2;
+}
+
 void Transit::look(Time now, const Flight& flight, const Steering& losses, Pacer& pacer) {
   // Bytes have waited without a break from the last look until now, or until the last was acknowledged.
   const Time acknowledged = std::min(now, looked_ + flight.waited - std::exchange(waited_, flight.waited));
@@ -67,6 +72,7 @@ void Transit::look(Time now, const Flight& flight, const Steering& losses, Pacer
   plain_bytes_ = pacer.plain_bytes();
   hop_round_trip_ = std::max(flight.least_round_trip, std::min<Duration>(longer_hop_, round_trip_));
   lossy_ = losses.has_lost() && hop_round_trip_ > kAtTheEnds;
+  has_margin_ = losses.loses_often() && period_ < kLongestSegment / 2;
   pace_.limit_window(losses.safe_window(now), hop_round_trip_, pacer.period());
   for (Sent& sent : std::span(sent_).subspan(open_)) {
     if (sent.acknowledged) continue;
@@ -74,8 +80,7 @@ void Transit::look(Time now, const Flight& flight, const Steering& losses, Pacer
     sent.hop_delay = std::clamp<Duration>(acknowledged - sent.at - hop_round_trip_, 0us, Span::max());
     if (sent.acknowledged && sent.at < pinged_ && !hidden()) heard_ = acknowledged;
     // Its report may be read against a round trip that a busy client has lengthened.
-    if (sent.acknowledged && sent.asked && !sent.rich)
-      charge(sent, sent.hop_delay - pace_.usual(sent.bytes), pacer);
+    if (sent.acknowledged && sent.asked && !sent.rich) charge(sent, sent.hop_delay - usual_of(sent), pacer);
   }
   for (; following() && sent_[open_].acknowledged && !sent_[open_].asked; ++open_)
     settle(sent_[open_], losses, pacer);
@@ -95,7 +100,7 @@ void Transit::look(Time now, const Flight& flight, const Steering& losses, Pacer
 // be.
 Time Transit::played(Time ends, const Sent& sent) const {
   if (!sent.picture) return kNever;
-  const Time arrived = sent.at + (sent.reported ? Duration(sent.delay) : pace_.usual(sent.bytes));
+  const Time arrived = sent.at + (sent.reported ? Duration(sent.delay) : usual_of(sent));
   const bool starts = ends == kNever || arrived > ends + kAtTheEnds;
   const Time shown = starts ? arrived + kPlayerBuffer : ends;
   return shown + period_ - std::clamp<Duration>(shown - arrived - kPlayerBuffer, 0us, period_ / 21);
@@ -113,13 +118,38 @@ Time Transit::refill_at(size_t bytes) const {
 // a keyframe, that would find it short.
 Time Transit::due_at(Time slot, size_t bytes, size_t largest) const {
   if (!follows_player()) return slot;
-  return std::min(slot + (pace_.usual(std::max(largest, bytes)) - pace_.usual(bytes)), refill_at(bytes));
+  const Time due = slot + (pace_.usual(std::max(largest, bytes)) - pace_.usual(bytes));
+  return std::min(due + margin(), refill_at(bytes)) - next_margin();
+}
+
+// A plain picture that took nearly a period would pass for one on a link that is too slow.
+Duration Transit::margin() const {
+  if (!has_margin_ || !follows_player() || hidden()) return 0us;
+  const Duration room = period_ * 7 / 8 - pace_.usual(plain_bytes_);
+  return std::clamp<Duration>(std::min(2 * hop_round_trip_ - kPlayerBuffer, room), 0us, kSlack);
+}
+
+// A new connection has yet to learn its pace.
+Duration Transit::next_margin() const { return may_guard_ && age_ == kNewFor ? margin() : 0us; }
+
+Duration Transit::guard_of(Time now, size_t bytes) const {
+  if (next_margin() == 0us) return 0us;
+  const Duration early = std::min(refill_at(bytes), now + margin()) - now;
+  return early < kAtTheEnds / 2 ? 0us : pace_.usual(bytes) + early;
+}
+
+Duration Transit::usual_of(const Sent& sent) const {
+  return std::max<Duration>(pace_.usual(sent.bytes), sent.guarded ? sent.paced : Span());
 }
 
 Time Transit::allowed_at(size_t bytes, const Pacer& pacer) const {
-  return std::max(
-      apart_at(bytes, pacer),
-      pacer.picture_time(bytes, follows_player() ? refill_at(bytes) : kNever, longer_way(bytes, pacer)));
+  const Time refill = follows_player() ? refill_at(bytes) : kNever;
+  // It would end the guard of the last, on which the player would then run ahead.
+  const Time guarded_until =
+      !sent_.empty() && sent_.back().guarded ? sent_.back().at + sent_.back().paced : Time();
+  return std::max({apart_at(bytes, pacer), guarded_until,
+                   pacer.picture_time(bytes, refill == kNever ? kNever : refill - next_margin(),
+                                      longer_way(bytes, pacer))});
 }
 
 Time Transit::drained(Time before, const Sent& sent) const {
@@ -183,8 +213,7 @@ Duration Transit::longer_way(size_t bytes, const Pacer& pacer) const {
 void Transit::charge_hop(const Sent& sent, const Steering& losses, Pacer& pacer) const {
   // Late acknowledgements are in the usual delay too, and a small segment's may be nothing else.
   const bool resent = !sent.rich && losses.lost_at() > sent.at;
-  const Duration allowed =
-      resent ? 0us : pace_.usual(sent.bytes) - (disturbed(sent, losses) ? kJitter / 3 : 0us);
+  const Duration allowed = resent ? 0us : usual_of(sent) - (disturbed(sent, losses) ? kJitter / 3 : 0us);
   charge(sent, sent.hop_delay - allowed, pacer);
 }
 
@@ -197,8 +226,7 @@ void Transit::settle(const Sent& sent, const Steering& losses, Pacer& pacer) {
   charge_hop(sent, losses, pacer);
   const bool lost = losses.lost_at() > sent.at;
   // On a long path, acknowledgements tell less exactly whether the player stalled.
-  if (const Duration stall = sent.hop_delay - pace_.usual(sent.bytes);
-      lost && stall > kPlayerBuffer + round_trip())
+  if (const Duration stall = sent.hop_delay - usual_of(sent); lost && stall > kPlayerBuffer + round_trip())
     keep_back(sent, stall - kPlayerBuffer / 2 - round_trip() / 2, pacer);
   if (sent.picture && !hidden()) learn(sent, sent.hop_delay, disturbed(sent, losses), pacer);
 }
@@ -265,7 +293,7 @@ void Transit::take_arrival(Sent& sent, bool open, Time arrived, Time heard, Pace
   // Its acknowledgement has told as much.
   if (!open && !unseen) return;
 
-  const Duration excess = delay - pace_.usual(sent.bytes);
+  const Duration excess = delay - usual_of(sent);
   // What delayed this one may be in the usual delay too.
   charge(sent, excess > kSlack ? std::min(delay, excess + kJitter / 3) : excess, pacer);
   if (!sent.picture) return;
@@ -311,7 +339,8 @@ void Transit::keep_back(const Sent& sent, Duration stall, Pacer& pacer) const {
 void Transit::learn(const Sent& sent, Duration delay, bool disturbed, Pacer& pacer) {
   const Duration before = steady_way(sent.bytes);
   rich_ = sent.rich;
-  pace_.learn({sent.at, delay, sent.paced, sent.bytes, disturbed, sent.plain_bytes}, pacer.period());
+  pace_.learn({sent.at, delay, sent.paced, sent.bytes, disturbed, sent.plain_bytes, sent.guarded},
+              pacer.period());
   // A link that barely fits cannot make up for lost time. Pictures that tried would wait on the way, where
   // they delay a switch.
   pacer.wait_until(pace_.free_at(written_ - sent.end) - kSlack / 2);
@@ -377,13 +406,12 @@ bool Transit::overlapping() const {
 }
 
 Time Transit::overdue_at(const Sent& sent) const {
-  return sent.at + (sent.asked && sent.acknowledged ? round_trip_ : hop_round_trip_) +
-         pace_.usual(sent.bytes) + kSlack;
+  return sent.at + (sent.asked && sent.acknowledged ? round_trip_ : hop_round_trip_) + usual_of(sent) +
+         kSlack;
 }
 
 Time Transit::report_due() const {
-  return following() && sent_.back().asked ? sent_.back().at + round_trip_ + pace_.usual(sent_.back().bytes)
-                                           : kNever;
+  return following() && sent_.back().asked ? sent_.back().at + round_trip_ + usual_of(sent_.back()) : kNever;
 }
 
 bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
@@ -419,8 +447,7 @@ bool Transit::has_room(size_t bytes, const Pacer& pacer) const {
   const Duration in_flight = pacer.period() * (sent_.end() - oldest);
   // A far proxy's acknowledgement is no such news.
   if (oldest->asked && !oldest->acknowledged && proxied())
-    return looked_ <= overdue_at(*oldest) &&
-           in_flight - kAtTheEnds < round_trip_ + pace_.usual(oldest->bytes);
+    return looked_ <= overdue_at(*oldest) && in_flight - kAtTheEnds < round_trip_ + usual_of(*oldest);
   return looked_ <= news && oldest->at + in_flight - kAtTheEnds < news;
 }
 

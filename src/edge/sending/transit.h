@@ -21,15 +21,16 @@ namespace duelcast {
 // client that sends none, TCP's acknowledgement stands in until a report says otherwise.
 //
 // A socket tells only how long all its bytes have waited. So it needs a look before each segment, before
-// other bytes while `unacknowledged`, and now and then while `overlapping`.
+// other bytes while `unacknowledged`, and in each group while `overlapping`.
 class Transit {
  public:
   // A client speaks as soon as it is connected, which bounds the round trip through any proxy.
   void answered_in(Duration span) { round_trip_ = std::min(round_trip_, span); }
   void expect_reports() { reporting_ = true; }
-  // `paced` is the least time that the edge gave its sending, and `report_every` is from the terms in force.
+  // `paced` is the least time that the edge gave its sending, which a `guarded` picture has from `guard_of`.
+  // `report_every` is from the terms in force.
   void sent_segment(Time now, size_t bytes, bool picture, Duration paced, uint8_t report_every,
-                    const Steering::Picture& shape);
+                    const Steering::Picture& shape, bool guarded = false);
   void sent_messages(size_t bytes) { written_ += bytes; }
   void look(Time now, const Flight& flight, const Steering& losses, Pacer& pacer);
   // True if segments are now awaited that the viewer would not report unless it is asked.
@@ -69,6 +70,13 @@ class Transit {
   // When a picture should go, in a run whose `largest` ones go at their slots, and when the pacer lets it.
   Time due_at(Time slot, size_t bytes, size_t largest) const;
   Time allowed_at(size_t bytes, const Pacer& pacer) const;
+  // On a long path that loses packets, two repairs take longer than a player's buffer lasts. A picture that
+  // came sooner would only make the player run ahead. So it leaves sooner by a margin, and its last byte is
+  // kept back until it is due. Such a *guarded* picture tells nothing of the path's pace.
+  // A size that `may_rise` needs that from each, and others from one now and then.
+  void expect_picture(const Media& media, Index index, bool may_rise);
+  // For how long the last byte of a picture that goes now is kept back for that, or 0.
+  Duration guard_of(Time now, size_t bytes) const;
   // How much longer than a plain picture it takes, or 0.
   Duration longer_way(size_t bytes, const Pacer& pacer) const;
 
@@ -111,6 +119,7 @@ class Transit {
     bool rare : 1 = false;
     bool acknowledged : 1 = false;
     bool reported : 1 = false;
+    bool guarded : 1 = false;
     // The next battle may have another.
     Span period{};
   };
@@ -118,6 +127,10 @@ class Transit {
   bool following() const { return open_ < sent_.size(); }
   // That, or TCP has lately missed a delay, as it does when a viewer reads slowly.
   bool hidden() const;
+  Duration margin() const;
+  Duration next_margin() const;
+  // How long it takes if nothing goes wrong.
+  Duration usual_of(const Sent& sent) const;
   bool is_longer(Duration trip) const;
   // When the player is through with this segment, if it is with the one before at `ends`.
   Time played(Time ends, const Sent& sent) const;
@@ -156,6 +169,10 @@ class Transit {
   bool lengthened_ = false;
   // Repairs take round trips that a player would miss, so the short windows count packets, as the cap allows.
   bool lossy_ = false;
+  // Its segments are short, and it loses packets often.
+  bool has_margin_ = false;
+  // Of the next picture.
+  bool may_guard_ = false;
   // Of the last picture that has arrived.
   bool rich_ = false;
   // The oldest in flight has many packets, and waits for a few that were lost.

@@ -178,6 +178,8 @@ void Run::sent_picture(Time now, bool switching) {
   // A player runs 5% fast while it holds more than its buffer.
   needed_at_ += needed_at_ - now > deadline::kPlayerBuffer ? period * 100 / 105 : period;
 
+  outlet_.transit().expect_picture(media(), *next_, !size_.settled(current_.layout()));
+
   const Duration held_up = now - std::min(now, std::exchange(held_up_since_, kNever));
   if (size_.automatic() == nullptr) return;
   size_.automatic()->sent(switching ? 0us : held_up, period);
