@@ -37,6 +37,11 @@ These had ten runs side by side on a quiet machine of 32 cores, and four runs ea
 | As the fourth row, without three lone bytes behind the picture's bulk, and with two trailers | 0.71, 0.74, 0.71, 0.71 | 1.42, 1.22, 1.31, 1.31 | 1.21, 0.80 |
 | As the fourth row, with up to 150 ms on faster links | 0.69, 0.74, 0.76, 0.69, and `bitrate` broken once | 1.23, 1.28, 1.19, 1.22 | 1.19, 0.80 |
 
+The chosen form is the margin alone, without the lone bytes, and with no margin in a connection's first 4 s, since the pace is then underrated. Three runs on four cores of a shared machine stalled 0.70, 0.60 and 0.66%, and their taps took 1.36, 1.29 and 1.32 s.
+**So both aims are missed.** Stalls fall by a third, and the median tap and the p99 of a vote's answer each take 60 ms longer. The taps' p99 may be up to 40 ms worse, which these runs cannot tell from chance.
+
+Not measured: a margin for a run's first picture, so that a player starts with it, and fewer pictures without one.
+
 ## Why taps stay over 1.1 s
 
 Without a loss, a tap takes 0.62 to 0.87 s. One in a hundred is lost on its way up, which adds 0.25 s. About as many again meet a stall, which adds 0.3 s or more.
