@@ -112,18 +112,28 @@ c9b815ab got a switch for each. Every cell is one run on four cores of the quiet
 | 1.5 times, by lost cores | 0.68 | 0.44 | 0.62 | 0.56 | 0.74 | 0.08 | 0.40 | 0.73 |
 | 4 times, by lost cores | 0.65 | | 0.67 | | 0.70 | | | 0.20 |
 
-A, B and D are within the noise. **C, our best hope, is worse,** and with it the cliff's scenario closed 4 to 5 s late at both 0.7 and 0.8. Without a switch that scenario held at both. None of the four was kept.
+A, B and D are within the noise. **C, our best hope, is worse,** and with it the cliff's scenario closed 4 to 5 s late at both 0.7 and 0.8. Without a switch that scenario held once at each. None of the four was kept.
 
 **The aim is missed with no overload at all.** Edges that were short from the start passed the service bar with 3,600 and 4,800 viewers, and failed with 4,200 and 5,400. But only 84% of the 3,600 were live, and 39% of the 4,800.
 The bar allows a mean stall of 1.5%, and one stall costs a viewer just over that in 20 s. So at the capacity most viewers may stall once, while a live one never does. Paired viewers bear 50 ms, and the throttle stops an edge for 42 ms or more at a time.
 Single segments would keep about 3,200 live, which is two thirds of 4,800.
 
+## A backlog that passes
+
+The cliff's scenario ended as few as 4 runs of an edge's 4,000, so their edge needed just over 85% of its loop. Its last eighth had sunk under a backlog that the whole loop could have worked off.
+An edge now ends no run for 10 s if all fit in its whole loop, and the last quarter share such a lack. The two were not measured apart. Each build played the scenario 12 times at each share, eight at once on the quiet machine, in turn.
+
+| Share of the calm CPU | Plays that ended runs, before and after | Plays that closed over 1 s late | Plays that held |
+|---|---|---|---|
+| 0.8 | 0, 0 | 3, 2 | 9, 10 |
+| 0.7 | 9, 3 | 3, 7 | 3, 3 |
+
+**So the scenario still does not hold every time.** Closes were up to 14 s late. That was not traced. We suspect that both edges shut their doors while some runs starve, which lasts longer when none is ended.
+
 ## What is left
 
-- **Seniority ends runs sooner than even sharing did,** which ended none at 0.8 or 0.7. The last eighth can bear only an eighth of the backlog that all could. A larger share would bear more, and keep fewer live.
 - **Near the capacity, paired viewers stall.** A throttle hands out its time every 50 ms, which is all the slack that they have.
 - **A throttled edge looks half idle until it is late.** At 98% of its share one posted a load of 0.6, parted its pairs and took 470 of its neighbour's viewers. It should remember the CPU that it got when it was last short, and go by that.
 - A large crowd costs more live viewers than a loss of cores does. That was not traced.
-- Once runs have ended, a close can be 16 s late. That was not traced either.
 - In the simulator, edges with under half their CPU still keep too few, since its handshakes do not wait for spare time.
 - Only lateness ends runs, so [a shortage of packets or bytes](shortage-bench.md#too-few-packets-or-bytes) ends none.

@@ -34,6 +34,24 @@ The dials are far over the aim of 0.3. They count all of TCP's resends too, so t
 
 The edges now get 0.15 cores, since with pairs four times their capacity no longer fitted two whole cores. [Later runs](seniority.md#the-benchmark) have that.
 
+## The whole table, with TLS too
+
+12c56252's edges played the benchmark's scenario twice for each row, on four cores each of the quiet machine. Dials here are SYNs and their repeats alone. No vote was lost, and recovery took 7 s at most.
+The thin capacity is [4,800](seniority.md#four-ideas-that-gained-nothing). With TLS and full bitrates 950 passed, and the edges' bitrate limit seated no more than about 1,050. So that profile cannot seat the viewers for a loss of cores, and those runs broke down in their setup.
+
+| Offered | Thin `live_share` | Dials | TLS `live_share` | Dials |
+|---|---|---|---|---|
+| 1.25 times, by a crowd | 0.62, 0.34 | 0.05, 0.07 | 1.07, 1.09 | 0.02, 0.04 |
+| 1.5 | 0.54, 0.38 | 0.11, 0.13 | 1.08, 0.82 | 0.06, 0.10 |
+| 2 | 0.61, 0.57 | 0.30, 0.32 | 0.64, 0.59 | 0.29, 0.23 |
+| 4 | 0.40, 0.28 | 0.38, 0.34 | 0.71, 0.80 | 0.23, 0.21 |
+| 1.25 times, by lost cores | 0.56, 0.59 | 0.01, 0.01 | | |
+| 1.5 | 0.60, 0.64 | 0.02, 0.02 | | |
+| 2 | 0.54, 0.72 | 0.11, 0.07 | | |
+| 4 | 0.70, 0.65 | 0.06, 0.07 | | |
+
+Two of the crowds of four times closed 8 and 10 s late.
+
 ## Too few packets or bytes
 
 The benchmark does not play these. We played its scenario once each with 3,000 thin viewers and whole cores, beside other work. For 25 s, an nftables limit dropped what each edge sent to clients beyond two thirds of its calm rate.

@@ -150,6 +150,19 @@ TEST_F(ASlowEdge, OnACrowdedMachineStillSpreadsWhatItCannotCarry) {
   EXPECT_LT(longest_wait(people, 5s), 700ms);
 }
 
+TEST_F(ASlowEdge, OnAFullMachineShedsSlowlyHoweverLateItIs) {
+  hardware(victim).cores.working = 0.98;
+  slow_as_a_fault(1.5);
+  double most_in_a_step = 0;
+  for (int step = 0; step < 15; ++step) {
+    const double before = metric(victim, kShed);
+    for (int wait = 0; wait < 10; ++wait, cluster->run_for(20ms)) cluster->sim().stall(victim, 12ms);
+    most_in_a_step = std::max(most_in_a_step, metric(victim, kShed) - before);
+  }
+  EXPECT_GT(metric(victim, kShed), kEach / 10);
+  EXPECT_LT(most_in_a_step, kEach / 10);
+}
+
 TEST_F(ASlowEdge, GoesOnSheddingUntilItCanCarryTheRest) {
   // It keeps just enough to be measuring its load.
   for (size_t i = 260; i < kEach; ++i) people[i * edges.size()]->close();

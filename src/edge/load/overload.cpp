@@ -24,6 +24,8 @@ constexpr double kUnpairingAdds = 0.5;
 constexpr Duration kLongestPair = 500ms;
 // Until the edge has ended runs.
 constexpr double kMostRanked = 0.875;
+// While nearly all fit, more of them share the lack, so that none loses a picture for it.
+constexpr double kRankedInPassing = 0.75;
 // Times what fits in pairs.
 constexpr double kFarTooMany = 1.5;
 // An edge that ends runs keeps as many as take this share of its loop. The rest is for catching up, and for
@@ -43,6 +45,8 @@ constexpr Duration kLongestLook = 500ms;
 constexpr Duration kCostSettled = 1s;
 // The door takes a fifth of a second to shut, and a client races once its segment is 0.3 s late.
 constexpr Duration kStarvesFrom = 70ms;
+// A finale lasts so long.
+constexpr Duration kLongestPassing = 10s;
 constexpr Duration kOverRemembered = 10s;
 constexpr Duration kShortageRemembered = 30s;
 // While trouble lasts. A higher level is logged ten times as soon.
@@ -117,7 +121,7 @@ double Overload::ranked_share() const {
   if (signs_.just_over) return 1;
   const bool far_too_many =
       gives_up(Comfort::single_writes) && static_cast<double>(runs_) > kFarTooMany * meter_.most_now();
-  return kMostRanked * (far_too_many ? 1 : paired_share_);
+  return far_too_many ? kMostRanked : kRankedInPassing * paired_share_;
 }
 
 Duration Overload::own_delay(Duration unread) const {
@@ -251,7 +255,10 @@ void Overload::time_shortage(Duration span) {
   }
   if (signs_.behind_for < kOverAfter || now < sounded_at_ + kSoundEvery) return;
   sounded_at_ = now;
-  signs_.sinking = viewers_.sinking();
+  // A backlog that the whole loop could work off passes with the finale that has caused it.
+  const bool passing =
+      static_cast<double>(runs_) * share_of_a_run() <= 1 && signs_.behind_for < kLongestPassing;
+  signs_.sinking = !passing && viewers_.sinking();
 }
 
 void Overload::pace_pairs(Duration span) {
@@ -314,12 +321,15 @@ size_t Overload::movers_due(int64_t staying) {
                  : shedding_.spare(LoopMeter::kLookEvery, static_cast<double>(staying), lighter_neighbours());
 }
 
+// Over the present shortage. Those who get nothing make input too, which ends with their runs.
+double Overload::share_of_a_run() const {
+  return shortage_.sending / shortage_.carried + shortage_.input_each / shortage_.seconds;
+}
+
 size_t Overload::endings_due() {
   if (!gives_up(Comfort::runs)) return 0;
   const auto runs = static_cast<double>(runs_);
-  // Those who get nothing make input too, which ends with their runs.
-  const double share_each = shortage_.sending / shortage_.carried + shortage_.input_each / shortage_.seconds;
-  seats_ = std::max(kLeastKept * runs, kKeptShare / share_each);
+  seats_ = std::max(kLeastKept * runs, kKeptShare / share_of_a_run());
   const double kept = seats_ * (1 - std::min(kLentForTelling * (runs / seats_ - 1), kMostLent));
   signs_.behind_for = 0us;
   signs_.sinking = false;

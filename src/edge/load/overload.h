@@ -98,6 +98,7 @@ class Overload {
   double counted_share() const;
   double sending_load() const;
   double need() const;
+  double share_of_a_run() const;
   void review();
   void look();
   void log_trouble();
