@@ -84,6 +84,7 @@ The run's 19 breaks of `bitrate` were all beside stolen cores. Its two examples 
   Three such cases fit most of the 67,000 broken `gapless` of viewers who had just moved.
 
 So a full machine now sheds slowly however late it is, one pause starts no round on a crowded one, and a heavy machine that is on time passes viewers to lighter neighbours. A loop that is full on its own core still sheds at once.
+A full machine that is not robbed makes hardly a move until it has been behind for a second, since its waits count only then. We had meant a round to start sooner, and kept this after the next run.
 
 The next run ended 1,826 runs, broke `switch` once and `gapless` 32,465 times, and stalled 0.6%. It had other changes too, and other machines.
 Most of those breaks came from two machines with over 40,000 viewers that lost 3 to 4 cores within two seconds. No pace of moves saves such a machine, since it is over its capacity before it has made any. One of them still shed 14,000 in a second, perhaps because its link seemed slow.

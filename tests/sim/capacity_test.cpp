@@ -154,7 +154,7 @@ TEST_F(ASlowEdge, OnAFullMachineShedsSlowlyHoweverLateItIs) {
   hardware(victim).cores.working = 0.98;
   slow_as_a_fault(1.5);
   double most_in_a_step = 0;
-  for (int step = 0; step < 15; ++step) {
+  for (int step = 0; step < 30; ++step) {
     const double before = metric(victim, kShed);
     for (int wait = 0; wait < 10; ++wait, cluster->run_for(20ms)) cluster->sim().stall(victim, 12ms);
     most_in_a_step = std::max(most_in_a_step, metric(victim, kShed) - before);
