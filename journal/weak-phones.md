@@ -40,7 +40,8 @@ These had ten runs side by side on a quiet machine of 32 cores, and four runs ea
 The chosen form is the margin alone, without the lone bytes, and with no margin in a connection's first 4 s, since the pace is then underrated. Three runs on four cores of a shared machine stalled 0.70, 0.60 and 0.66%, and their taps took 1.36, 1.29 and 1.32 s.
 **So both aims are missed.** Stalls fall by a third, and the median tap and the p99 of a vote's answer each take 60 ms longer. The taps' p99 may be up to 40 ms worse, which these runs cannot tell from chance.
 
-Not measured: a margin for a run's first picture, so that a player starts with it, and fewer pictures without one.
+Thirty further runs were to try a margin for a run's first picture, fewer pictures without one, and a margin from a connection's start. They settled nothing, since the host took 250 to 420 core seconds of each round, where it had taken 3 to 14.
+28 failed, with stalls of 0.9 to 3.8%, and eight of one round's ten broke `switch` once. None was without a margin. Four runs at once on four cores, which starves them, broke `switch` 2 and 15 times without it, and 1 and 3 times with it.
 
 ## Why taps stay over 1.1 s
 
