@@ -255,6 +255,7 @@ void Lane::answer(Proposal& proposal) {
       next += static_cast<ptrdiff_t>(sender.logged_votes);
     }
     if (std::ranges::count(sender.known, LaneState::kSpilled) > 0) {
+      if (looked_up) pending_.note_returned(sender.batch.view(), sender.known);
       sender.reply({}, 0s);
       continue;
     }

@@ -20,20 +20,34 @@ class PendingVotes {
     if (hashes_.empty()) hashes_ = {};
   }
 
-  // `batch` has the votes whose answer is Verdict::retry. Gives those that are not pending, and answers the
+  // The batch goes back to its sender. Its votes that have not counted are never left out again, or two
+  // batches that share refused votes could send each other back for ever.
+  void note_returned(std::string_view batch, std::span<const VoteAnswer> answers) {
+    if (returned_.size() > kMostReturned) returned_.clear();
+    auto next = answers.begin();
+    for_each(batch, [&](const Poll& poll, const Vote& vote) {
+      if (!next++->saved()) returned_.insert(hash_of(poll, vote));
+    });
+  }
+
+  // `batch` has the votes whose answer is Verdict::retry. Gives those that need an entry, and answers the
   // others with `mark`.
   Bytes sift(std::string_view batch, std::span<VoteAnswer> answers, VoteAnswer mark) const {
     BatchWriter others;
     auto next = answers.begin();
     for_each(batch, [&](const Poll& poll, const Vote& vote) {
       next = std::ranges::find(next, answers.end(), Verdict::retry, &VoteAnswer::verdict);
-      hashes_.contains(hash_of(poll, vote)) ? void(*next = mark) : others.add(poll, vote);
+      const uint64_t hash = hash_of(poll, vote);
+      hashes_.contains(hash) && !returned_.contains(hash) ? void(*next = mark) : others.add(poll, vote);
       ++next;
     });
     return others.take();
   }
 
  private:
+  // Forgetting them costs their batches one more return.
+  static constexpr size_t kMostReturned = 200'000;
+
   static uint64_t hash_of(const Poll& poll, const Vote& vote) {
     return mix64(mix64(vote.id.low, vote.id.high), mix64(std::bit_cast<uint64_t>(poll.shard), poll.serial));
   }
@@ -45,6 +59,7 @@ class PendingVotes {
   }
 
   absl::flat_hash_set<uint64_t> hashes_;
+  absl::flat_hash_set<uint64_t> returned_;
 };
 
 }  // namespace duelcast

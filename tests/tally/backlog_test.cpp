@@ -112,6 +112,13 @@ TEST_F(Backlog, ALaneLogsNoVoteThatItHasWhenItComesLateByAnotherEdge) {
 
 class CopiedVotes : public Backlog {
  protected:
+  void send_late(uint64_t request, const std::vector<Vote>& votes) {
+    BatchWriter batch;
+    for (const Vote& vote : votes) batch.add(rig.ballot.poll, vote);
+    rig.sim.node(nth(Role::edge, 1))
+        .send(rig.lane_leader(), tally::Votes{request, rig.ballot.lanes[0], batch.take(), /*slow=*/true});
+  }
+
   // The lane's answers to `copy`, which comes while its disks are still saving `first`.
   std::vector<VoteAnswer> answers_to(const std::vector<Vote>& first, const std::vector<Vote>& copy) {
     constexpr uint64_t kRequest = 1;
@@ -125,10 +132,7 @@ class CopiedVotes : public Backlog {
       if (auto answers = reader.get<tally::Answers>(); answers.request == kRequest)
         given = std::move(answers);
     };
-    BatchWriter batch;
-    for (const Vote& vote : copy) batch.add(rig.ballot.poll, vote);
-    rig.sim.node(nth(Role::edge, 1))
-        .send(rig.lane_leader(), tally::Votes{kRequest, rig.ballot.lanes[0], batch.take(), /*slow=*/true});
+    send_late(kRequest, copy);
     EXPECT_TRUE(rig.sim.run_until([&] { return given.has_value(); }));
     rig.sim.tap = [](NodeId, NodeId, const Bytes&) {};
     return given.value_or(tally::Answers{}).answers;
@@ -148,6 +152,31 @@ TEST_F(CopiedVotes, GoBackToTheirSenderIfThatEntryRefusesThem) {
   rig.sim.run_for(200ms);
   EXPECT_THAT(answers_to({{{1, 0}, 1}}, {{{1, 0}, 0}}), ElementsAre());
   EXPECT_THAT(answers_to({{{2, 0}, 0}}, {{{1, 0}, 0}}), ElementsAre(VoteAnswer{Verdict::counted, 0}));
+}
+
+// Each of the last two batches comes while one of its votes is being saved for the other.
+TEST_F(CopiedVotes, ThatAreRefusedDoNotSendEachOtherBackForEver) {
+  rig.watcher->orders_for(rig.ballot.lanes[0]).bar.push_back({rig.ballot.poll, 1U << 1U});
+  rig.sim.run_for(200ms);
+  rig.sim.work_time = [](NodeId, Workers) { return 600ms; };
+  const std::vector<Vote> refused{{{1, 0}, 1}, {{2, 0}, 1}};
+  std::map<uint64_t, std::vector<VoteAnswer>> given;
+  rig.sim.tap = [&](NodeId /*from*/, NodeId to, const Bytes& message) {
+    wire::Reader reader(message);
+    if (to != nth(Role::edge, 1) || take_type(reader) != tally::Answers::kType) return;
+    const auto answers = reader.get<tally::Answers>();
+    if (!answers.answers.empty()) return void(given[answers.request] = answers.answers);
+    rig.sim.after(25ms, [&, request = answers.request] { send_late(request, refused); });
+  };
+  rig.cast(std::span(refused).first(1));
+  rig.sim.run_for(400ms);
+  send_late(1, refused);
+  rig.sim.run_for(400ms);
+  send_late(2, refused);
+  EXPECT_TRUE(rig.sim.run_until([&] { return given.size() == 2; }, 5s));
+  rig.sim.tap = [](NodeId, NodeId, const Bytes&) {};
+  const std::vector both(2, VoteAnswer{Verdict::unknown_host});
+  EXPECT_THAT(given, ElementsAre(testing::Pair(1, both), testing::Pair(2, both)));
 }
 
 TEST_F(Backlog, OtherBattlesAndVotesCastAloneTakeTurnsWithIt) {
