@@ -1,7 +1,7 @@
-# A model-made review of joining, the roster, pieces and the call
+# A model-made review of joining, the roster, votes, pieces and the call
 
 A model that had written none of this used it on real processes, and checked what clients sent and got against [the guarantees](../docs/guarantees.md).
-All runs shared four cores of a busy machine, so they say nothing of speed. The drivers were throwaway scripts on [the cases' lab](../tests/bugs/lab).
+All runs shared a few cores of a busy machine, so they say nothing of speed. The drivers were throwaway scripts on [the cases' lab](../tests/bugs/lab).
 
 ## Machines that join
 
@@ -44,6 +44,30 @@ One to three faults struck around zero. Edges were stopped for up to 99.7% of th
 
 In 108 closes with 119,986 votes, every final had exactly the counted votes, and `unheard_voters` was never below the voters who lacked one. Only voters who had been cut off lacked any. No close was `forced`.
 Up to 265 of a battle's 450 runs were ended as `overloaded`, and a close in a shortage of 24 s came 18 s late. After one such shortage and an edge's loss, 179 of 417 of 0.10.0's clients counted as unheard, though no vote was missing.
+
+## Copies of votes on a slow disk
+
+A lane logs no copy of a vote that it is still saving, and returns the copy's whole batch if that vote is then refused. Reading showed that two batches which share two refused votes can return each other for ever:
+each comes back while one of the two is being saved for the other. Their edges' windows stay shut, so valid votes wait behind them.
+
+On real processes, 300 gifts a second went to up to three edges each within 1.3 s, with random hosts and points, while 40 a second were withdrawn. Each sync of the tally took 475 to 650 ms more, and voting lasted 20 s.
+Nineteen fleets shared 12 cores, beside a build.
+
+| Eight runs each | Forced closes | Runs that lost timely gifts | The close's delay | A batch's longest wait |
+|---|---|---|---|---|
+| Before | 5 | 4, with 27 to 611 gifts | 23 to 60 s | 30 to 97 s |
+| A returned vote always gets its own entry | 0 | 0 | 1 to 36 s | 9 to 29 s |
+
+A batch now goes back once at most. The lane could instead log the refused copies itself, but that would save votes after their lease has ended. With 30 withdrawals a second and 500 ms, only one of four runs had shown the bug.
+
+| Also tried | Outcome |
+|---|---|
+| The lane's leader killed or paused for 1.5 s every few seconds, also around the close, with syncs of 300 to 500 ms. Seven runs, two of them before the fix | Every answer agreed with the list of gifts and the final. No ID was `counted` twice, and each `counted` copy had the listed host and points |
+| Withdrawals that race the copies | No withdrawn gift was in a final, and each that was `already_counted` was |
+| An upgrade from 0.10.0 node by node, then `finalize` and the close, under the same copies. Four runs, two with syncs of 300 ms | The same |
+| All of a cell of three or five stopped for 100 to 220 ms at a time, for half of the time, and a leader killed 24 times, in the stage and the tally | A gift counted within 0.9 s of each kill, and within 0.6 s in 0.10.0 |
+
+Viewers' free votes, spilled battles and relays were not part of these runs.
 
 ## Chunks in pieces
 
