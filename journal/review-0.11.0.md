@@ -69,10 +69,13 @@ A batch now goes back once at most. The lane could instead log the refused copie
 
 Viewers' free votes, spilled battles and relays were not part of these runs.
 
+Later rounds added a proxy, seven machines, fleets that were partly on 0.10.0, tally disks whose syncs took 1.2 s, and groups that stayed cut off across the close. The same held in all 345 closes.
+One trial on seven machines ended early, as [an edge stayed unready](bugs/steady-lag-is-forgotten.md#a-lag-that-has-ended-was-remembered-for-good). In the simulator, [viewers who were handed on beside shut doors](shut-doors.md#viewers-who-are-handed-on) lost timely votes. Both are mended.
+
 ## Chunks in pieces
 
 A cell of five lost its leader and another member, two leaders in a row, pairs in turn, or all in turn, some onto empty disks. In other rounds members had lagged or lost packets just before.
-Then every mixer, relay and edge was restarted, and the last seconds' segments were fetched again. All 868 had their earlier bytes, and none was refused.
+Then every mixer, relay and edge was restarted, and the last seconds' segments were fetched again. All 868 had their earlier bytes, and none was refused. So did 677 of an H.264 battle.
 
 ## WHIP and the call
 
@@ -84,6 +87,18 @@ Then every mixer, relay and edge was restarted, and the last seconds' segments w
 | An offer that never connects, under the token of a host who is live | She keeps her seat |
 | A killed ingest node | A new offer is on air again |
 | A removal, a token that expires on air, a take-down | She leaves the air, feeds no later battle, and the call is refused |
+
+## Muted sound and blanked pictures
+
+A host made a 3 kHz tone and red frames only while she was muted or blanked. A recording and a listener in the call were searched for both. Without a bar, both were found each time.
+
+Before [the fix](lifted-bars.md), up to 0.5 s went on air, and 0.3 s into a call over TCP. After it, nothing did from this release's page, 0.10.0's, WHIP, RTMP or SRT with 2 s of latency.
+That was with stalls, paused and killed nodes, a frozen page, two bars in a row and a reseating. One way was left: a WHIP host's barred time reached the viewers who followed into the next battle, 4 times of 4. That has been mended since.
+
+## HLS and the first picture
+
+Three edges gave the same bytes and lengths for every bundle, with segments of 250 to 1,000 ms and across killed and paused nodes. The bundles played without a jump, and none was served 0.4 s after a take-down.
+`edges?opening=` gave no picture to a banned viewer, to another battle's token or after a take-down.
 
 ## Changed tests
 

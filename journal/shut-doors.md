@@ -36,10 +36,22 @@ In the simulator, 126 voters tapped on 42 edges of 21 machines. Three edges died
 | Closes that waited for the doors, of 20. The old rule waits at any share | 0 | 0 | 1 | 3 | 17 | 20 |
 | Timely votes lost | 0 | 0 | 0 | 0 | 0 | 0 |
 
+## Viewers who are handed on
+
+A model-made review found timely votes that the old rule had kept. A dead edge brings 4.5 s of quiet, but a hand-on brings none. Six edges had 1,800 voters with screens 4 s behind, and one handed 90 on from 2.2 to 3.2 s after zero.
+
+| A client is kept out while | Plays that lost votes, with 2 of 6 doors shut | With 3 |
+|---|---|---|
+| Any door is shut | 0 of 9 | 0 of 9 |
+| Two thirds are | 0 of 9 | 4 of 9, with up to 7 voters |
+| Half are | 1 of 18 | 0 of 18 |
+| **Two thirds are, or an edge hands on beside any shut door** | 0 of 18 | 0 of 18 |
+
+So such a hand-on now starts the quiet time too. A wide battle waits for as long as one of its edges does that. What this costs on many machines was not measured.
+
 ## What is left
 
 The rule rests on chance where the named edges are drawn. With a quarter of all doors wholly shut, one mover in 16,000 meets seven of them in a row. It then counts as unheard.
-The fewest turns are left to a viewer whose own link has put its screen nearly 4 s behind, and who is handed on just before its last tap. It has two, and the first is at an edge that has been told to expect it.
 
 On 64 machines the rule did not save the next run's closes. About 20 neighbouring machines were overloaded together, their doors were mostly shut, and the cells there closed up to 34 s late. Nearly all others were on time.
 A client's spares lie beyond such a stretch, so the wait could also ask that far doors be shut. That was not built: a back end may have no spares, and such a stretch fails a run by its joins anyway.

@@ -331,6 +331,27 @@ TEST(ShutDoors, LoseNoTimelyVoteHoweverManyTheyAre) {
   }
 }
 
+// A hand-on is no loss, so it brings no quiet time by itself. The screens are 4 s behind.
+TEST(ShutDoors, LoseNoTimelyVoteOfViewersWhoAreHandedOnInTheGrace) {
+  constexpr Duration kZero = 10s;
+  Contest contest(12, 4s, kSixEdges, kZero, 1800);
+  Cluster& cluster = contest.cluster;
+  std::vector<NodeId> edges = cluster.with_role(Role::edge);
+  std::ranges::shuffle(edges, cluster.sim().rng());
+  contest.run_to(kZero + 2800ms);
+  for (const NodeId edge : std::span(edges).subspan(1, 3))
+    cluster.sim().after(1ms, [&cluster, edge] { shut_door(cluster, edge); });
+  while (cluster.now() < contest.created + kZero + 4200ms) {
+    cluster.sim().node(edges[0]).add_busy(80ms);
+    cluster.sim().pause(edges[0], true);
+    cluster.run_for(79ms);
+    cluster.sim().pause(edges[0], false);
+    cluster.run_for(1ms);
+  }
+  EXPECT_GT(cluster.total(Role::edge, "viewers_shed_total"), 20);
+  contest.judge();
+}
+
 void jam(Cluster& cluster, NodeId edge) {
   cluster.black_out_machine(edge);
   cluster.run_for(180ms);

@@ -23,8 +23,17 @@ Contest::Contest(uint64_t seed, Duration lag, const Shape& shape, Duration votin
   battle = cluster.create(thin_battle(2, voting, 600s));
   created = cluster.now();
   const size_t count = audience.value_or(std::min<size_t>(shape.edges, 4));
-  for (size_t viewer = 0; viewer < count; ++viewer)
-    viewers.push_back(&cluster.join(battle, {}, viewer * shape.edges / count));
+  // One after another, a crowd would outlast the battle.
+  const bool is_a_crowd = count > 1000;
+  for (size_t viewer = 0; viewer < count; ++viewer) {
+    if (is_a_crowd) {
+      viewers.emplace_back(&cluster.add_viewer(viewer % shape.edges))->join(battle, {});
+      cluster.run_for(1ms);
+    } else {
+      viewers.push_back(&cluster.join(battle, {}, viewer * shape.edges / count));
+    }
+  }
+  if (is_a_crowd) cluster.run_for(1s);
   for (SimViewer* viewer : viewers) keep_tapping(*viewer);
 }
 

@@ -36,6 +36,12 @@ void Doors::turned_away() {
   }
 }
 
+Time Doors::kept_out_at(Time unseated) const {
+  Time shut = kLongAgo;
+  for (const auto& [edge, said] : shut_) shut = std::max(shut, said);
+  return shut + kShutFor > unseated ? std::max(kept_out_, unseated) : kept_out_;
+}
+
 std::vector<NodeId> Doors::others() const {
   const Homes& homes = node_.fleet().homes();
   const MachineNumber own = homes.machine_of(node_.id());

@@ -19,7 +19,9 @@ class Doors {
   void turned_away();
 
   Time turned_away_at() const { return turned_away_; }
-  Time kept_out_at() const { return kept_out_; }
+  // A viewer who is `unseated` in the grace may have time for only two turns, as no loss gives it more. So
+  // for that one, any shut door around counts.
+  Time kept_out_at(Time unseated) const;
 
  private:
   std::vector<NodeId> others() const;

@@ -32,7 +32,7 @@ calls::Mark Marks::mark_for(const calls::Call& call) {
       .lost = call.stamp_of(std::max(votes.returned, jammed), now),
       .blame = {jammed > votes.returned ? calls::Blame::Cause::jam : calls::Blame::Cause::returned,
                 node_.id()},
-      .full = call.stamp_of(doors_.kept_out_at(), now),
+      .full = call.stamp_of(doors_.kept_out_at(uses_.overload.unseated_at()), now),
       .door = node_.id(),
       .stake = votes.oldest != kNever || (has_voters && !call.overdue),
       .well = well,
