@@ -63,6 +63,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [The edge says what it has read](receipts.md)
 - [TLS, and a rush at the front door](tls.md)
 - [A segment's way out: TLS records and the heap](tls-records.md)
+- [A margin for pictures on long, lossy paths](weak-phones.md)
 
 ## Votes
 

@@ -1,6 +1,39 @@
 # Where the time goes
 
-**This first table is of a small run, and not of the peak.** It is `peak-machines.toml` at 0.0015: 12,000 viewers, 68 battles and 500 ms segments, with thin media, mixing at 0.2 ms and no TLS.
+## The whole peak on 248 machines
+
+ba0ec1b7 played `peak-machines.toml` unscaled at 500 ms, with 8 million viewers on 248 machines of 8 cores. Media was thin, mixing cost 0.2 ms, TLS was off, and 99.8% of the segments stayed on loopback. It [failed](whole-peak.md#the-whole-peak-with-0110).
+The shares are the kernel's count for all cores, up to the 90% mark. *Sending* is the kernel's own time, and *waiting* is idle time, in which a machine waits for its next segment or for the others.
+
+| Phase | Half | 90% | Last | The limit | Computing | Sending | On disk | Waiting | Stolen | The last machine |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Meet, and start the nodes | 4.5 s | 4.5 s | 4.5 s | Not counted | 3% | 4% | 0 | 92% | 1% | All at once |
+| Seat the viewers of called battles | 15.6 s | 17.6 s | 26.0 s | 1 s | 42% | 13% | 1% | 40% | 4% | Had 3 to 4.7 cores stolen |
+| Seat those of timed battles | 5.9 s | 8.6 s | 18.4 s | 1 s | 21% | 32% | 2% | 39% | 6% | Had 4 to 4.9 stolen |
+| Play | 60.0 s | 60.0 s | 60.1 s | 60 s | 20% | 33% | 2% | 38% | 7% | All at once |
+| Get the finals | 2.6 s | 4.6 s | 22.1 s | 0.8 s | 7% | 16% | 2% | 69% | 6% | Waited for one late close, after it had been robbed |
+| Save the records, merge, trade and judge | 4.8 s | 5.6 s | 7.3 s | Not counted | | | | | | |
+| All | | | 139 s | 63 s | | | | | | |
+
+A live run lasts as long as its battles, so what the hardware bounds is the cores. [The floor](#the-limit-is-in-cores) is a bare send for each segment, the configured mixing and the votes.
+
+| Cores while playing | Edges | Mixers | Stage | Relays | Tally | All nodes | The floor | The generator |
+|---|---|---|---|---|---|---|---|---|
+| | 437 | 117 | 53 | 22 | 12 | **641** | 388 | 216 |
+
+| One request | Typical | Slowest 1% | The least that can be |
+|---|---|---|---|
+| Tap to display | 0.55 s | 0.80 s | 0.55 and 0.8 s |
+| The same, if a fault hit it | 0.54 s | 1.21 s | |
+| Join | 0.23 s | 0.70 s | |
+| A vote's answer | 0.16 s | 0.97 s | A sync on three disks |
+| Close to final | 0.84 s | 3.56 s | |
+
+The nodes use 1.65 times their floor, and over a third of the cores are idle. Every long tail belongs to a machine that lost half its cores. So the next gain is in moving a robbed machine's shards and viewers sooner, and not in CPU.
+
+## A small run
+
+This is `peak-machines.toml` at 0.0015: 12,000 viewers, 68 battles and 500 ms segments, with thin media, mixing at 0.2 ms and no TLS.
 Seven machines and a player were network namespaces on the same four cores, and nine in ten segments stayed on loopback. Compilers ran on those cores too, and took about 0.35 of one. The run passed.
 It is the largest that did: 0.002 collapsed in the finale with the cores full, and 0.0025 did too. The build was shortly after 8b7b53d6.
 
