@@ -360,11 +360,11 @@ All 8 million viewers were seated by time 0, with 0.7 s to spare, and the verdic
 | The limit | 1 s and 2 s | 1.5 s | 1.5 s | 3 s | 0 | 0 | 1.5% | |
 
 The 35.4 million votes were exact, no bar was stale, and the generator kept its schedule. The other two failures were **24 closes that were later than their spells allow,** by up to 21 s, and **a viewer who had no picture for 59 s.**
-From the close as it came, 99% of the finals showed within 1.1 s. Nothing failed that only this size has. Two robbed machines explain most of it:
+From the close as it came, 99% of the finals showed within 1.1 s. We saw no failure that only this size has. Two robbed machines explain most of it:
 
 - **A robbed leader kept its shard for too long.** One machine had lost 4 cores from the setup on. As viewers were seated, its stage member missed periods for three seconds before it gave up its shard.
-  About 100,000 of the bridges came in those seconds, nearly all in the eighth battle. A member that has been robbed for that long should not lead while another can.
-- **One machine lost 4 to 6 cores from 22 s to 48 s,** with 41,000 viewers and a shard. It had 21,000 of the bridges and 260 of the 315 broken `switch`, and 86 of the 92 closes that the logs call over 3 s late were its cell's.
+  About 100,000 of the bridges came in those seconds, nearly all in the eighth battle, which was probably one of its own. A member that has been robbed for that long should not lead while another can.
+- **One machine lost 4 to 6 cores from 22 s to 48 s,** with 41,000 viewers and a shard. It had 21,000 of the bridges and 260 of the 315 broken `switch`, and 86 of the 91 closes that the logs call over 3 s late were its cell's.
   That shard changed its leader several times. The robbed member led it again from 36 s and missed more periods, which stopped its battles' clocks for 3.5 s in all.
 - **A few dozen viewers of that time came back 58 s later,** with their open votes, and one close waited 21 s for them. They were on no edge meanwhile. We guess that the rig's road from that machine was in TCP's back-off, but the records do not show it.
 - Which closes made the final's p99 was not traced. The report does not give it by battle.
