@@ -93,3 +93,11 @@ Most of those breaks came from two machines with over 40,000 viewers that lost 3
 
 A stream that is late pings its upstream up to 33 times a second, for however long that lasts. In the collapse that made 4,200 of a machine's 36,000 packets a second, and acknowledgements for them. Its looks are about a tenth of a dark edge's CPU.
 A race could rest for a tenth of its age. That would cheapen the collapse, and would not prevent it.
+
+## Members on robbed machines
+
+In [the whole peak](whole-peak.md#the-whole-peak-with-0110), one member led a shard for half a minute on a machine that had lost half its cores, and gave it up only after three seconds of missed cuts.
+Another lost its shard in an election, so it did not rest, and was handed it back as its usual leader while 3 to 5 cores were still stolen. A member went by its own loop alone, which was a third busy.
+
+A member now reads the edges' figure for its machine, and counts as short of CPU while that is robbed. It hands its logs on, is given none, and stands last in elections.
+In the simulator such a member leads nothing after 5 s, where it led for good. If all machines are robbed at once, half the logs move once. No run on many machines has had this rule.

@@ -369,4 +369,4 @@ From the close as it came, 99% of the finals showed within 1.1 s. We saw no fail
 - **A few dozen viewers of that time came back 58 s later,** with their open votes, and one close waited 21 s for them. They were on no edge meanwhile. We guess that the rig's road from that machine was in TCP's back-off, but the records do not show it.
 - Which closes made the final's p99 was not traced. The report does not give it by battle.
 
-Since that build, [a hand-on beside any shut door holds a close again](shut-doors.md#viewers-who-are-handed-on), because timely votes were lost without that. No run on many machines has had it.
+Since that build, [a hand-on beside any shut door holds a close again](shut-doors.md#viewers-who-are-handed-on), because timely votes were lost without that. And [a member on a robbed machine leads nothing](robbed-machines.md#members-on-robbed-machines). No run on many machines has had either.

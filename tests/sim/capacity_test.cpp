@@ -582,6 +582,37 @@ TEST_P(ASlowMember, LeadsAgainOnlyOnceItHasItsCoreAndRestsLongerEachTime) {
   EXPECT_EQ(led_by(victim), 2);
 }
 
+TEST_P(ASlowMember, OnARobbedMachineLeadsNothingThoughItsLoopIsIdle) {
+  const NodeId victim = members.front();
+  cluster->sim().hardware(victim).cores = {.working = 0.4, .stolen = 0.55};
+  cluster->run_for(5s);
+  EXPECT_EQ(led_by(victim), 0);
+  cluster->run_for(60s);
+  EXPECT_EQ(led_by(victim), 0);
+  cluster->sim().hardware(victim).cores.stolen = 0;
+  cluster->run_for(60s);
+  EXPECT_EQ(led_by(victim), 2);
+}
+
+// It did not hand its logs on, so it does not rest.
+TEST_P(ASlowMember, OnARobbedMachineGetsNoLogBackThatItLostInAnElection) {
+  const NodeId victim = members.front();
+  cluster->crash(victim);
+  cluster->run_for(2s);
+  cluster->sim().hardware(victim).cores = {.working = 0.4, .stolen = 0.55};
+  cluster->restart(victim);
+  cluster->run_for(1s);
+  EXPECT_EQ(growth(GetParam(), "log_handovers_total", [&] { cluster->run_for(40s); }), 0);
+  EXPECT_EQ(led_by(victim), 0);
+}
+
+// The first to notice has not yet heard that the others are robbed too.
+TEST_P(ASlowMember, HandsOnOnlyOnceIfAllMachinesAreRobbed) {
+  for (const NodeId id : members) cluster->sim().hardware(id).cores = {.working = 0.4, .stolen = 0.55};
+  EXPECT_LE(handovers_in(5s), 6);
+  EXPECT_EQ(handovers_in(70s), 0);
+}
+
 // A busy member is given no log, so the slow one would keep what it won.
 TEST_P(ASlowMember, WinsNoElectionThatAnotherCan) {
   const NodeId victim = members.front();

@@ -4,7 +4,7 @@
 
 #include "contracts/placement/homes.h"
 #include "edge/load/link_losses.h"
-#include "edge/load/machine_load.h"
+#include "runtime/node/machine_load.h"
 #include "runtime/node/node.h"
 
 namespace duelcast {
