@@ -413,6 +413,8 @@ TEST_F(FleetRun, ViewersWhomTheirMachineTurnsAwayLeaveIt) {
     event = [{kind = "join", at_s = 0, count = 3500, over_s = 3}])";
   const json::value report = rehearse("--machines 5 --edges 2 --set edge_viewers=1400 --watch-packets");
   EXPECT_GT(report.at("incidents").at(kWelcomes).to_number<int>(), 400);
+  EXPECT_FALSE(
+      report.at("incidents").as_object().contains("viewers who took over 10 s to reach another part"));
   // They go on there. Dialling themselves, those 700 would show as 2,800 packets. A few other clients do
   // dial.
   const test::Ran dials = in_folder(

@@ -126,7 +126,8 @@ void ViewerPool::send_off() {
     std::vector<Action> actions = agenda_->withdraw(arrival.slot);
     std::string packed;
     client::Luggage luggage(packed);
-    luggage(arrival, actions, *viewer);
+    Time set_out = client::steady_now();
+    luggage(set_out, arrival, actions, *viewer);
     roads_->send(*edge, packed);
     viewers_.erase(arrival.slot);
     travelled_.insert(context_.plan[arrival.battle].rank);
@@ -139,7 +140,12 @@ void ViewerPool::welcome(std::string_view packed) {
   client::Luggage luggage(reader);
   Action arrival;
   std::vector<Action> actions;
-  luggage(arrival, actions);
+  Time set_out;
+  luggage(set_out, arrival, actions);
+  if (const Duration journey = client::steady_now() - set_out; journey > kLongestJourney) {
+    ++context_.record.notes.incidents[journey > 10s ? "viewers who took over 10 s to reach another part"
+                                                    : "viewers who took 1 to 10 s to reach another part"];
+  }
   arrival.slot = agenda_->adopt(actions);
   luggage(*(viewers_[arrival.slot] = std::make_shared<ScriptedViewer>(*this, arrival)));
   travelled_.insert(context_.plan[arrival.battle].rank);
