@@ -1,6 +1,15 @@
 # Cheaper viewers
 
-The aim was 1.1 times 0.10.0's viewers a core, both thin and at full bitrates with TLS. **It has not been shown for either.** The comparison on a quiet machine was lost with the guided build, below.
+The aim was 1.1 times 0.10.0's viewers a core, both thin and at full bitrates with TLS. **Both are missed.**
+
+4d4f7921 and 6b2d2960 took turns on 32 quiet cores, with `peak.toml` cut to 21 s and 500 ms segments. Every run passed, and taps took 0.8 s in all. The host's speed moved more than the builds differ.
+
+| Viewers a core | 0.10.0 | 0.11.0 | Of the medians |
+|---|---|---|---|
+| 64,000 thin viewers | 11,757, 12,074, 10,836 | 12,515, 10,797, 11,087 | 0.94 |
+| 8,000 at full bitrates, with TLS and cells of five | 1,713, 1,778, 1,611 | 1,836, 1,760, 1,761 | 1.03 |
+
+In a profile of the generator, two thirds of its time was the kernel's: 26% its viewers' sends, 18% its waits for sockets and 14% its reads. No function of its own had over 1.5%, so it was left as it is.
 
 ## Where the cores go
 

@@ -370,3 +370,5 @@ From the close as it came, 99% of the finals showed within 1.1 s. We saw no fail
 - Which closes made the final's p99 was not traced. The report does not give it by battle.
 
 Since that build, [a hand-on beside any shut door holds a close again](shut-doors.md#viewers-who-are-handed-on), because timely votes were lost without that. And [a member on a robbed machine leads nothing](robbed-machines.md#members-on-robbed-machines). No run on many machines has had either.
+
+6b2d2960 has both. On one quiet machine with the default segments, it passed `peak-machines.toml` and `peak-slow.toml` at 0.01 twice each. `peak-faults.toml` at 0.002 passed once, and failed once by its final alone, which took 3.9 s.
