@@ -7,6 +7,7 @@
 #include <boost/json.hpp>
 
 #include "jury.h"
+#include "load/slow_ends.h"
 #include "scenarios.h"
 
 namespace duelcast::load {
@@ -134,6 +135,40 @@ TEST_F(Report, ARefusedTapIsAnInfiniteWaitWrittenAsNull) {
   first().taps.taps.back().code = Code::overloaded;
   EXPECT_TRUE(at("/tap_to_display_p99_s").is_null());
   EXPECT_EQ(at("/passed"), false);
+}
+
+TEST_F(Report, GivesTheCausesAndPlacesOfRefusedTaps) {
+  evidence_.notices = {Fault{10s, {"edge0"}}};
+  tap(0, 1, 11, 1'900'000);
+  first().taps.taps.back().code = Code::timeout;
+  tap(1, 0, 3);
+  first().taps.taps.back().code = Code::overloaded;
+  EXPECT_EQ(at("/refused_taps/timeout at its client's deadline, at the fault of 10 s/battles/rank 2"), 1);
+  EXPECT_EQ(at("/refused_taps/overloaded from an edge, without a fault/machines/m1"), 1);
+}
+
+TEST_F(Report, NamesTheBattlesWhoseFinalsWereSlow) {
+  for (const BattleNumber battle : {0, 1}) {
+    check::BattleRecord& record = first().record.battles[id(battle)];
+    record.created = record.close.confirmed = 1000;
+    record.close.timed = 20'000;
+    record.close.stated = battle == 0 ? 20'000 : 22'500;
+    record.finals_shown.add(record.close.stated + 990, 0, 50);
+  }
+  EXPECT_EQ(at("/slow_ends/finals").as_array().size(), 1);
+  EXPECT_EQ(at("/slow_ends/finals/0/rank"), 2);
+  EXPECT_EQ(at("/slow_ends/finals/0/slow_viewers"), 50);
+  EXPECT_EQ(at("/slow_ends/finals/0/close_s"), 2.5);
+  EXPECT_EQ(at("/slow_ends/finals/0/max_s"), 3.5);
+  EXPECT_EQ(at("/slow_ends/closes/0/allowed_s"), 1.0);
+  EXPECT_THAT(summarize(report()), HasSubstr("Slow final: rank 2, with 50 slow viewers of 50"));
+}
+
+TEST(LateCloses, AreReadFromAStagesLog) {
+  std::istringstream log("12:00 stage0 info ready\n12:01 stage0 info 5e1c closes 2500 ms late.\n");
+  LateCloses closes;
+  read_late_closes(log, "stage0", closes);
+  EXPECT_EQ(closes, (LateCloses{{"5e1c", {"stage0 closes 2500 ms late."}}}));
 }
 
 TEST_F(Report, EachLimitAndPromiseCanFailTheRun) {

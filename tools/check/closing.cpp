@@ -337,11 +337,28 @@ WallMs Closing::final_counts_from() const {
   return delayed && due_ != 0 ? std::max(scheduled_, clock_ran_until()) : scheduled_;
 }
 
-void Closing::time(const std::function<Timings&(Sides)>& timings_of, Scores& scores) const {
-  if (scheduled_ == 0) return;
-  if (due_ != 0 && clock_ran_until() > on_time() && excess().excess == 0us) scores.leave_out(Excuse::spell);
+SlowEnd Closing::slow_end(std::map<WallMs, uint64_t> waits_ms) const {
+  const auto late = [this](WallMs at) { return at - std::min(at, scheduled_); };
+  SlowEnd end{.timed = due_ != 0 && (close_.called == 0 || close_.called > came_),
+              .scheduled = scheduled_,
+              .came_ms = late(came_),
+              .allowed_ms = due_ == 0 ? 0 : late(latest_allowed()),
+              .waits_ms = std::move(waits_ms)};
+  const auto final = std::ranges::find_if(
+      battle_.indexes, [](const auto& index) { return index.second.header.phase == Phase::result; });
+  if (final != battle_.indexes.end()) end.final_cut_ms = late(final->second.cut_from);
+  for (const auto& [from, until] : spells_.ends)
+    end.spells.emplace_back(static_cast<int64_t>(from - scheduled_), until - from);
+  return end;
+}
+
+std::optional<SlowEnd> Closing::time(const std::function<Timings&(Sides)>& timings_of, Scores& scores) const {
+  if (scheduled_ == 0) return {};
+  const bool too_late = excess().excess > 0us;
+  if (due_ != 0 && clock_ran_until() > on_time() && !too_late) scores.leave_out(Excuse::spell);
   if (came_ > scheduled_) timings_of({}).close_delay.add(between(scheduled_, came_));
   const WallMs close = final_counts_from();
+  std::map<WallMs, uint64_t> waits_ms;
   for (const auto& [key, viewers] : battle_.finals_shown.amounts) {
     const WallMs shown = (key / 256 + 1) * Series::kStepMs;
     const Sides sides = regions_.sides(key % 256, id_);
@@ -350,7 +367,10 @@ void Closing::time(const std::function<Timings&(Sides)>& timings_of, Scores& sco
     const WallMs from = timed_from(faults_, id_, std::min(close, shown), shown, {sides});
     from <= shown ? timings.final_on_screen.add(between(from, shown), viewers)
                   : scores.leave_out(Excuse::outage, viewers);
+    if (from <= shown) waits_ms[shown - from] += viewers;
   }
+  if (!too_late && waits_ms.upper_bound(SlowEnd::kSlowMs) == waits_ms.end()) return {};
+  return slow_end(std::move(waits_ms));
 }
 
 }  // namespace duelcast::check

@@ -7,6 +7,24 @@
 
 namespace duelcast::check {
 
+// How a battle ended whose final was slow, or whose close was later than allowed.
+struct SlowEnd {
+  // The service bar's lowest limit.
+  static constexpr WallMs kSlowMs = 2000;
+
+  // False if a call ended it.
+  bool timed = false;
+  WallMs scheduled = 0;
+  // The rest count from the schedule.
+  WallMs came_ms = 0;
+  WallMs allowed_ms = 0;
+  WallMs final_cut_ms = 0;
+  // Each one's beginning and length.
+  std::vector<std::pair<int64_t, WallMs>> spells;
+  // Viewers, by their wait for the final as the service bar counts it.
+  std::map<WallMs, uint64_t> waits_ms;
+};
+
 class Closing {
  public:
   Closing(const BattleId& id, const Record& record);
@@ -14,8 +32,8 @@ class Closing {
   void judge_votes(Scores& scores) const;
   // How much later a timed close came than its spells allow.
   Excess excess() const;
-  // Adds the close's delay, and the waits for the final.
-  void time(const std::function<Timings&(Sides)>& timings_of, Scores& scores) const;
+  // Adds the close's delay, and the waits for the final. Gives the end if it was slow.
+  std::optional<SlowEnd> time(const std::function<Timings&(Sides)>& timings_of, Scores& scores) const;
 
  private:
   void find_close();
@@ -38,6 +56,7 @@ class Closing {
   std::optional<Excuse> excuse_for(const MissedVote& vote) const;
   WallMs clock_ran_until() const;
   WallMs final_counts_from() const;
+  SlowEnd slow_end(std::map<WallMs, uint64_t> waits_ms) const;
   void judge_outcome(Scores& scores) const;
   void judge_winners(Scores& scores) const;
   void judge_unheard_voters(Scores& scores) const;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "check/closing.h"
 #include "contracts/model/deadlines.h"
 
 namespace duelcast::check {
@@ -58,11 +57,12 @@ class BattleJudge {
     if (final_ != nullptr) judge_final();
     const Closing closing(id_, record_);
     closing.judge_votes(scores_);
-    closing.time(
+    auto slow_end = closing.time(
         [this](Sides sides) -> Timings& {
           return sides.abroad() ? findings_.abroad[sides.viewer] : findings_.at_home;
         },
         scores_);
+    if (slow_end) findings_.slow_ends[id_] = std::move(*slow_end);
     if (!battle_.anybody_abroad()) findings_.camera_within_region.merge(battle_.camera_to_screen);
     findings_.close_delay.keep_worst(closing.excess());
     findings_.segments_watched += battle_.pruned_copies;
@@ -270,6 +270,7 @@ void Findings::merge(const Findings& other) {
   for (const auto& [region, more] : other.abroad) abroad[region].merge(more);
   camera_within_region.merge(other.camera_within_region);
   ways_back.merge(other.ways_back);
+  slow_ends.insert(other.slow_ends.begin(), other.slow_ends.end());
 }
 
 void Findings::conclude() {

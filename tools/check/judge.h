@@ -1,6 +1,6 @@
 #pragma once
 
-#include "check/record.h"
+#include "check/closing.h"
 
 namespace duelcast::check {
 
@@ -23,6 +23,7 @@ struct Findings {
   // With regions: in the battles that have nobody abroad.
   Histogram camera_within_region;
   WaysBack ways_back;
+  std::map<BattleId, SlowEnd> slow_ends;
 
   // Of two shares.
   void merge(const Findings& other);

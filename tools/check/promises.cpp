@@ -25,6 +25,15 @@ std::string_view name_of(Promise promise) {
   return kNames[static_cast<size_t>(promise)];
 }
 
+void Spread::add(const Place& place, uint64_t times) {
+  count += times;
+  if (place.battle) battles[*place.battle] += times;
+  if (place.edge) edges[*place.edge] += times;
+  if (place.at == 0) return;
+  seconds[place.at / 1000] += times;
+  spots[{place.at / 1000, place.edge, place.edge ? std::nullopt : place.battle}] += times;
+}
+
 void Spread::merge(const Spread& other) {
   count += other.count;
   if (example.empty()) example = other.example;
@@ -38,14 +47,8 @@ void Scores::violate(Promise promise, std::string example, uint64_t times, const
   Score& score = (*this)[promise];
   score.violations += times;
   Spread& spread = score.kinds[without_numbers(example)];
-  spread.count += times;
+  spread.add(place, times);
   if (spread.example.empty()) spread.example = example;
-  if (place.battle) spread.battles[*place.battle] += times;
-  if (place.edge) spread.edges[*place.edge] += times;
-  if (place.at != 0) {
-    spread.seconds[place.at / 1000] += times;
-    spread.spots[{place.at / 1000, place.edge, place.edge ? std::nullopt : place.battle}] += times;
-  }
   if (score.examples.size() < kExamples) score.examples.push_back(std::move(example));
 }
 

@@ -59,7 +59,7 @@ struct Spot {
   auto operator<=>(const Spot&) const = default;
 };
 
-// How the violations of one kind are spread.
+// How the violations of one kind are spread, or the refusals.
 struct Spread {
   uint64_t count = 0;
   std::string example;
@@ -69,6 +69,7 @@ struct Spread {
   std::map<uint32_t, uint64_t> edges;
   std::map<Spot, uint64_t> spots;
 
+  void add(const Place& place, uint64_t times = 1);
   void merge(const Spread& other);
 };
 

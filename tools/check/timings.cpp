@@ -7,7 +7,7 @@ void SwitchGroup::add(const TimedTap& tap) {
   if (tap.code == Code::ok) {
     to_arrival.add(tap.arrived - tap.tap.intent.scheduled);
     to_display.add(tap.displayed - tap.tap.intent.scheduled);
-  } else if (tap.code == Code::superseded || tap.code == Code::ended) {
+  } else if (!tap.refused()) {
     ++untimed;
   } else {
     ++refusals;
@@ -43,6 +43,7 @@ void Timings::merge(const Timings& other) {
     (this->*group).merge(other.*group);
   }
   for (const auto& [fault, group] : other.fault_hit) fault_hit[fault].merge(group);
+  for (const auto& [cause, taps] : other.refused_taps) refused_taps[cause].merge(taps);
   for (const auto& [sent, waits] : other.votes_by_second) votes_by_second[sent].merge(waits);
   for (const auto waits :
        {&Timings::join, &Timings::join_after_end, &Timings::camera_to_screen, &Timings::vote_ack,

@@ -6,6 +6,7 @@
 
 #include "check/faults.h"
 #include "check/histogram.h"
+#include "check/promises.h"
 #include "client/viewer.h"
 
 namespace duelcast::check {
@@ -24,6 +25,7 @@ struct TimedTap {
   Time arrived = kNever;
   Time displayed = kNever;
 
+  bool refused() const { return code != Code::ok && code != Code::superseded && code != Code::ended; }
   // Whether it was not yet displayed at a fault, or tapped soon after it.
   bool overlaps(Time fault) const { return overlaps(fault, fault); }
   bool overlaps(Time from, Time until) const {
@@ -53,6 +55,8 @@ struct Timings {
   std::map<WallMs, SwitchGroup> fault_hit;
   SwitchGroup impaired;
   SwitchGroup in_outage;
+  // Those of `all` and `fault_hit` that were refused, by cause. Only a load run fills it in.
+  std::map<std::string, Spread> refused_taps;
 
   // Every join, and those marked kAfterEnd by themselves.
   Histogram join;

@@ -33,6 +33,8 @@ void Judgement::merge(const Judgement& other) {
   findings.merge(other.findings);
   regional.merge(other.regional);
   notes.merge(other.notes);
+  for (const auto& [battle, lines] : other.late_closes)
+    std::ranges::copy(lines, std::back_inserter(late_closes[battle]));
 }
 
 std::string Judgement::pack() const { return squeeze(wire::encode(*this)); }

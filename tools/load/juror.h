@@ -19,6 +19,9 @@ struct Docket {
   std::set<std::string> judges() const { return {run.edge_machines.begin(), run.edge_machines.end()}; }
 };
 
+// By a battle's ID, what stage nodes have logged of its late close.
+using LateCloses = std::map<std::string, std::vector<std::string>>;
+
 // What some of the jurors have found. It merges in any order.
 struct Judgement {
   // Those whose records they took.
@@ -26,6 +29,7 @@ struct Judgement {
   check::Findings findings;
   RegionalTaps regional;
   PartNotes notes;
+  LateCloses late_closes{};
 
   void merge(const Judgement& other);
   std::string pack() const;

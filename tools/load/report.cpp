@@ -8,6 +8,7 @@
 #include "contracts/protocol/battle_json.h"
 #include "load/limits.h"
 #include "load/recovery.h"
+#include "load/slow_ends.h"
 #include "load/whereabouts.h"
 
 namespace duelcast::load {
@@ -117,6 +118,9 @@ class Reporter {
         evidence.notices, [](const Notice& notice) { return !std::holds_alternative<Start>(notice); });
     if (scenario.has_faults() && !struck_) failures_.emplace_back("no fault of the scenario was carried out");
     findings_.conclude();
+    refused_taps_ = report_refused_taps(findings_.timings, evidence.docket, machines_);
+    slow_ends_ = report_slow_ends(findings_, evidence.judgement.late_closes, evidence.docket,
+                                  limits_of(scenario, struck_).final);
   }
 
   json::object report() {
@@ -346,6 +350,7 @@ class Reporter {
                            {"bad_links", to_json(timings.impaired)},
                            {"in_outage", to_json(timings.in_outage)}};
     report_["switches_by_fault"] = by_fault;
+    report_["refused_taps"] = refused_taps_;
   }
 
   void add_costs() {
@@ -410,6 +415,7 @@ class Reporter {
                         {"final", to_json(timings.final_on_screen)},
                         {"final_after_close", to_json(timings.final_after_close)},
                         {"close_delay", to_json(timings.close_delay)}};
+    report_["slow_ends"] = slow_ends_;
     report_["votes_by_second"] = votes_by_second(timings, run_.start_ms);
     report_["phases"] = phases_;
     report_["limits"] = limits_;
@@ -447,6 +453,8 @@ class Reporter {
   check::Findings findings_;
   RegionalTaps regional_;
   json::array where_;
+  json::object refused_taps_;
+  json::object slow_ends_;
   json::array phases_;
   uint64_t traded_bytes_;
   json::object report_;

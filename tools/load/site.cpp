@@ -5,9 +5,12 @@
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
+#include <fstream>
+
 #include "base/wire.h"
 #include "check/packing.h"
 #include "load/interfaces.h"
+#include "load/slow_ends.h"
 
 namespace duelcast::load {
 namespace {
@@ -376,7 +379,13 @@ void Site::take(const order::Judge& order, Answer& answer) {
   replace_file(options_.folder / "faults.jsonl", fmt::to_string(fmt::join(order.notices, "")));
   std::vector<Notice> notices;
   std::ranges::transform(order.notices, std::back_inserter(notices), notice_of);
-  answer.packed = juror_.judge(check::decode_record(order.common), notices).pack();
+  Judgement judgement = juror_.judge(check::decode_record(order.common), notices);
+  for (const std::string& name : nodes_) {
+    if (options_.fleet.node(name).member.role != Role::stage) continue;
+    std::ifstream log(options_.folder / (name + ".log"));
+    read_late_closes(log, name, judgement.late_closes);
+  }
+  answer.packed = judgement.pack();
   timeline_.finish(RunPhase::judge);
   answer.timeline = timeline_.shifted(clock_offset_);
 }

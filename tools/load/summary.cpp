@@ -113,6 +113,31 @@ std::string summarize_phases(const json::array& phases) {
   return text;
 }
 
+std::string summarize_places(const json::value& spread) {
+  std::string text;
+  for (const std::string_view key : {"machines", "edges", "battles", "seconds"}) {
+    if (!spread.at(key).as_object().empty())
+      text += fmt::format("  {}: {}\n", key, show_all(spread.at(key), ": "));
+  }
+  return text;
+}
+
+std::string summarize_ends(std::string_view title, const json::array& ends) {
+  std::string text;
+  for (const json::value& end : ends | std::views::take(kMachinesShown / 2)) {
+    const auto at = [&end](std::string_view key) { return show(end.at(key)); };
+    text += fmt::format(
+        "{}: rank {}, with {} slow viewers of {}. Its {} closed it {} s after {} s, the final was cut after "
+        "{} s, "
+        "and half had it after {} s.\n",
+        title, at("rank"), at("slow_viewers"), at("viewers"), at("closed_by"), at("close_s"), at("at_s"),
+        at("final_cut_s"), at("p50_s"));
+    if (const json::value* log = end.as_object().if_contains("log"))
+      text += fmt::format("  {}\n", show(log->as_array().back()));
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string summarize(const json::object& report) {
@@ -189,11 +214,15 @@ std::string summarize(const json::object& report) {
     fmt::format_to(out, "{}: {} ({} of that kind, {} while cores were stolen there)\n",
                    show(kind.at("promise")), show(kind.at("example")), show(kind.at("count")),
                    show(kind.at("while_stolen")));
-    for (const std::string_view key : {"machines", "edges", "battles", "seconds"}) {
-      if (!kind.at(key).as_object().empty())
-        fmt::format_to(out, "  {}: {}\n", key, show_all(kind.at(key), ": "));
-    }
+    text += summarize_places(kind);
   }
+  for (const auto& [cause, taps] : report.at("refused_taps").as_object()) {
+    fmt::format_to(out, "Refused taps: {} ({} of that kind, {} while cores were stolen there)\n",
+                   std::string(cause), show(taps.at("count")), show(taps.at("while_stolen")));
+    text += summarize_places(taps);
+  }
+  text += summarize_ends("Slow final", root.at_pointer("/slow_ends/finals").as_array());
+  text += summarize_ends("Late close", root.at_pointer("/slow_ends/closes").as_array());
   for (const json::value& line : report.at("failures").as_array())
     fmt::format_to(out, "Failed: {}\n", show(line));
   return text + (report.at("passed").as_bool() ? "PASSED\n" : "FAILED\n");

@@ -1,8 +1,11 @@
 #include "load/tap_log.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 
+#include "contracts/model/deadlines.h"
 #include "load/battle_ids.h"
 #include "load/excuses.h"
 #include "load/part_record.h"
@@ -75,6 +78,15 @@ Damages damage_of(const std::vector<Notice>& notices, const std::vector<std::str
   return by_time;
 }
 
+std::string cause_of_refusal(const LoggedTap& tap, std::span<const WallMs> hits) {
+  const bool lost = tap.lost && Duration(tap.lost->second) + check::kAfterFault > Duration(tap.tapped_us);
+  return fmt::format(
+      "{} {}{}, {}", name_of(tap.code),
+      Duration(tap.arrival_us) >= deadline::kTapAtClient ? "at its client's deadline" : "from an edge",
+      lost ? ", around the loss of a connection" : "",
+      hits.empty() ? "without a fault" : fmt::format("at the fault of {} s", hits.back() / 1000.0));
+}
+
 }  // namespace
 
 void ReceptionCounter::begin(const Outlet& outlet, uint64_t at_us) {
@@ -122,6 +134,10 @@ RegionalTaps group_taps(TapLog log, const std::vector<Notice>& notices, const Ru
       hits.push_back(at / 1ms);
     }
     in_outage ? timings.in_outage.add(tap) : timings.add_tap(tap, hits);
+    if (tap.refused() && !in_outage) {
+      timings.refused_taps[cause_of_refusal(logged, hits)].add(
+          {ids.at(logged.outlet.battle), run.start_ms + logged.tapped_us / 1000, logged.outlet.edge});
+    }
     if (in_outage || run.edge_regions.empty()) continue;
     const Outlet wanted{run.edge_regions.at(logged.outlet.edge), logged.outlet.battle, logged.outlet.layout};
     TapsByWarmth& side = logged.abroad ? regional.abroad : regional.at_home;

@@ -60,36 +60,57 @@ class Thefts {
   std::map<BattleId, uint32_t> homes_;
 };
 
+class Atlas {
+ public:
+  Atlas(const Docket& docket, const std::vector<MachineUsage>& machines)
+      : run_(docket.run), thefts_(docket, machines) {
+    for (BattleNumber battle = 0; battle < docket.ids.size(); ++battle)
+      ranks_[docket.ids[battle]] = "rank " + std::to_string(docket.plan[battle].rank);
+  }
+
+  // Adds to `row`.
+  json::object locate(const check::Spread& spread, json::object row = {}) {
+    const auto among = [](const std::vector<std::string>& names) {
+      return [&names](uint32_t edge) { return edge < names.size() ? names[edge] : ""; };
+    };
+    const auto second = [this](uint64_t wall_s) {
+      return std::to_string(static_cast<int64_t>(wall_s - run_.start_ms / 1000)) + " s";
+    };
+    row["count"] = spread.count;
+    row["while_stolen"] = thefts_.met_by(spread);
+    if (!spread.example.empty()) row["example"] = spread.example;
+    row["machines"] = worst(spread.edges, among(run_.edge_machines));
+    row["edges"] = worst(spread.edges, among(run_.edge_names));
+    row["battles"] = worst(spread.battles, [this](const BattleId& id) { return ranks_[id]; });
+    row["seconds"] = worst(spread.seconds, second);
+    return row;
+  }
+
+ private:
+  const RunIdentity& run_;
+  const Thefts thefts_;
+  std::map<BattleId, std::string> ranks_;
+};
+
 }  // namespace
 
 json::array report_whereabouts(const check::Scores& scores, const Docket& docket,
                                const std::vector<MachineUsage>& machines) {
-  const RunIdentity& run = docket.run;
-  const std::vector<BattleId>& ids = docket.ids;
-  const Thefts thefts(docket, machines);
-  std::map<BattleId, std::string> ranks;
-  for (BattleNumber battle = 0; battle < ids.size(); ++battle)
-    ranks[ids[battle]] = "rank " + std::to_string(docket.plan[battle].rank);
-  const auto among = [](const std::vector<std::string>& names) {
-    return [&names](uint32_t edge) { return edge < names.size() ? names[edge] : ""; };
-  };
-  const auto second = [&](uint64_t wall_s) {
-    return std::to_string(static_cast<int64_t>(wall_s - run.start_ms / 1000)) + " s";
-  };
+  Atlas atlas(docket, machines);
   json::array kinds;
   for (const check::Promise promise : check::kPromises) {
-    for (const auto& [kind, spread] : scores[promise].kinds) {
-      kinds.push_back({{"promise", name_of(promise)},
-                       {"count", spread.count},
-                       {"while_stolen", thefts.met_by(spread)},
-                       {"example", spread.example},
-                       {"machines", worst(spread.edges, among(run.edge_machines))},
-                       {"edges", worst(spread.edges, among(run.edge_names))},
-                       {"battles", worst(spread.battles, [&](const BattleId& id) { return ranks[id]; })},
-                       {"seconds", worst(spread.seconds, second)}});
-    }
+    for (const auto& [kind, spread] : scores[promise].kinds)
+      kinds.push_back(atlas.locate(spread, {{"promise", name_of(promise)}}));
   }
   return kinds;
+}
+
+json::object report_refused_taps(const check::Timings& timings, const Docket& docket,
+                                 const std::vector<MachineUsage>& machines) {
+  Atlas atlas(docket, machines);
+  json::object causes;
+  for (const auto& [cause, spread] : timings.refused_taps) causes[cause] = atlas.locate(spread);
+  return causes;
 }
 
 }  // namespace duelcast::load
