@@ -147,7 +147,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 
 - [The baseline](baseline.md)
 - [The releases' figures](release-figures.md)
-- [The figures that the manual of 0.3.0 gave](figures-0.3.0.md)
+- The figures that the manuals of [0.3.0](figures-0.3.0.md) and [0.10.0](figures-0.10.0.md) gave
 - [More viewers on a core](wake-ups.md)
 - [The peak's CPU: mostly cold memory and the kernel](cold-memory.md)
 - [Where a viewer's CPU goes, and what did not help](cheaper-viewers.md)

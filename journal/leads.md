@@ -78,7 +78,7 @@ Real systemd and apt, clients' TLS or a proxy during an upgrade, a carry with zo
 - A voter who signs out and in again on a dead link is not `enrolled`, so the page offers it no vote (`tests/integration/new-tokens.test.js`). An app that votes regardless breaks the protocol, and that voter is not counted as unheard.
 - One sender's refusals used up a lane's room for them only after 260,000 votes in 830 battles that were all open. A token's allowance needs over two hours for those, and a valid vote still counted.
 - Edges that die 50 to 650 ms after their relay wakes cost no vote in 48 simulated closes. By reading, `BattleState::finalize` clears `signed_off` after a `step::RecallTime`.
-- A viewer who leaves in a tally's outage is unheard by [the roster's rule](../docs/close.md#the-roster), since its vote stood refused when it left.
+- A viewer who leaves in a tally's outage is unheard by [the roster's rule](../docs/close.md#how-voters-are-counted), since its vote stood refused when it left.
 - In one reshuffle of an earlier tree, 2% lost their picture again after the blackout of `Recovery.*/For3sBehindAQueue`. 330 reshuffles of b60e3672 passed, 80 of them at 250 ms. The cause is unknown.
 - A sender with only sound is disconnected when its token expires.
 - `StageReach` counts full nodes as ways to the stage, and should, by reading: it asks only three nodes, and a fourth may have room.

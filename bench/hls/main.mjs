@@ -31,7 +31,7 @@ const WAYS = {
   async varnish() {
     const port = await freePort();
     const edge = new URL(cluster.edges[0]);
-    const [, recipe] = readFileSync("docs/web-player.md", "utf8").match(/```vcl\n(.*?)```/s);
+    const [, recipe] = readFileSync("docs/hls.md", "utf8").match(/```vcl\n(.*?)```/s);
     const file = `${cluster.folder}/hls.vcl`;
     writeFileSync(file, recipe.replace("edge0.example", edge.hostname).replace("7000", edge.port));
     const words = `-F -j none -T none -n ${cluster.folder}/varnish -a 127.0.0.1:${port} -f ${file}`;

@@ -115,7 +115,7 @@ test("no nginx recipe logs a request's errors at a level that quotes it, and wit
     .slice(1);
   assert.notEqual(locations.length, 0);
   for (const location of locations) assert.match(location, /error_log \S+ emerg;/);
-  const cache = readFileSync(new URL("../../docs/web-player.md", import.meta.url), "utf8");
+  const cache = readFileSync(new URL("../../docs/hls.md", import.meta.url), "utf8");
   const levels = [...cache.matchAll(/^ *error_log \S+ (\w+);/gm)].map(([, level]) => level);
   assert.deepEqual(levels, ["emerg"]);
 });

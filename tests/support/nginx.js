@@ -57,7 +57,7 @@ export function oneNameRecipe(cluster, authority) {
 
 /** The cache for HLS as the docs print it, apart from its addresses and folders, in front of the first edge. */
 export function startHlsCache(cluster) {
-  const docs = readFileSync(new URL("../../docs/web-player.md", import.meta.url), "utf8");
+  const docs = readFileSync(new URL("../../docs/hls.md", import.meta.url), "utf8");
   const [, http, server] = docs
     .replace("http://edge0.example:7000", cluster.edges[0])
     .replace(/\/var\/log\/nginx\/|\/var\/cache\//g, "")

@@ -1,5 +1,5 @@
 #!/usr/bin/env tests/bugs/clients/in-namespace
-// hls.js plays through the nginx recipe, with the settings that docs/web-player.md gives. All edges are killed, and start again 4 s
+// hls.js plays through the nginx recipe, with the settings that docs/hls.md gives. All edges are killed, and start again 4 s
 // later. It must play on. CONTROL=1: they stay up. CASE=defaults shows that it gives up without those settings. DOWN_S sets the time.
 import fs from "node:fs";
 import http from "node:http";
@@ -7,7 +7,7 @@ import { chromium } from "playwright-core";
 import { Cluster, control, main, run, sleep, until } from "./lab.mjs";
 import { PROXY, startRecipe } from "./nginx.mjs";
 
-const [, printed] = fs.readFileSync("docs/web-player.md", "utf8").match(/```js\n([^`]*new Hls[^`]*)```/);
+const [, printed] = fs.readFileSync("docs/hls.md", "utf8").match(/```js\n([^`]*new Hls[^`]*)```/);
 const setUp = process.env.CASE === "defaults" ? "const hls = new Hls();" : printed;
 
 main(async () => {
