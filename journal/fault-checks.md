@@ -177,7 +177,7 @@ votes. And a stall that began after the close excused a vote that had been lost 
 ## A review of the tests that the race and the new close replaced
 
 This is a model-made review, by a model that had written none of those changes. It read the changed tests against 0.2.0 and ran the old form of the doubtful ones.
-The machine was shared and busy. Replacements that are not named here were accepted: they are as strict, or their mechanism is gone. The clients' traces were judged only by their authors' reasons.
+The machine was shared and busy. Replacements that are not named here were accepted: they are as strict, or their mechanism is gone. The clients' traces were judged only by the reasons that came with them.
 
 | Rejected and restored | Outcome |
 |---|---|
@@ -297,7 +297,7 @@ in the auditor, and TCP does not feel it. A clone runs at another address under 
 | A flip in a log's last mark need not be reported | Accepted. That case must keep every entry |
 | The tally's overload tests became backlog tests, and `retry` may take 5 s | Accepted, as the design gives a slow vote no `retry` |
 | Tests of sound, of the new layout for two hosts, of live sources and of the result before a next battle | Accepted. Each follows a deliberate change, and no bound is wider |
-| The hosts' stories became traces for both clients. The transit tests run on every kind of path | Accepted. The other traces were judged only by their author's reasons |
+| The hosts' stories became traces for both clients. The transit tests run on every kind of path | Accepted. The other traces were judged only by the reasons that came with them |
 | The growth test's far machine is never the battle's leader | Accepted. By chance it was at one size and not at the other, and the leader has a case of its own |
 | The auditor plays no client of an older release | Accepted, but a loss. Run once with the web client of 0.3.0, it passed without faults. With minority faults, 2 of 883 returns were late |
 | A close under a lag may be 2.5 s late, not 1 s | Accepted only together with the judge's bound by spells, which the test now has too |

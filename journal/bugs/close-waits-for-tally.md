@@ -2,7 +2,7 @@
 
 **Open. No safe fix exists** while a restore must not give a wrong final.
 
-- **Found by** the author of [the fix for closes after a restore](close-before-lanes-are-heard.md), as its cost.
+- **Found by** the work on [the fix for closes after a restore](close-before-lanes-are-heard.md), as its cost.
 - **Shows:** all of a stage cell restarts while a battle's tally has no majority. `close`, `end` and a new guest's seating are `unavailable` until it has, though a close was promised its final without one.
 
 ## Why it cannot be ended

@@ -9,7 +9,7 @@
 
 ## With good tokens too
 
-The same tester got `forbidden` for a counted vote in 89 of 90 battles. A spectator on a thin rung switched far over its limit, signed in and voted. The edge put the token off, and its refusal of the spectator's vote waited behind the bitrate cap. A second later the client sent both again, and took that old answer for the new one's.
+The same test got `forbidden` for a counted vote in 89 of 90 battles. A spectator on a thin rung switched far over its limit, signed in and voted. The edge put the token off, and its refusal of the spectator's vote waited behind the bitrate cap. A second later the client sent both again, and took that old answer for the new one's.
 
 Votes now get new tags whenever a token is shown again, as they did when it was replaced. The test is "a late refusal of a spectator..." in the same file, which failed 3 of 3 runs without that.
 

@@ -2,7 +2,7 @@
 
 **Fixed while the tally keeps running, or a machine nearby.** [Boot clocks](../fleet-time.md#a-restarted-stage) have replaced the second fix.
 
-- **Found by** the author of [the fix for stepped clocks](most-clocks-step-and-close-early.md), as what it left.
+- **Found by** the work on [the fix for stepped clocks](most-clocks-step-and-close-early.md), as what it left.
 - **Showed:** all members were down for 5 s, and came back 10 minutes ahead. The battle closed at once, as `forced`.
 - **Cause:** no member's monotonic clock had seen the gap, so the wall clocks measured it.
 - **Fix:** a lane's leader knows by its monotonic clock when the shard last gave it [a lease](gift-after-take-down-wins.md), and says so with its counts. A gap that would shorten the countdown is cut down to that.
