@@ -137,7 +137,8 @@ class Conductor {
   }
 
   // A battle's clock starts at its creation, so the timed ones need time 0 before their viewers are seated.
-  // They come last, and get twice as long as the others took. False if that was not enough.
+  // They come last, onto machines that are half full. They get twice as long as the others took, or three
+  // times if there is no second try. False if that was not enough.
   bool set_up(int slack) {
     start();
     PartsState parts;
@@ -150,7 +151,8 @@ class Conductor {
       fix_zero(kLeadIn);
       return true;
     }
-    const Duration setup = slack * std::max(*least, from_seconds(2 * parts.preparing_s));
+    const Duration setup =
+        slack * std::max(*least, from_seconds((options_.one_setup ? 3 : 2) * parts.preparing_s));
     if (setup > Platform::kLongestSetup / 2) throw std::runtime_error("the setup takes too long");
     fix_zero(setup + kLeadIn);
     spdlog::info("the timed battles have {:.1f} s to seat their viewers", to_seconds(setup));
