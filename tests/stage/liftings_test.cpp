@@ -134,6 +134,22 @@ TEST_P(Lifting, AirsNothingThatAnAppsStallHasKept) {
   expect_nothing_barred_on_air();
 }
 
+// `duelcast host` fills its sender's stall with new chunks, and then sends what the stall has kept.
+TEST_P(Lifting, AirsNothingOldThatFollowsANewChunk) {
+  go_live();
+  lift_in_a_stall(1s);
+  std::rotate(unsent.begin(), unsent.end() - 1, unsent.end());
+  const uint32_t first = unsent[1].number;
+  for (uint32_t place = 0; place < unsent.size(); ++place) unsent[place].number = first + place;
+  for (size_t ahead = unsent.size(); ahead > 0; --ahead) {
+    send(1);
+    sim.run_for(kSegment);
+  }
+  stalled = false;
+  ASSERT_TRUE(is_back_within(3s));
+  expect_nothing_barred_on_air();
+}
+
 TEST_P(Lifting, AirsNothingOfABacklogThatANarrowUplinkGivesOutSlowly) {
   names_marks = false;
   go_live();
