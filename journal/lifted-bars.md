@@ -25,6 +25,18 @@ In the call the listener's node compares the stamp, since the speaker's may have
 A bar also ends with its battle. An encoder feeds the next battle's lobby all the while, so a model-made tester's viewers, who followed there, got 0.3 to 0.5 s from under the bar in 4 plays of 4.
 Its node now keeps her out of the next battle until 1 s after the bar, as an app's copy always was. That tester found nothing in 80 other steps on real processes, with every kind of source, stalls, pauses and killed nodes.
 
+## Three holes that the closing check found
+
+Its senders had another tone and colour while they were barred. Each hole showed on real processes, and has a test that failed before its fix.
+
+| What went on air | Cause | Fix |
+|---|---|---|
+| 1.4 s of a muting, from `duelcast host` with a sender or pipe that stalled across the lifting | It fills a stall with silent chunks, which rightly name the new mark. The edge took that as proof for all later chunks, also for the backlog | A chunk's mark speaks for that chunk alone |
+| A muted host's sound in the next battle's lobby, for as long as the muting lasted, if she had a spare encoder | Her first encoder sent nothing there, and so seemed silent. The spare took that seat, and had no feed in the first battle from which to learn of the bar | The first encoder repeats its offer in place of each chunk that it keeps back, which counts as sending. A spare learns of the bar from its refused offers |
+| About 45 ms of a muting, 3 s after a stall | A take that skips a backlog begins with the last take's end, but was dated by its new part | It is dated by its first sample |
+
+Telling only the spare would have kept her private, but left it with the seat: her other camera would have been on air in the rematch.
+
 ## Options that lost
 
 | Option | Why not |
@@ -43,6 +55,7 @@ A new connection knows nothing of the last one's capture times, so a host who ha
 ## What is left
 
 - An encoder that holds frames for over 1 s puts the excess on air. That is [the steady delay](bugs/steady-delay-airs-the-break.md), which no stream shows.
+- An encoder that dials during a bar learns of it from that battle's stage. While that stage gives no answer and the next battle's does, the next one gets her.
 - Format 10 has no room for the stamps, so the rule holds from `finalize` on.
 
 ## Tests

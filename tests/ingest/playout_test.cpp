@@ -275,6 +275,22 @@ TEST_F(PlayoutTest, ATakeIsAsOldAsSoundThatLagsItsPicture) {
   EXPECT_LT(playout.taken().oldest, take->beat - 2500ms);
 }
 
+TEST_F(PlayoutTest, ATakeThatSkipsABacklogIsAsOldAsTheSoundWithWhichItBegins) {
+  make_film("lt(t,4.5)*sin(3000*t)/2");
+  for (Tag& tag : film) tag.sent = tag.sent > 500ms ? std::max<Duration>(tag.sent, 2500ms) : tag.sent;
+  const auto stream = std::make_shared<LiveStream>(
+      std::make_unique<Demuxer>(std::make_shared<FilmPipe>(film), "flv"), LiveStream::Options{true});
+  const Time began = steady_now();
+  Playout playout(stream, kLongAgo);
+  stream->start();
+  for (Order order; order.beat < began + 6500ms;) {
+    const Take take = playout.take(order, {}).value();
+    order.beat = take.beat + order.media.segment();
+    if (std::ranges::max(take.sound) < 1000) continue;
+    EXPECT_LT((take.sound_sent - began) / 1ms, 4700);
+  }
+}
+
 TEST(Playout, KeepsASecondSoundTrackPrivateThatOutlastsTheFirstAndAChangeOfCodec) {
   const auto part = [](const std::string& tracks) {
     return test::shell(

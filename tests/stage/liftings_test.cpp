@@ -211,6 +211,43 @@ TEST_P(Lifting, KeepsAnEncodersBarredTimeOutOfTheNextBattle) {
   expect_nothing_barred_on_air(next);
 }
 
+TEST_P(Lifting, LeavesASpareASpareInTheNextBattle) {
+  const BattleId next = open_battle(true);
+  must(battle, command::NameNext{next});
+  const std::string token = new_token();
+  encoder("obs", token);
+  ASSERT_TRUE(comes_on(next, "obs"));
+  bar();
+  sim.run_for(4s);
+  SimEncoder& spare = encoder("spare", token);
+  sim.run_for(8s);
+  end_battle(battle);
+  sim.run_for(5s);
+  EXPECT_EQ(showing(next), "obs");
+  EXPECT_EQ(shown_since(next), "obs");
+  EXPECT_EQ(spare.dials, 1);
+}
+
+// It may get the two seats in either order.
+TEST_P(Lifting, KeepsASpareThatTakesOverOutOfTheNextBattle) {
+  const BattleId next = open_battle(true);
+  must(battle, command::NameNext{next});
+  const std::string token = new_token();
+  bar();
+  SimEncoder* live = &encoder("obs", token);
+  for (Duration time = 4s; time < 6s; time += 130ms) {
+    sim.run_for(3s);
+    SimEncoder& spare = encoder("spare", token);
+    sim.run_for(time);
+    live->break_connection(true);
+    std::exchange(live, &spare)->switch_off();
+  }
+  sim.run_for(4s);
+  lift();
+  ASSERT_TRUE(comes_on(next, "spare", 2s));
+  expect_nothing_barred_on_air(next);
+}
+
 TEST_P(Lifting, AirsNothingEarlierIfTheStagesLeaderDiesAtOnce) {
   go_live();
   bar();

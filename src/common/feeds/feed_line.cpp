@@ -291,6 +291,10 @@ void FeedLine::read_battle() {
       Ask{battle(), id(), command::Read{.devices_of = source_.feed.choice != 0 ? grant_.host : ""}});
 }
 
+void FeedLine::keep_seat() {
+  if (open() && offer_) lines_.caller_.send(Ask{battle(), id(), *offer_});
+}
+
 void FeedLine::give_way() {
   if (!open()) return;
   giving_way_ = true;
@@ -438,6 +442,7 @@ void FeedLine::admit(const Answer& answer) {
     const Code code = was_left ? Code::displaced : Code::ended;
     throw Refusal(code, explain(code));
   }
+  barred_next_ = host.blanked || host.muted ? battle.next : std::nullopt;
   if (only_looks_) throw Refusal(Code::superseded, "the battle has only been read");
   if (find_codec(battle.spec.media) == nullptr) {
     throw Refusal(Code::unavailable, "this node does not have the battle's codec");
@@ -473,7 +478,6 @@ void FeedLine::open_as(const Battle& battle, const Host& host, uint64_t ticket, 
   source_.feed.since = since;
   media_ = battle.spec.media;
   liftings_ = host.liftings;
-  if (host.blanked || host.muted) barred_next_ = battle.next;
   state_ = State::opening;
   resend();
 }

@@ -127,6 +127,8 @@ class FeedLine {
   void end(const Error& why);
   // Only while it is open. It renews `seen_not_voting`.
   void read_battle();
+  // In place of a chunk that is kept back, so that no spare takes an encoder for silent.
+  void keep_seat();
   // If it is open: reads the battle again, and ends as displaced unless that is voting.
   void give_way();
 
@@ -148,7 +150,7 @@ class FeedLine {
   // When the battle was last read, or kLongAgo if it was voting then.
   Time seen_not_voting() const { return seen_not_voting_; }
   const Media& media() const { return media_; }
-  // The battle that follows, while she is blanked or muted in this one.
+  // The battle that follows, while she is blanked or muted in this one. A line that was refused knows it too.
   const std::optional<BattleId>& barred_next() const { return barred_next_; }
 
  private:

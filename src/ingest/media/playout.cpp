@@ -192,6 +192,7 @@ std::optional<Take> Playout::take(const Order& order, const std::stop_token& sto
   if (!beat) return std::nullopt;
   const Duration period = order.media.segment();
   const int64_t length = samples_in(period);
+  const int64_t last_head = head_;
   const int64_t used = steer(*beat, length);
   const Duration end = time_of(head_ + used - sound::kLeadOut) - timing().skew;
   stream_->changed_.wait_until(lock, stop, steady_now() + kGrace, [&] {
@@ -209,7 +210,9 @@ std::optional<Take> Playout::take(const Order& order, const std::stop_token& sto
     ++stream_->options_.troubles->sound_gaps;
   const sound::Samples heard = tape_.read(head_, used);
   head_ += used;
-  const int64_t span_begins = head_ - static_cast<int64_t>(sound::span_size(order.media));
+  // A span begins with the end of the last one, also after a skip.
+  const int64_t span_begins = (span_.empty() ? head_ : std::min(head_, last_head + length)) -
+                              static_cast<int64_t>(sound::span_size(order.media));
   sound_sent_.erase(sound_sent_.begin(), sound_sent_.upper_bound(span_begins));
   const Duration leeway = time_of(kLongestBacklog * 3 / 4 - backlog_at(*beat));
   std::vector<TimedFrame> frames = pick_frames(frames_, shown_, end - period, period, order.frames);

@@ -82,7 +82,7 @@ class Sender::Airing final : stage::FeedLine::Listener {
 
   Time on_lifting(bool of_picture) override {
     const Time safe = sender_.source_->now() + kEncodingTime;
-    sender_.keep_out_of_next(line);
+    sender_.note_bar(line);
     if (of_picture) output_->lines.at(&line).unblanked = safe;
     return safe;
   }
@@ -93,8 +93,9 @@ class Sender::Airing final : stage::FeedLine::Listener {
   }
 
   void on_ended(const Error& why) override {
+    // An encoder that is off the air there learns of the bar's end only by asking again.
+    sender_.note_bar(line, output_ ? 0s : 2 * seats::kRepeat);
     stop();
-    sender_.keep_out_of_next(line);
     sender_.on_feed_ended(line, why);
   }
 
@@ -138,7 +139,14 @@ void Sender::on_chunk(uint64_t output, const ChunkSource::Chunk& chunk) {
   transcoded_share_ =
       std::lerp(transcoded_share_, chunk.hindrance == Hindrance::none ? 0 : 1, 1 / kChunksRemembered);
   for (const auto& airing : airings_) {
-    if (!airing->line.over()) keep_out_of_next(airing->line);
+    if (!airing->line.over()) note_bar(airing->line);
+  }
+  for (const auto& airing : airings_) {
+    const auto bar = barred_until_.find(airing->line.battle());
+    if (bar == barred_until_.end() || !airing->output_ || airing->output_->number != output) continue;
+    Time& since = airing->output_->lines.at(&airing->line).since;
+    since = std::max(since, bar->second);
+    if (chunk.sent < since) airing->line.keep_seat();
   }
   const auto found = std::ranges::find_if(
       airings_, [&](const auto& airing) { return airing->output_ && airing->output_->number == output; });
@@ -147,11 +155,11 @@ void Sender::on_chunk(uint64_t output, const ChunkSource::Chunk& chunk) {
 }
 
 // That battle's viewers go on to the next, which therefore gets nothing that she captures under its bar.
-void Sender::keep_out_of_next(const stage::FeedLine& line) {
-  for (const auto& airing : airings_) {
-    if (airing->output_ && &airing->line != &line && airing->line.battle() == line.barred_next())
-      airing->output_->lines.at(&airing->line).since = source_->now() + kEncodingTime;
-  }
+void Sender::note_bar(const stage::FeedLine& line, Duration may_last) {
+  const Time now = source_->now();
+  std::erase_if(barred_until_, [&](const auto& each) { return each.second < now && !feeds(each.first); });
+  if (const auto& next = line.barred_next(); next && next != line.battle())
+    barred_until_[*next] = now + may_last + kEncodingTime;
 }
 
 void Sender::learn(const Devices& known) {

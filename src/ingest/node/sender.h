@@ -75,7 +75,7 @@ class Sender final : ChunkSource::Listener {
   void note_dial_as_pick(uint64_t since);
   void note_left();
   void give_way();
-  void keep_out_of_next(const stage::FeedLine& line);
+  void note_bar(const stage::FeedLine& line, Duration may_last = {});
   void end_if_replaced();
   std::shared_ptr<Output> output_for(const stage::FeedLine& line);
   std::shared_ptr<Output> new_output(const Media& media);
@@ -103,6 +103,8 @@ class Sender final : ChunkSource::Listener {
   bool has_rival_ = false;
   bool was_displaced_ = false;
   std::map<BattleId, Time> next_offers_;
+  // By battle: it gets nothing that she has sent before then, as the battle before it has barred her.
+  std::map<BattleId, Time> barred_until_;
   std::optional<Error> ending_;
   std::unique_ptr<ChunkSource> source_;
   uint64_t outputs_ = 0;

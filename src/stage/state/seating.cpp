@@ -74,8 +74,9 @@ void Seating::run(const command::OfferEncoder& offer, const PastDevices& past, u
 
   KnownEncoder& encoder = *devices::find(seat.known, offer.dial.encoder);
   if (encoder.since == 0 && !encoder.left) encoder.since = first_date(seat.known, offer, ticket);
-  if (seat.holder != offer.dial &&
-      devices::standing(seat, offer.dial, state_.battle) == devices::Standing::live)
+  // A holder that still asks is not silent, though a bar in the battle before may keep its chunks back.
+  if (seat.holder == offer.dial) return note_chunk(*number);
+  if (devices::standing(seat, offer.dial, state_.battle) == devices::Standing::live)
     give_seat(*number, offer.dial, std::min(encoder.since, ticket));
 }
 
