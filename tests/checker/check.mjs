@@ -93,6 +93,8 @@ export function check(rec, quiet = false) {
   judge("no node exits by itself", !rec.crashes.length, () => JSON.stringify(rec.crashes));
   judge("every node is ready after the faults", !rec.unready.length, () => rec.unready.join("; "));
   judge("(the harness had no error)", !rec.notes.length, () => rec.notes[0]);
+  const seen = Object.entries(rec.seen ?? {});
+  for (const [name, count] of seen) judge("(the case has shown what it is for)", count > 0, () => name);
   for (const c of rec.calls)
     if (c.status >= 400 && !(rec.proxy && !c.error))
       judge("an error has its tabled status", STATUS[c.error] === c.status && typeof c.message === "string", () =>
@@ -179,7 +181,7 @@ export function check(rec, quiet = false) {
     );
   console.log(
     `${rec.name} seed ${rec.seed}: ${broken.length} checks broken. ${JSON.stringify(outcomes)}, ${rec.votes.length} votes, ${rec.viewers.length} viewers, ${S.length} distinct segments, ` +
-      `${rec.spans.length} faults, ${rec.spills} spills; the client paused ${rec.pauses.length} times, for ${Math.max(0, ...rec.pauses.map(([a, b]) => b - a))} ms at most`,
+      `${rec.spans.length} faults, ${rec.spills} spills${seen.map(([name, count]) => `, ${count} ${name}`).join("")}; the client paused ${rec.pauses.length} times, for ${Math.max(0, ...rec.pauses.map(([a, b]) => b - a))} ms at most`,
   );
   return !broken.length;
 }

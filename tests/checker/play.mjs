@@ -318,6 +318,9 @@ export class Play {
     const sum = crc32(data.subarray(3, r.at)),
       video = r.list(() => [r.u8(), r.bytes()]).find(([kind]) => kind === 0)[1],
       v = new Reader(video);
+    if (!(b.newest?.index > s.index)) b.newest = s;
+    this.#known.set(key, this.rec.segments.length);
+    if (this.o.h264) return this.rec.segments.push(s) - 1;
     const frames = v.list(() => {
       const start = v.at,
         layout = v.layout(),
@@ -340,12 +343,11 @@ export class Play {
       )
     )
       s.flaws.push("frames differ in their tiles");
-    if (!(b.newest?.index > s.index)) b.newest = s;
-    this.#known.set(key, this.rec.segments.length);
     return this.rec.segments.push(s) - 1;
   }
 
   async host(b, number) {
+    if (this.o.h264) return;
     const log = { b: b.n, host: number, from: now(), answers: [] },
       token = this.cluster.token({ role: "host", battle: b.id, sub: b.names[number] });
     const { region, address } = this.cluster.placeOfClient(b.n + number);
@@ -446,10 +448,21 @@ export class Play {
       b,
       waiting = 0,
       again;
-    const size = dice.int(0, 7),
-      auto = dice.chance(0.3) ? 128 : 0;
+    const anySize = () => (this.o.h264 ? 0 : dice.int(0, 7)),
+      size = anySize(),
+      auto = dice.chance(0.3) ? 128 : 0,
+      behindMs = this.o.behindMs ? dice.pick([0, this.o.behindMs / 2, this.o.behindMs, this.o.behindMs]) : 0;
+    let countdowns;
+    // The time left on a screen that is so far behind.
+    const shownMs = () => {
+      countdowns.push([now(), viewer.countdown.leftMs]);
+      const then = now() - behindMs,
+        [t, leftMs] = countdowns.findLast(([at]) => at <= then) ?? [then, 0];
+      return leftMs - (then - t);
+    };
     const join = (battle) => {
       b = battle;
+      countdowns = [];
       log.runs.push((run = { b: b.n, t: now(), segments: [] }));
       viewer.join(b.id, { focus: dice.pick([0, 1, 255, 37]), size: size + auto });
     };
@@ -479,11 +492,11 @@ export class Play {
         continue;
       }
       if (!run.segments.length) continue;
-      const left = viewer.countdown.leftMs,
+      const left = shownMs(),
         last = rec.segments[run.segments.at(-1)[1]];
       if (dice.chance(last.phase === 2 ? 0.15 : 0.04)) {
         const focus = dice.pick([0, 37, 1, 2, dice.int(1, 6), dice.int(7, 36), dice.int(0, 38)]),
-          s = dice.chance(0.7) ? size : dice.int(0, 7);
+          s = dice.chance(0.7) ? size : anySize();
         const tap = { t: now(), b: b.n, layout: focus * 256 + s + auto };
         log.taps.push(tap);
         viewer.switchTo({ focus, size: s + auto }).then((code) => Object.assign(tap, { code, at: now() }));
@@ -538,6 +551,7 @@ export class Play {
         reference: `ref${b.n}`,
         media: { codec: "synthetic", segment_ms, fps: 8, rungs_kbit: this.o.rungs ?? [100, 150, 300, 400] },
       };
+      if (this.o.h264) b.spec.media.codec = "h264";
       if (this.o.matches) b.match = new Match(this, b, chain, this.operate.bind(this, b));
       Object.assign(b.log, { spec: b.spec, chain: n, names: b.names, asked: now() });
       const made = await this.insist(b, "PUT", `battles/${b.id}`, b.spec);

@@ -38,6 +38,7 @@ const play = new Play(cluster, dice(seed), plan),
 play.deadline = end + 130000;
 plan.chains.forEach((chain, n) => play.spawn(sleep(n * 400).then(() => play.chain(n, chain))));
 play.spawn(play.listBattles());
+await plan.load?.({ cluster, play, dice: dice(seed * 17 + 3) });
 await Promise.all([
   sleep(end - now()).then(() => (play.stopping = true)),
   process.env.CONTROL ? null : plan.faults?.({ cluster, play, dice: dice(seed * 13 + 5), end }),
@@ -74,6 +75,10 @@ const record = {
   roundTripMs: cluster.regions.length ? REGIONS_APART_MS : cluster.roundTripMs,
   nodes: cluster.nodes.map(({ name, role, cell, url, region }) => ({ name, role, cell, url, region })),
   spills: await cluster.metric(cluster.all("stage"), "stage_spills_total"),
+  // What the case is meant to bring about. A node that has restarted counts anew.
+  seen: Object.fromEntries(
+    await Promise.all((plan.shows ?? []).map(async (name) => [name, await cluster.metric(cluster.nodes, name)])),
+  ),
 };
 await cluster.down();
 if (process.env.KEEP) fs.writeFileSync(`${cluster.folder}/record.bin`, v8.serialize(record));

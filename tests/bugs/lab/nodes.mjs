@@ -35,6 +35,7 @@ export class Nodes {
         ...{ name, role, address, machine, region, cell, url, client_address, draining },
         ...{ link_port: 7001, admin_port: ADMIN_PORT },
         ...(role === "edge" && { client_port: 7000 }),
+        ...(role === "ingest" && { rtmp_port: 1935, srt_port: 1937 }),
       })),
     });
     writeFleetFile(this.fleet, `${text}\n${more}`);

@@ -125,7 +125,7 @@ export function checkSegments(world, battle, { versions, sends, acks }) {
       judge("a battle ends result_s after its final", s.cut >= closed + b.spec.result_s * 1000 - period - 100, W, () =>
         faulty(closed - 2000, s.cut),
       );
-    if (isBridge(s)) continue;
+    if (isBridge(s) || !s.tiles) continue;
     const seated = [0, 1, 2, 3, 4, 5].filter((seat) => s.seating[seat] !== 255),
       most = Math.max(...seated.map((seat) => s.counts[s.seating[seat]]));
     const big =
