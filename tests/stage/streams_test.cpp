@@ -126,6 +126,17 @@ TEST(StreamTimeline, KeepsAStreamBackToTheOldestCutsAnchor) {
   EXPECT_TRUE(timeline.streamed.empty());
 }
 
+// Its shard saves no snapshot while it keeps a chunk that the snapshot has left out.
+TEST(StreamTimeline, KeepsNothingOfAStreamThatHasStopped) {
+  Battle battle{.hosts = {{.seat = 0}}};
+  stage::Timeline timeline{.window = 4};
+  ASSERT_EQ(timeline.add_chunk(battle.hosts[0], battle.spec.media, 1, {1}, kKey), Code::ok);
+  ASSERT_EQ(timeline.add_chunk(battle.hosts[0], battle.spec.media, 2, {2}, kFollows), Code::ok);
+  for (Index index = 0; index < 20; ++index) timeline.cut(battle, {.index = index}, 0);
+  EXPECT_FALSE(timeline.keeps_any_up_to(0, timeline.last_chunk));
+  EXPECT_EQ(timeline.add_chunk(battle.hosts[0], battle.spec.media, 3, {3}, kFollows), Code::needs_key);
+}
+
 TEST(StreamTimeline, LosesWithAChunkAllThatNeedIt) {
   Battle battle{.hosts = {{.seat = 0}}};
   stage::Timeline timeline{.window = 4};

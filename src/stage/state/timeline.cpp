@@ -190,7 +190,7 @@ ChunkNumber Timeline::oldest_needed(Seat seat) const {
   for (const ChunkNumber chunk : seats[seat].waiting) {
     if (const auto found = streamed.find(chunk); found != streamed.end()) return found->second.anchor;
   }
-  return seats[seat].anchor != 0 ? seats[seat].anchor : last_chunk + 1;
+  return last_chunk + 1;
 }
 
 void Timeline::drop_needless_streams() {
@@ -201,7 +201,8 @@ void Timeline::drop_needless_streams() {
     if (chunk < needed[place.seat]) needless.push_back(chunk);
   }
   for (const ChunkNumber chunk : needless) {
-    streamed.erase(chunk);
+    ChunkNumber& anchor = seats[streamed.extract(chunk).mapped().seat].anchor;
+    if (anchor == chunk) anchor = 0;
     chunks.erase(chunk);
   }
 }
