@@ -106,7 +106,7 @@ export class Session {
     })
       .then(async (got) => {
         const etag = got.headers.get("ETag");
-        if (etag) this.#tags.set(battle, etag);
+        if (etag && !path.includes("/hls/")) this.#tags.set(battle, etag);
         return { status: got.status, headers: got.headers, data: Buffer.from(await got.arrayBuffer()) };
       })
       .catch(() => NO_REPLY);
