@@ -46,6 +46,8 @@ std::string shape(Format format) {
     return absl::StrCat("list(", shape<typename T::value_type>(format), ")");
   } else if constexpr (wire::kIs<T, std::optional>) {
     return absl::StrCat("optional(", shape<typename T::value_type>(format), ")");
+  } else if constexpr (requires(const T& shared) { *shared; } && !std::is_aggregate_v<T>) {
+    return shape<std::remove_cvref_t<decltype(*std::declval<T>())>>(format);
   } else if constexpr (wire::kIs<T, std::variant>) {
     return absl::StrCat("variant(\n  ", shapes_in(std::type_identity<T>(), format, "\n  "), ")");
   } else if constexpr (wire::kIs<T, std::pair>) {

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "app/machine/machine_disk.h"
 #include "base/files.h"
 #include "contracts/model/gift.h"
 #include "formats/shape.h"
@@ -31,6 +32,12 @@ std::string describe(Format format) {
   add("a page of gifts", shape<GiftPage>(format));
   add("a lane's entry", shape<tally::EntryHead>(format));
   add("a lane's snapshot", shape<tally::SavedLane>(format));
+  if (format >= 11) {
+    add("a machine's edition", shape<joining::Edition>(format));
+    add("a keeper's vote", shape<joining::Vote>(format));
+    add("a machine's call", shape<joining::Call>(format));
+    add("a machine's answer", shape<joining::Answer>(format));
+  }
   return format >= kFirstSharedFormat ? text + describe_messages(format) : text;
 }
 
@@ -58,6 +65,21 @@ TEST(StoredFormats, WhatTravelsAsBytesIsAlikeInBothThatAreWritten) {
                   VoteId>(format, "\n");
   };
   EXPECT_EQ(in(kFormat), in(kOldestFormat));
+}
+
+// A machine takes a file that it cannot read for a lost one, so nothing else would show this.
+TEST(StoredFormats, AKeeperOfTheFirstJoinableReleaseHasItsEditionAndItsVote) {
+  const MachineDisk disk(DUELCAST_SOURCE_DIR "/tests/fixtures/joinable");
+  const joining::Edition edition = disk.edition("fixture");
+  ASSERT_TRUE(edition.exists());
+  EXPECT_EQ(edition.text(), read_whole_file(disk.fleet_file()));
+  EXPECT_EQ(edition.keepers.size(), 3);
+  EXPECT_EQ(edition.find("m3")->entry.state, MachineState::serving);
+  EXPECT_EQ(edition.find("m4")->entry.state, MachineState::leaving);
+  EXPECT_EQ(edition.file().secrets.node, "fixture");
+  const joining::Vote vote = disk.vote();
+  ASSERT_TRUE(vote.accepted);
+  EXPECT_EQ(vote.accepted->stamp, edition.stamp);
 }
 
 }  // namespace
