@@ -51,3 +51,41 @@ So rule 1 is now in force for a battle whose platform has signed off. It closes 
 That is `Witnesses.AreNotNeededOnce*`, in the simulator. Without the sign-off, the loss at 1 s makes the close 4.5 s late. One unheard voter also brings the whole wait back, since it may be on its way with a vote. A large real audience nearly always has one.
 
 `top-battle-machines.toml` sends gifts until its close and never signs off, so it is unchanged. Meeting 3 s there would take the gifts that `LateLoss.*` keeps.
+
+## Which closes fail the runs
+
+The report now lists slow finals by battle. These runs had four cores and the default segments. Each row is one run, and those at 0.002 had too little CPU for any other figure.
+
+| Scenario and scale | `final_p99_s` | The battle behind it | Its close was late by |
+|---|---|---|---|
+| `peak-faults.toml`, 0.002 and 0.001 | 3.98 and 3.98 s | Rank 13, due 1.9 s after the first fault | 3.5 s |
+| `peak-machines.toml`, 0.001, three runs | 3.98, 1.10 and 1.34 s | The same, in the first | 3.5 s |
+| The same on ten rehearsed machines, 0.0006, at 500 ms | 4.49 s | The same | 3.5 s |
+| Both with `timed_share = 1`, 0.001 | 7.31 and 6.29 s | Rank 1, due 0.2 s after the second fault | 5.6 and 5.5 s |
+
+Each awaited the quiet after a lost edge. Rank 13 has 1.1% of a small run's finals, so such a run fails whenever the lost edge has one of its viewers. The battles' IDs decide that.
+At the whole peak it has 0.7%, and few of the machines.
+
+**No rule that keeps every timely vote can pass these runs.** A tap is timely until 1 s before the close, and a sender that meets the lost edge then has 3.5 s to move. So the close may not come under 2.5 s late, and the final takes 0.5 s more at the median.
+A rule can only shorten waits that stay over the limit. We worked these out, and built none:
+
+| Rule | Rank 13's final | Rank 1's | What it costs |
+|---|---|---|---|
+| **4.5 s from when the stage gives the edge up** | 4.0 s | 6.1 s | |
+| From its first unanswered call, but never under 2.5 s late | 3.2 s | 5.3 s | The witnesses must be called before any loss, at every close |
+| 4.2 s from that call, the least that a viewer's move fits into | 2.9 to 3.1 s | 5.0 s | The same, and first votes over HTTP |
+| A stake ends 0.4 s before the close, once the edge's votes are settled to then | 4.0 s | Now and then on time | Votes that meet a lost packet |
+
+## Closes that missed cuts make late
+
+The whole peak's final of 3.56 s was probably of another kind. Its eighth battle is timed and has 1.2% of the finals, and its leader seems to have missed cuts for three seconds while viewers were seated.
+Each missed cut holds the countdown, so that close would be about 2.5 s late, as the figures need. The records are gone, so this is a guess. A [robbed member now leads nothing](robbed-machines.md#members-on-robbed-machines).
+
+| A missed cut could cost no time if | Why it was not built |
+|---|---|
+| The next cut's countdown jumped | It is the right cure for gaps under a second. It needs a field in the cut's entry, so a new format, and three checkers demand that the countdown falls by one |
+| The missed cut were made at once | Its viewers would be a segment further behind for 20 periods, and their taps as much slower |
+| Later periods were 4% shorter | Each repaid period holds every tile once, and takes 4% of the bitrate cap's 10% |
+
+Missed cuts are not what fails `StolenCoresAtAClose`. In 16 simulated plays with stalls of up to 0.8 s, 15 had a close that was 1.0 to 2.0 s late, and no clock had stood still for over 0.31 s.
+They awaited the last votes of edges that stall, behind relays that stall too. Those votes lie unread in the sockets, so the wait must stay. With stalls of up to 0.5 s and 500 ms segments, none of 16 plays was too late.

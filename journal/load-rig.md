@@ -152,3 +152,10 @@ Each is one run on 4 cores of a busy host, which stole 0.2 to 1.2 of them. Media
 | `peak-machines.toml` | 0.0005, TLS | 6 + 2 namespaces | Passed, 1.16 s |
 | `peak-faults.toml`, with the roster and cells of five | 0.001 | Local | Passed, with the final at 2.11 s |
 | `top-battle-machines.toml` | 0.006 | Local | Only the final failed, at 6.42 s. Every final showed within 1.60 s of the close as it came |
+
+## Roads that stay silent
+
+At the whole peak a few dozen viewers took 58 s to leave a robbed machine, and a close waited for them. The rig carries such viewers on one connection, and we guess that it was in TCP's back-off. A phone would have dialled anew.
+So a road is now dialled anew after 2 s without a receipt, and its viewers are numbered so that each arrives once. `Roads.*` shows that. Nothing has confirmed the guess, and a part's log now says when it happens.
+
+That run also seated its last viewers only 0.7 s before time 0. With `--one-setup`, the timed battles now get three times as long as the others took, where they had twice as long.

@@ -30,3 +30,5 @@ The simulator opens a socket in one round trip where a phone needs two or three,
 - **On real processes** the case held in two runs of two, with a p99 of 1.4 s. It once held by chance in one run of three, so it keeps its mark.
 - **Cost:** at an edge that is over 0.3 s late, viewers who tap race sooner.
 - **Not chosen:** a shorter silence for all new viewers, which a first picture on a narrow link would break.
+
+In twelve later runs the case held each time, with a p99 of 1.3 to 1.5 s. One of their 1,608 taps was refused, by the edge that its viewer had moved to. Two in one run would fail the case, so it still keeps its mark.
