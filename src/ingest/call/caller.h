@@ -53,6 +53,7 @@ class Caller final : Line::Listener {
   Circle& circle() const { return *circle_; }
   Time dialled() const { return dialled_; }
   bool has_ended() const { return has_ended_; }
+  bool is_stand_in() const { return is_stand_in_; }
   bool speaks() const { return speaks_; }
 
  private:

@@ -353,4 +353,9 @@ bool Sender::feeds(const BattleId& battle) const {
       airings_, [&](const auto& airing) { return airing->line.open() && airing->line.battle() == battle; });
 }
 
+bool Sender::airs_in(const BattleId& battle) const {
+  const auto bar = barred_until_.find(battle);
+  return feeds(battle) && (bar == barred_until_.end() || bar->second < source_->now());
+}
+
 }  // namespace duelcast::ingest

@@ -56,6 +56,8 @@ class Sender final : ChunkSource::Listener {
   double transcoded_share() const { return transcoded_share_; }
   bool on_air() const;
   bool feeds(const BattleId& battle) const;
+  // It feeds that battle, and no bar in the one before keeps her out of it.
+  bool airs_in(const BattleId& battle) const;
   // Those that she feeds or is about to.
   std::vector<BattleId> battles() const;
   // Whether she feeds a battle that she had joined by then, or that has been seen voting.

@@ -85,7 +85,7 @@ std::vector<BattleId> Senders::battles_of(const ChunkSource* source) const {
   const auto found = std::ranges::find(senders_, source, &Sender::source);
   if (found == senders_.end()) return {};
   std::vector<BattleId> battles = (*found)->battles();
-  std::erase_if(battles, [&](const BattleId& battle) { return !(*found)->feeds(battle); });
+  std::erase_if(battles, [&](const BattleId& battle) { return !(*found)->airs_in(battle); });
   return battles;
 }
 

@@ -20,7 +20,7 @@ class Senders : public Part {
   void take(std::string_view token, SenderProtocol protocol, std::unique_ptr<ChunkSource> source);
   // For a port that has turned a caller away by itself.
   void note_refusal(const std::string& why);
-  // The battles in which that source is on air, the earliest first.
+  // The battles in which that source is on air.
   std::vector<BattleId> battles_of(const ChunkSource* source) const;
   const Gate& gate() const { return gate_; }
 

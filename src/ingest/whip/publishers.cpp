@@ -9,7 +9,7 @@ constexpr Duration kLookEvery = 100ms;
 
 }  // namespace
 
-// Joins one line to a sender's pipe, and to a caller who stands in for her in the call.
+// Joins one line to a sender's pipe, and to the callers who stand in for her in her battles' calls.
 class Publishers::Publisher final : public std::enable_shared_from_this<Publisher>, call::Line::Listener {
  public:
   // Throws Refusal.
@@ -29,33 +29,33 @@ class Publishers::Publisher final : public std::enable_shared_from_this<Publishe
     if (std::exchange(has_ended_, true)) return;
     answer({.error = why});
     pipe_->finish(why);
-    leave_call();
+    leave_calls_but({});
   }
 
-  // Only the device that has her seat is heard. Of several battles, she speaks in the earliest.
+  // She has a stand-in in each battle in which this device is on air.
   void look_after() {
     if (*is_closed_) end({Code::ended, "her sender has ended"});
     if (has_ended_) return;
     const std::vector<BattleId> battles = owner_.senders_.battles_of(source_);
-    const call::Caller* caller = owner_.switchboard_.find(stand_in_);
-    if (caller != nullptr && std::ranges::count(battles, caller->circle().id()) > 0) return;
-    leave_call();
-    if (battles.empty()) return;
-    stand_in_ = owner_.switchboard_.add_stand_in(
-        grant, battles.front(), [weak = weak_from_this()](const std::string& /*offer*/, Listener& listener) {
-          return std::make_unique<Tap>(weak, listener);
-        });
+    leave_calls_but(battles);
+    for (const BattleId& battle : battles) {
+      if (stand_ins_.contains(battle)) continue;
+      const auto tap = [weak = weak_from_this()](const std::string& /*offer*/, Listener& listener) {
+        return std::make_unique<Tap>(weak, listener);
+      };
+      stand_ins_[battle] = owner_.switchboard_.add_stand_in(grant, battle, tap);
+    }
   }
 
   const call::Secret secret;
   const Grant grant;
 
  private:
-  // The stand-in's line. It receives nothing.
+  // A stand-in's line. It receives nothing.
   class Tap final : public call::Line {
    public:
     Tap(std::weak_ptr<Publisher> publisher, Listener& caller) : publisher_(std::move(publisher)) {
-      if (const auto alive = publisher_.lock()) alive->tapped_ = {&caller, alive_};
+      if (const auto alive = publisher_.lock()) alive->tapped_.push_back({&caller, alive_});
     }
 
     void play(uint8_t /*slot*/, uint32_t /*run*/, const call::Packet& /*packet*/) override {}
@@ -90,12 +90,14 @@ class Publishers::Publisher final : public std::enable_shared_from_this<Publishe
   }
 
   void on_packet(const call::Packet& packet) override {
-    if (tapped_.alive.expired()) return;
-    if (!std::exchange(tapped_.is_connected, true)) {
-      tapped_.caller->on_answered({.sends = true});
-      tapped_.caller->on_connected();
+    for (Tapped& tapped : tapped_) {
+      if (tapped.alive.expired()) continue;
+      if (!std::exchange(tapped.is_connected, true)) {
+        tapped.caller->on_answered({.sends = true});
+        tapped.caller->on_connected();
+      }
+      tapped.caller->on_packet(packet);
     }
-    tapped_.caller->on_packet(packet);
   }
 
   void on_connected() override {}
@@ -107,9 +109,14 @@ class Publishers::Publisher final : public std::enable_shared_from_this<Publishe
     if (!is_answered()) owner_.node_.send(std::exchange(edge_, NodeId::none), answer);
   }
 
-  void leave_call() {
-    if (call::Caller* caller = owner_.switchboard_.find(stand_in_))
-      caller->end({Code::ended, "she is off the air"});
+  void leave_calls_but(const std::vector<BattleId>& battles) {
+    std::erase_if(tapped_, [](const Tapped& tapped) { return tapped.alive.expired(); });
+    std::erase_if(stand_ins_, [&](const auto& each) {
+      call::Caller* caller = owner_.switchboard_.find(each.second);
+      if (caller != nullptr && std::ranges::count(battles, each.first) > 0) return false;
+      if (caller != nullptr) caller->end({Code::ended, "she is off the air"});
+      return true;
+    });
   }
 
   Publishers& owner_;
@@ -122,8 +129,8 @@ class Publishers::Publisher final : public std::enable_shared_from_this<Publishe
       std::make_shared<QueuedPipe>([is_closed = is_closed_](const Error& /*why*/) { *is_closed = true; });
   // Its sender owns it, so it is only a name.
   const ChunkSource* source_ = nullptr;
-  call::Secret stand_in_{};
-  Tapped tapped_;
+  std::map<BattleId, call::Secret> stand_ins_;
+  std::vector<Tapped> tapped_;
   bool has_ended_ = false;
   std::unique_ptr<call::Line> line_;
 };

@@ -30,13 +30,10 @@ main(async (lab) => {
   addNetworkCard();
   const ingest = lab.fleet.node.find(({ role }) => role === "ingest");
   const metric = async (name) => valuesIn((await admin(ingest, "/metrics", { ms: 5000 })).data, `${name}\\b`)[0];
-  const id = await lab.create(["Ana", "Bo"], {
-    media: { codec: "h264", fps: 10 },
-    sizes: ["portrait0"],
-    start: "manual",
-  });
+  const lobby = { media: { codec: "h264", fps: 10 }, sizes: ["portrait0"], start: "manual" };
+  const rematch = await lab.create(["Ana", "Bo"], lobby);
   const [url, newToken] = [`${lab.edges[0]}/v1/whip`, () => lab.token({ role: "host", sub: "ana" })];
-  const isFed = async () => (await lab.read(id)).feeding.includes("ana");
+  const isFed = async (battle) => (await lab.read(battle)).feeding.includes("ana");
 
   const refusal = async (body, token = newToken(), type = "application/sdp") => {
     const answer = await fetch(url, {
@@ -54,7 +51,10 @@ main(async (lab) => {
   const heal = await firewall([`udp dport ${ingest.call_port} numgen inc mod 50 == 0 drop`]);
   const script = fileURLToPath(new URL("whip_sender.py", import.meta.url));
   const sender = start("/usr/bin/python3", [script, url, newToken()]);
-  await until("GStreamer's feed", isFed, 40_000).catch(() => assert.fail(sender.text));
+  await until("GStreamer's feed", () => isFed(rematch), 40_000).catch(() => assert.fail(sender.text));
+  // She must be heard here, though her feed has reached the rematch first.
+  const id = await lab.create(["Ana", "Bo"], { ...lobby, next: rematch });
+  await until("her feed in both", () => isFed(id));
   const { devices } = await lab.call("GET", `battles/${id}/hosts/ana/devices`);
   assert.deepEqual(
     devices.map(({ kind, state }) => `${kind} ${state}`),
@@ -104,7 +104,7 @@ main(async (lab) => {
   );
 
   assert.equal((await fetch(location, { method: "DELETE" })).status, 200);
-  await until("the end of her feed", async () => !(await isFed()));
+  await until("the end of her feed", async () => !(await isFed(id)));
   assert.equal(await getting(bo), "nothing");
   return [losses === 0, `${losses} losses were left unrepaired`];
 });
