@@ -219,6 +219,10 @@ TEST_F(Commands, MistakesAreNamed) {
       {"host " + id, "--as"},
       {"host " + id + " --as nobody", "host"},
       {"host " + id + " --as ana --listen srt://127.0.0.1:9000 --key base64+has+plus", "letters, digits"},
+      {"host " + id + " --as ana --listen srt://127.0.0.1:99999 --key 0123456789", "srt://ADDRESS:PORT"},
+      {"host 12 --as ana --listen srt://127.0.0.1:9000 --key 0123456789", "32 hex digits"},
+      {"vote " + id + " ana --points 0", "1 to 4294967295"},
+      {"fleet new.toml --machines a=127.0.0.1 --cell-size 1 --viewers nan", "nan is not a number"},
       {"host " + id + " --as ana --video none.mp4", "cannot open none.mp4"},
       {"host " + id + " --as ana --video clip.mkv", "codec is h264"}};
   for (const auto& [arguments, cause] : mistakes) {

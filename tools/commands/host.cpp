@@ -41,7 +41,8 @@ struct Listener {
 
 boost::asio::ip::udp::endpoint listening_address(const std::string& address) {
   const auto url = boost::urls::parse_uri(address);
-  if (!url || url->scheme() != "srt" || url->has_query() || url->port_number() == 0)
+  if (!url || url->scheme() != "srt" || url->has_query() || url->port_number() == 0 ||
+      url->port() != std::to_string(url->port_number()))
     throw Refusal(Code::malformed, "--listen takes srt://ADDRESS:PORT. For RTMP, use an ingest node");
   boost::asio::io_context io;
   const std::string host = url->host_address().empty() ? "0.0.0.0" : url->host_address();
@@ -120,10 +121,12 @@ void host(const HostOptions& options) {
   if (options.id.empty() && !options.access.has_token()) {
     throw Refusal(Code::malformed, "give the host's ID with --as, or its token with --token");
   }
+  // A listener waits for its sender, so mistakes are named first.
+  const BattleId first = options.access.battle();
   Evening evening{open_video(options)};
   const auto gateway = options.access.connect();
   try {
-    for (std::optional<BattleId> battle = options.access.battle(); battle;) {
+    for (std::optional<BattleId> battle = first; battle;) {
       try {
         const std::string token = options.access.token(options.id, battle);
         feed(*gateway, *battle, token, evening);
@@ -132,7 +135,7 @@ void host(const HostOptions& options) {
         if (battle && evening.passed.contains(*battle)) break;
       } catch (const Refusal& refusal) {
         // A next battle may be named before it is created, and need not seat this host.
-        const bool followed = battle != options.access.battle();
+        const bool followed = battle != first;
         if (followed && refusal.code() == Code::forbidden && evening.fed != battle) break;
         // A listener's first call waits for its sender, so nobody is there to start it again.
         const bool unattended = followed || !options.listen.empty();

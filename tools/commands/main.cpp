@@ -2,6 +2,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <csignal>
 #include <iostream>
 
@@ -34,7 +35,7 @@ void add_commands(CLI::App& app) {
   add_children(app);
 }
 
-// CLI11 would take 0100 for octal.
+// CLI11 would take 0100 for octal, and its ranges let "nan" pass.
 void read_numbers_as_decimal(CLI::App& app) {
   const CLI::Validator decimal(
       [](std::string& text) -> std::string {
@@ -44,10 +45,14 @@ void read_numbers_as_decimal(CLI::App& app) {
         return "";
       },
       "");
+  const auto is_a_number = [](const std::string& text) -> std::string {
+    return std::isnan(std::strtod(text.c_str(), nullptr)) ? text + " is not a number" : "";
+  };
   for (CLI::App* command : app.get_subcommands({})) {
     for (CLI::Option* option : command->get_options()) {
       const std::string type = option->get_type_name();
       if (type.starts_with("UINT") || type.starts_with("INT")) option->transform(decimal);
+      if (type.starts_with("FLOAT")) option->check(is_a_number);
     }
   }
 }
@@ -91,7 +96,8 @@ int main(int argc, char** argv) {
   try {
     return run(argc, argv);
   } catch (const Refusal& refusal) {
-    return fail(refusal, refusal.code() == Code::malformed ? kBadInput : kFailed);
+    const bool is_bad_input = refusal.code() == Code::malformed || refusal.code() == Code::unknown_layout;
+    return fail(refusal, is_bad_input ? kBadInput : kFailed);
   } catch (const std::exception& error) {
     return fail(error, kFailed);
   }

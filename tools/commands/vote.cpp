@@ -77,7 +77,7 @@ void add_vote(CLI::App& app) {
   command.add_option("host", options->host, "The host's ID")->required();
   command.add_option("--id", options->id, "The vote's ID, to repeat it safely; by default a new one");
   command.add_option("--points", options->points, "Send a gift of this many points, with the platform's key")
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(1U, UINT32_MAX));
   command.callback([options, &command] {
     if (command.count("--id") > 0 && options->id.empty()) throw Refusal(Code::malformed, "--id is empty");
     vote(*options);
