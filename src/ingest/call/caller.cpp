@@ -83,8 +83,9 @@ void Caller::check_seat() {
 void Caller::follow(const Battle& battle) {
   if (grant_) stage::host_of(*grant_, battle);
   // A feed has a stand-in of its own there.
-  const bool may_go_on = !is_stand_in_ && battle.next && !(grant_ && grant_->battle) && battle.next != battle.id &&
-                         !passed_.contains(*battle.next) && passed_.size() < kMostPassed;
+  const bool may_go_on = !is_stand_in_ && battle.next && !(grant_ && grant_->battle) &&
+                         battle.next != battle.id && !passed_.contains(*battle.next) &&
+                         passed_.size() < kMostPassed;
   if (!may_go_on) throw Refusal(battle.taken_down ? Code::taken_down : Code::ended, "the battle has ended");
   if (grant_ && grant_->expires <= owner_.time().earliest)
     throw Refusal(Code::unauthorized, "the token has expired");

@@ -116,7 +116,8 @@ void Switchboard::limit_dials_of(const Grant& grant) {
 
   std::vector<Caller*> hers;
   for (const auto& [secret, caller] : callers_) {
-    if (caller->grant() && !caller->has_ended() && !caller->is_stand_in() && ingest::host_key(*caller->grant()) == host)
+    if (caller->grant() && !caller->has_ended() && !caller->is_stand_in() &&
+        ingest::host_key(*caller->grant()) == host)
       hers.push_back(caller.get());
   }
   if (hers.size() < kCallersPerHost) return;
