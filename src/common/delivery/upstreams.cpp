@@ -51,8 +51,8 @@ bool Upstreams::crowded(NodeId peer) const {
 
 bool Upstreams::shunned(NodeId peer) const {
   const auto shun = shuns_.find(peer);
-  return (shun != shuns_.end() && node_.now() < shun->second.until) ||
-         node_.hearing().flaps(node_.now(), peer);
+  const Time now = node_.now();
+  return (shun != shuns_.end() && now < shun->second.until) || node_.hearing().flaps(now, peer);
 }
 
 // Nodes share their machine's cores and its link.

@@ -1,6 +1,7 @@
 #include "edge/sending/pacer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "contracts/model/deadlines.h"
@@ -19,8 +20,11 @@ constexpr std::array kGearShares = {1.0, 0.8, 0.3};
 // The opening share of a bitrate holds an answer in a frame of its own, with room to spare.
 constexpr uint32_t kBitsPerVote = 320;
 
+// As from_seconds, whose rounding has a branch that is mispredicted every other time. A segment needs dozens.
+Duration span_of(double seconds) { return Duration(static_cast<int64_t>(std::rint(seconds * 1e6))); }
+
 Duration cost(size_t bytes, double bits_per_s) {
-  return from_seconds(8 * static_cast<double>(bytes) / bits_per_s);
+  return span_of(8 * static_cast<double>(bytes) / bits_per_s);
 }
 
 }  // namespace
@@ -57,7 +61,7 @@ void Pacer::resume(Time now, Time last_segment) {
 
 void Pacer::slow_down(Time from, uint8_t gear) {
   Time& until = slowed_until_[gear - 1];
-  until = std::max(until, from + from_seconds(kWindowS));
+  until = std::max(until, from + span_of(kWindowS));
   if (until > opened_) gear_ = std::max(gear_, gear);
 }
 
@@ -74,7 +78,7 @@ void Pacer::arrived_late(Time as_if_sent, size_t packets, size_t messages) {
   Duration room = deadline::kJitter;
   for (uint8_t gear = 1; gear <= kLowGears && paid_at(messages) - room > paid_until_; ++gear) {
     slow_down(as_if_sent, gear);
-    room = from_seconds((kCap * kWindowS - burst_s()) / rate_in(gear) - kWindowS) - (depth() - deep);
+    room = span_of((kCap * kWindowS - burst_s()) / rate_in(gear) - kWindowS) - (depth() - deep);
   }
   paid_until_ = std::max(paid_until_, paid_at(messages) - room);
 }
@@ -83,15 +87,15 @@ void Pacer::space_from(Time as_if_sent, size_t since) {
   last_picture_ = std::max(last_picture_, as_if_sent + spacing() * static_cast<int64_t>(since));
 }
 
-Duration Pacer::spacing() const { return from_seconds(segment_ms_ / (1000 * kCatchUp)); }
+Duration Pacer::spacing() const { return span_of(segment_ms_ / (1000 * kCatchUp)); }
 
 size_t Pacer::bytes_in(Duration span) const {
   return static_cast<size_t>(to_seconds(span) * bits_per_s_ / 8);
 }
 
 Duration Pacer::at_the_cap(size_t bytes, size_t plain_bytes, Duration period) {
-  return from_seconds(kSegmentShare / kCap * to_seconds(period) * static_cast<double>(bytes) /
-                      static_cast<double>(plain_bytes));
+  return span_of(kSegmentShare / kCap * to_seconds(period) * static_cast<double>(bytes) /
+                 static_cast<double>(plain_bytes));
 }
 
 // A long window may begin with the deep bucket's last burst.
@@ -119,9 +123,9 @@ double Pacer::spare_rate() const { return 0.9 * (full_rate() - segment_share());
 
 double Pacer::message_rate() const { return started_ ? spare_rate() : opening_share_; }
 
-Duration Pacer::depth() const { return from_seconds(burst_s() / rate()); }
+Duration Pacer::depth() const { return span_of(burst_s() / rate()); }
 
-Duration Pacer::message_depth() const { return from_seconds(kMessageBurstS / message_rate()); }
+Duration Pacer::message_depth() const { return span_of(kMessageBurstS / message_rate()); }
 
 // At worst the last segment filled the bucket, and a burst and a steady flow of messages followed, on that
 // connection or on others that brought no segment. Even a viewer with no segment yet may have had the burst.
@@ -129,8 +133,8 @@ Time Pacer::owed_until() const {
   if (started_) return paid_until_;
   const double flow = std::max(kCap - kSegmentShare, message_rate() * least_bits_per_s_ / bits_per_s_);
   const double flowed_s = flow * std::max(to_seconds(opened_ - last_picture_), 0.0);
-  const Time inherited = std::max(last_picture_ + depth() + from_seconds(flowed_s / rate()), opened_) +
-                         from_seconds(kMessageBurstS / rate());
+  const Time inherited = std::max(last_picture_ + depth() + span_of(flowed_s / rate()), opened_) +
+                         span_of(kMessageBurstS / rate());
   return std::max(paid_until_, inherited + cost(opening_bytes_, rate() * bits_per_s_));
 }
 
@@ -178,8 +182,8 @@ void Pacer::sent_beside(Time now, size_t bytes) {
   // The votes come again by then.
   beside_paid_until_ =
       std::min(from + cost(bytes, message_rate() * least_bits_per_s_), now + deadline::kVoteRetry);
-  paid_until_ = std::max(paid_until_, now) +
-                from_seconds(to_seconds(beside_paid_until_ - from) * message_rate() / rate());
+  paid_until_ =
+      std::max(paid_until_, now) + span_of(to_seconds(beside_paid_until_ - from) * message_rate() / rate());
 }
 
 void Pacer::postpone(Duration late) {

@@ -156,7 +156,7 @@ Time Transit::drained(Time before, const Sent& sent) const {
   const auto drain = [&](size_t bytes) { return Pacer::at_the_cap(bytes, sent.plain_bytes, sent.period); };
   const uint32_t end = &sent == &sent_.back() ? written_ : (&sent + 1)->end - (&sent + 1)->bytes;
   // More small messages pile up behind it only in an interruption of seconds, which the cap leaves out.
-  const Duration messages = std::min(drain(end - sent.end), kPlayerBuffer);
+  const Duration messages = end == sent.end ? 0us : std::min(drain(end - sent.end), kPlayerBuffer);
   return std::max(before, sent.at + (sent.reported ? sent.delay : sent.hop_delay)) + drain(sent.bytes) +
          messages;
 }

@@ -165,6 +165,7 @@ void Run::prefetch_parts(Prefetching::Reach reach) const {
   } else {
     stream->prefetch_newest();
     prefetch(battle());
+    prefetch(battle_->meter.get(), sizeof *battle_->meter);
   }
 }
 

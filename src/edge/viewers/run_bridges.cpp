@@ -85,7 +85,8 @@ void Run::await_region(Time now) {
 // Only a picture that has come late may be older than usual, so a run catches up as soon as a lag is over.
 // The messages that begin a run delay its second picture, which must not grow too old for that.
 Duration Run::oldest_picture(Duration age_on_arrival) const {
-  const Duration in_lag = std::min(age_on_arrival + kLateTurn, current_.stream()->oldest_picture());
+  Duration in_lag = age_on_arrival + kLateTurn;
+  if (in_lag > deadline::kOldestPicture) in_lag = std::min(in_lag, current_.stream()->oldest_picture());
   return std::max({deadline::kOldestPicture, in_lag, oldest_on_long_path()}) -
          (started_ ? 0us : Beat::kMoment);
 }
