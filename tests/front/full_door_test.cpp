@@ -147,6 +147,20 @@ TEST_F(AFullEdge, TakesAGiftAmongConnectionsThatSendNothing) {
   EXPECT_LE(connections(), 1 + kExtraPlaces);
 }
 
+TEST_F(AFullEdge, TakesAGiftAmongOthersRequestsThatAreUnderWay) {
+  loop.tick = [this] { sim.run_for(1us); };
+  while (peers.size() < kExtraPlaces)
+    peers.emplace_back(loop, door->endpoint(), false, boost::asio::ip::make_address("127.0.0.2")).send("GET");
+  const auto unfinished = [this] {
+    return sim.node(node_id("edge0")).metrics().value("client_unfinished_bytes");
+  };
+  loop.until([&] { return connections() == 1 + kExtraPlaces && unfinished() > 0; });
+  for (size_t turn = 0; turn < kExtraPlaces; ++turn) loop.turn();
+  loop.tick = [this] { sim.run_for(1ms); };
+  EXPECT_THAT(gift(), HasSubstr(R"("counted")"));
+  EXPECT_LE(connections(), 1 + kExtraPlaces);
+}
+
 TEST_F(AFullEdge, TakesAGiftAmongRefusedClientsThatNeverHangUp) {
   while (peers.size() < 2 * kExtraPlaces) ASSERT_EQ(handshake("/v1/feed", own), 503);
   EXPECT_THAT(gift(), HasSubstr(R"("counted")"));

@@ -304,14 +304,15 @@ TEST(Requests, CountAsUnreadUntilTheLastIsHandled) {
   loop.until([&] { return server.unread_for() < 1ms; });
 }
 
+bool is_trusted(const HttpRequest& request) { return request.path() == "/trusted"; }
+
 TEST(Requests, WaitForSpareTimeOnceTheyHaveHadTheirShareUnlessTheirCallerIsTrusted) {
   Loop loop;
   bool wanted = false;
   int handled = 0;
-  HttpServer server(loop.io, {.want_spare_time = [&] { wanted = true; }},
+  HttpServer server(loop.io, {.trusts = is_trusted, .want_spare_time = [&] { wanted = true; }},
                     [&](const HttpRequest& request, const Respond& respond) {
                       ++handled;
-                      request.goes_first = request.path() == "/trusted";
                       if (request.path() == "/slow") std::this_thread::sleep_for(5ms);
                       respond(HttpResponse::text("ok"));
                     });

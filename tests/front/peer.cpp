@@ -53,8 +53,10 @@ std::string handshake_text(std::string_view target) {
       target);
 }
 
-Peer::Peer(Loop& loop, const tcp::endpoint& server, bool tls) : loop_(loop) {
-  tcp::socket socket(loop.io, tcp::v4());
+Peer::Peer(Loop& loop, const tcp::endpoint& server, bool tls, const boost::asio::ip::address& from)
+    : loop_(loop) {
+  tcp::socket socket(loop.io, server.protocol());
+  if (!from.is_unspecified()) socket.bind({from, 0});
   // Fixed buffers, so that a peer that does not read soon fills them.
   socket.set_option(tcp::socket::receive_buffer_size(128 * 1024));
   socket.set_option(tcp::socket::send_buffer_size(128 * 1024));

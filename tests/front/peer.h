@@ -47,7 +47,8 @@ std::string handshake_text(std::string_view target);
 
 class Peer {
  public:
-  Peer(Loop& loop, const boost::asio::ip::tcp::endpoint& server, bool tls = false);
+  Peer(Loop& loop, const boost::asio::ip::tcp::endpoint& server, bool tls = false,
+       const boost::asio::ip::address& from = {});
 
   void send(std::string_view bytes);
   // How many bytes the socket took. After a short one, offer the rest.

@@ -54,13 +54,17 @@ const Route& find_route(Call& call) {
   throw Refusal(Code::unsupported, fmt::format("this address takes {}", fmt::join(other_methods, " or ")));
 }
 
-std::string credential_of(const HttpRequest& request) {
+std::optional<std::string> find_credential(const HttpRequest& request) {
   constexpr absl::string_view kScheme = "Bearer ";
   const std::string given(request.header("Authorization"));
   if (absl::StartsWithIgnoreCase(given, kScheme)) {
     return std::string(absl::StripAsciiWhitespace(given.substr(kScheme.size())));
   }
-  if (auto token = request.query("token")) return std::move(*token);
+  return request.query("token");
+}
+
+std::string credential_of(const HttpRequest& request) {
+  if (auto credential = find_credential(request)) return std::move(*credential);
   throw Refusal(Code::unauthorized,
                 "send a key or a token, as \"Authorization: Bearer ...\" or as ?token=...");
 }
@@ -68,7 +72,6 @@ std::string credential_of(const HttpRequest& request) {
 void check_caller(Call& call, uint8_t allowed) {
   const std::string credential = credential_of(call.request);
   if (!is_platform_key(call.keyring.keys(), credential)) call.claims = call.keyring.check(credential);
-  call.request.goes_first = call.from_platform();
   if (const auto time = call.from_platform() ? call.request.header("Duelcast-Timestamp") : ""; !time.empty())
     call.edge.time().hear_platform(1000 *
                                    parse_whole("Duelcast-Timestamp", time, 1'000'000'000, 99'999'999'999));
@@ -122,6 +125,10 @@ HttpResponse preflight() {
 }
 
 }  // namespace
+
+bool shows_platform_key(const HttpRequest& request, const Keys& keys) {
+  return is_platform_key(keys, find_credential(request).value_or(""));
+}
 
 std::string Call::credential() const { return credential_of(request); }
 

@@ -90,6 +90,7 @@ std::span<const Route> socket_routes();
 // All of the above.
 const std::vector<Route>& routes();
 
+bool shows_platform_key(const HttpRequest& request, const Keys& keys);
 // Finds the route, checks the credential and makes the call.
 void dispatch(Call call);
 

@@ -13,9 +13,13 @@ constexpr size_t kRationsInSecond = 10;
 
 // No cookie is ever a credential, so pages of any origin may call. Browsers must not take JSON with a host's
 // name in it for a page.
-HttpOptions for_clients(HttpOptions options, Metrics& metrics, Timer& spare_time, const Edge& edge) {
+HttpOptions for_clients(HttpOptions options, Metrics& metrics, Timer& spare_time, const Edge& edge,
+                        const api::Keyring& keyring) {
   options.metrics = &metrics;
   options.handles_extras = true;
+  options.trusts = [&keyring](const HttpRequest& request) {
+    return api::shows_platform_key(request, keyring.keys());
+  };
   // It fires behind every segment that is due, so handshakes and requests get less of the loop as the viewers
   // need more.
   options.want_spare_time = [&spare_time, &edge] { spare_time.set_in(edge.door_rest()); };
@@ -38,7 +42,7 @@ struct FrontDoor::Parts : Part {
                      server.serve_waiting();
                      shaking += node.now() - start;
                    }),
-        server(io, for_clients(std::move(options.http), node.metrics(), spare_time, edge),
+        server(io, for_clients(std::move(options.http), node.metrics(), spare_time, edge, keys),
                [this, &node, &edge](const HttpRequest& request, const Respond& respond) {
                  api::dispatch({edge, node, keys, files, limits, hls, request, respond});
                }),

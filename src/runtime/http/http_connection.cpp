@@ -75,15 +75,22 @@ std::string escape_rest(std::string_view target) {
 }  // namespace
 
 HttpConnection::HttpConnection(Poller& poller, Channel channel, const HttpOptions& options,
-                               const HttpHandler& handler, Lobby& lobby, bool extra)
-    : Connection(poller, std::move(channel)), Guest(lobby, extra), options_(options), handler_(handler) {
-  set_progress(Progress::silent);
+                               const HttpHandler& handler, Lobby& lobby, bool extra,
+                               const TrustedAddresses::Address& from)
+    : Connection(poller, std::move(channel)),
+      Guest(lobby, extra),
+      options_(options),
+      handler_(handler),
+      from_(from),
+      goes_first_(lobby.trusted.has(from)) {
+  set_progress(Progress::silent, goes_first_);
   poller_.set_deadline(*this, options_.request_time);
 }
 
 void HttpConnection::on_readable() {
-  if (!open() || goes_first_) return read();
-  set_progress(Progress::under_way);
+  if (!open()) return read();
+  set_progress(Progress::under_way, goes_first_);
+  if (goes_first_) return take_turn(false);
   if (!handshaking() && try_turn()) return;
   pause_reading(true);
   wait_for_turn(poller_.read_until());
@@ -132,7 +139,7 @@ void HttpConnection::on_progress() {
   if (!open()) {
     std::string().swap(input_);
     parser_.reset();
-    if (lingering()) set_progress(Progress::answered);
+    if (lingering()) set_progress(Progress::answered, goes_first_);
     return hold(queued());
   }
   pause_reading(input_.size() > kMaxHeaderBytes);
@@ -201,17 +208,18 @@ void HttpConnection::handle(const HttpRequest::Message& message) {
     if (const auto exchange = weak.lock()) exchange->connection.respond(std::move(response));
   };
   handling_ = true;
+  goes_first_ = false;
   try {
     const std::string target = escape_rest(without_origin(message.target()));
     const auto url = boost::urls::parse_origin_form(target);
     if (!url) throw Refusal(Code::malformed, "the address must be a path and a query, percent-encoded");
     const HttpRequest request{message, *url};
-    goes_first_ = false;
+    goes_first_ = options_.trusts && options_.trusts(request);
     handler_(request, respond);
-    goes_first_ = request.goes_first;
   } catch (const Refusal& refusal) {
     respond(HttpResponse::error(refusal.error()));
   }
+  if (const auto from = std::exchange(from_, {})) lobby_.trusted.note(*from, goes_first_);
   handling_ = false;
   send_response();
 }

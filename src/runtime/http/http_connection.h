@@ -13,7 +13,7 @@ class HttpConnection final : public Connection, private Lobby::Guest {
  public:
   // `options`, `handler` and `lobby` outlive it.
   HttpConnection(Poller& poller, Channel channel, const HttpOptions& options, const HttpHandler& handler,
-                 Lobby& lobby, bool extra);
+                 Lobby& lobby, bool extra, const TrustedAddresses::Address& from);
 
  private:
   // Beast's own would add trailers to the headers, where no proxy in front has checked them.
@@ -49,6 +49,8 @@ class HttpConnection final : public Connection, private Lobby::Guest {
 
   const HttpOptions& options_;
   const HttpHandler& handler_;
+  // Until its first request has shown whose it is.
+  std::optional<TrustedAddresses::Address> from_;
   std::string input_;
   std::unique_ptr<Parser> parser_;
   std::shared_ptr<Exchange> exchange_;
@@ -58,7 +60,7 @@ class HttpConnection final : public Connection, private Lobby::Guest {
   bool delivers_ = false;
   bool paced_ = false;
   bool handling_ = false;
-  bool goes_first_ = false;
+  bool goes_first_;
 };
 
 }  // namespace duelcast::http

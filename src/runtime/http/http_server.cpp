@@ -69,7 +69,7 @@ struct HttpServer::Parts {
     if (options.tls) tls = load_tls(*options.tls, tickets, *lobby);
     forget_old_keys();
     listener = &poller.make<Listener>(*lobby, io, options.listen, tls != nullptr,
-                                      [this](Descriptor socket) { accept(std::move(socket)); });
+                                      std::bind_front(&Parts::accept, this));
   }
 
   // Also while no client comes.
@@ -88,15 +88,17 @@ struct HttpServer::Parts {
     });
   }
 
-  void accept(Descriptor socket) {
+  void accept(Descriptor socket, const TrustedAddresses::Address& from) {
     const size_t connections = poller.traffic().connections;
     // Browsers keep a connection open after asking where to connect. It must not cost a viewer its place.
     const bool full = connections >= options.max_connections && !lobby->make_room();
     if (full) ++refused;
-    if (full && connections >= options.max_connections + kExtraPlaces && !lobby->make_room_for_extra())
+    if (full && connections >= options.max_connections + kExtraPlaces &&
+        !lobby->make_room_for_extra(lobby->trusted.has(from)))
       return;
     poller.make<HttpConnection>(Channel(std::move(socket), tls ? tls->native_handle() : nullptr),
-                                full ? extra_options : options, full ? handle_extra : handler, *lobby, full);
+                                full ? extra_options : options, full ? handle_extra : handler, *lobby, full,
+                                from);
   }  // The poller owns it.
 
   HttpOptions options;

@@ -37,9 +37,6 @@ struct HttpRequest {
 
   const Message& message;
   boost::urls::url_view url;
-  // The handler sets it for a caller whom it trusts. The connection's next request then waits behind no
-  // crowd.
-  mutable bool goes_first = false;
   // Set if its connection came past the limit: so many of the places for those are not held by WebSockets.
   std::optional<size_t> extra_places{};
 };
@@ -88,6 +85,9 @@ struct HttpOptions {
   size_t max_connections = 0;
   // In place of that 503 the handler gets the request, and must call HttpRequest::need_room.
   bool handles_extras = false;
+  // Whether a request is a trusted caller's. The next on its connection then waits behind no crowd, and
+  // neither do new connections from its address: see http::TrustedAddresses.
+  std::function<bool(const HttpRequest&)> trusts;
   size_t max_body_bytes = 64 * 1024;
   // For all unfinished handshakes, requests and responses. Past it, the oldest one's connection is dropped.
   size_t max_unfinished_bytes = 64 * 1024 * 1024;
@@ -117,8 +117,8 @@ class HttpServer {
   size_t max_connections() const;
   // For new connections. If it throws, the old certificate stays.
   void set_tls(const Certificate& certificate);
-  // Takes about so many clients until the next call. Further ones get no answer. Without a number, it takes
-  // all again.
+  // Takes about so many clients until the next call. Further ones get no answer, unless their address is
+  // trusted. Without a number, it takes all again.
   void ration(std::optional<size_t> clients);
   // Rises when clients are ignored or refused for lack of room.
   uint64_t turned_away() const;

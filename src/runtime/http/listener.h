@@ -11,15 +11,18 @@
 namespace duelcast::http {
 
 // Accepts clients. It takes turns with the handshakes and requests, so a rush waits in the kernel, where it
-// costs this process nothing.
+// costs this process nothing. The lobby's trusted addresses have a queue of their own, which waits for no
+// turn and passes no gate.
 class Listener final : public Pollable, private Lobby::Guest {
  public:
   // The kernel drops a client that takes no bytes for this long.
   static constexpr Duration kLongestStall = 120s;
 
+  using Accepted = std::function<void(Descriptor, const TrustedAddresses::Address& from)>;
+
   // Fills in the port if it is 0. Throws std::runtime_error, with the cause, if it cannot listen.
   Listener(Poller& poller, Lobby& lobby, boost::asio::io_context& io,
-           boost::asio::ip::tcp::endpoint& endpoint, bool tls, std::function<void(Descriptor)> accepted);
+           boost::asio::ip::tcp::endpoint& endpoint, bool tls, Accepted accepted);
 
   // See HttpServer::ration.
   void ration(std::optional<size_t> clients);
@@ -31,20 +34,27 @@ class Listener final : public Pollable, private Lobby::Guest {
   void close();
 
  private:
+  class TrustedQueue;
+
   void on_ready(uint32_t events) override;
   void on_deadline() override;
   void take_turn(bool late) override;
-  void accept();
-  void rest();
+  void accept(Pollable& queue, int socket);
+  void watch(Pollable& queue, int socket);
+  void rest(Pollable& queue, int socket);
+  void steer() const;
 
   Poller& poller_;
   bool tls_;
   bool resends_often_ = false;
   boost::asio::ip::tcp::endpoint endpoint_;
   Descriptor socket_;
+  // Null if the port cannot be shared. The poller owns it.
+  TrustedQueue* trusted_ = nullptr;
+  bool closed_ = false;
   std::optional<SynGate> gate_;
   uint64_t ignored_ = 0;
-  std::function<void(Descriptor)> accepted_;
+  Accepted accepted_;
 };
 
 }  // namespace duelcast::http

@@ -56,10 +56,12 @@ void Lobby::Guest::set_idle(bool idle) {
   lobby_.idle_.push_back(*this);
 }
 
-void Lobby::Guest::set_progress(Progress progress) {
+void Lobby::Guest::set_progress(Progress progress, bool trusted) {
   if (!extra_) return;
   yielding_.unlink();
-  if (progress == Progress::silent) lobby_.yielding_.push_back(*this);
+  if (progress == Progress::silent)
+    (trusted ? lobby_.yielding_to_trusted_ : lobby_.yielding_).push_back(*this);
+  if (progress == Progress::under_way && !trusted) lobby_.yielding_to_trusted_.push_front(*this);
   if (progress == Progress::answered) lobby_.yielding_.push_front(*this);
 }
 
@@ -102,9 +104,10 @@ bool Lobby::make_room() {
   return true;
 }
 
-bool Lobby::make_room_for_extra() {
-  if (yielding_.empty()) return false;
-  turn_away(yielding_.front());
+bool Lobby::make_room_for_extra(bool trusted_one) {
+  auto& yielding = yielding_.empty() && trusted_one ? yielding_to_trusted_ : yielding_;
+  if (yielding.empty()) return false;
+  turn_away(yielding.front());
   return true;
 }
 

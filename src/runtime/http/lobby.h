@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/time.h"
+#include "runtime/http/trusted_addresses.h"
 #include "runtime/node/metrics.h"
 
 namespace duelcast::http {
@@ -38,8 +39,9 @@ class Lobby {
     // away before this returns.
     void hold(size_t bytes);
     void set_idle(bool idle);
-    // An extra one gives way to a newer one, unless it is under way.
-    void set_progress(Progress progress);
+    // An extra one gives way to any newer one once it is answered, or while it is silent and not `trusted`.
+    // Otherwise it does only to a trusted one, and not if it is trusted and under way.
+    void set_progress(Progress progress, bool trusted);
     bool extra() const { return extra_; }
     void leave();
 
@@ -74,7 +76,7 @@ class Lobby {
   // Sends away the guest that has been idle longest, if there is one.
   bool make_room();
   // Sends away an extra one that has its answer, or else the one that has been silent longest.
-  bool make_room_for_extra();
+  bool make_room_for_extra(bool trusted_one);
   size_t extras() const { return extras_; }
   // Somebody waits for a turn.
   bool has_line() const { return !line_.empty(); }
@@ -85,6 +87,8 @@ class Lobby {
   std::shared_ptr<void> request_mark() const { return requests_; }
   // Whether any handshake, request or response is unfinished.
   bool busy() const { return bytes_ > 0 || !line_.empty() || requests_.use_count() > 1; }
+
+  TrustedAddresses trusted;
 
  private:
   template <Guest::Hook Guest::*kHook>
@@ -105,6 +109,7 @@ class Lobby {
   size_t extras_ = 0;
   // The next to give way is first.
   List<&Guest::yielding_> yielding_;
+  List<&Guest::yielding_> yielding_to_trusted_;
   // Each has the longest there first.
   List<&Guest::waiting_> idle_;
   List<&Guest::waiting_> line_;
