@@ -47,11 +47,42 @@ A model-made review found timely votes that the old rule had kept. A dead edge b
 | Half are | 1 of 18 | 0 of 18 |
 | **Two thirds are, or an edge hands on beside any shut door** | 0 of 18 | 0 of 18 |
 
-So such a hand-on now starts the quiet time too. A wide battle waits for as long as one of its edges does that. What this costs on many machines was not measured.
+That first rule went by the edge: any hand-on there began the quiet time of all its battles again. In a wide battle some edge always hands on, so its close could wait for good.
+
+## Voters who are on their way
+
+Two thirds rest on chance. With a quarter of all doors shut, one mover in 16,000 meets seven of them in a row, and a lost edge has thousands. 0.10.0 kept those votes.
+A model-made test then found that an edge that drains lost votes beside shut doors, in 17 of 200 random plays, as it had in 0.10.0. A drain was neither a loss nor an overload.
+
+| Option | Why not |
+|---|---|
+| Let a mover past the gate | The gate sees only a SYN, which shows no pass. A port for movers would need new clients, firewalls and proxies |
+| Open all doors after a loss | The crowd comes in too, and takes an overloaded edge's last time |
+| Any door, while any voter is missing | A real audience always has one. The load generator has none, so it would have looked good |
+| Any door, for one round of a client's 13 edges | Still chance, if less of it |
+| **Any door, while the very voters who had to move are unheard** | Chosen |
+
+The roster already knows whom a lost edge had, and the passes say who has arrived. So the close now waits, while any voter is unheard:
+
+| Who has moved | Doors that count | For |
+|---|---|---|
+| A lost edge's voter who has arrived nowhere | Any of the battle's | As long as one is shut, as in 0.10.0. That is a spell by the promise's own words |
+| One who was sent on before it was heard to the end, by a drain or for load | Any around that edge | 4.5 s from then |
+| The same, within the last minute | Two thirds | As long as they are shut |
+
+Voters are heard to the end a second before the close is due, so later hand-ons hold nothing. And an edge that only evens out the machines leaves a closing battle's voters alone.
+
+| Story in `ShutDoors` | Before | Now |
+|---|---|---|
+| A lost edge's voter knows only the 3 shut doors of 14 | Its votes are lost | They count, and the close follows its arrival |
+| Another battle's viewers are handed on beside a shut door | The close is 3.9 s late | Under 1 s |
+| An edge drains amid shut doors, in 200 random plays | 17 lost votes | None did |
 
 ## What is left
 
-The rule rests on chance where the named edges are drawn. With a quarter of all doors wholly shut, one mover in 16,000 meets seven of them in a row. It then counts as unheard.
+A real edge always has a voter who never returns. So after an edge's loss, one door that stays shut holds the close as it did in 0.10.0, up to `forced`. We chose the vote over the wait.
+An overloaded edge that hands on beside a shut door in the grace can make a close about 3.5 s late with no spell, if any voter is unheard.
+A sender who is in no roster, and a mover whose edge did not fail, still rest on the two thirds.
 
 On 64 machines the rule did not save the next run's closes. About 20 neighbouring machines were overloaded together, their doors were mostly shut, and the cells there closed up to 34 s late. Nearly all others were on time.
 A client's spares lie beyond such a stretch, so the wait could also ask that far doors be shut. That was not built: a back end may have no spares, and such a stretch fails a run by its joins anyway.

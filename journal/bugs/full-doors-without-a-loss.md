@@ -1,6 +1,6 @@
 # Full edges kept a first vote out of an `exact` result
 
-**Fixed for edges at their limit of connections. Open for connections that a door leaves unread.**
+**Fixed for edges at their limit of connections, and for the platform's addresses. Open for other connections that a door leaves unread.**
 
 - **Found by** a model-made review of the design.
 - **Showed:** with no failure, a gift that no edge let in was `closed`, and nobody was unheard.
@@ -42,4 +42,20 @@ An unread connection looks the same for a gift and for another battle's spectato
 No rule of any node can pass both. The twin's second story has the same seed and the same events until the gift arrives, 4 s after the scheduled close. It has no spell, so its close must come within 1 s, and by then no node can tell the two apart.
 
 The [waiting line](../waiting-line.md) makes shut doors rarer, and a close now waits for requests on connections that an edge has accepted. A back end that keeps its connections open therefore passes no door.
-One that must dial is covered only by `await_sign_off`. The gate's filter could let in the few addresses that have shown the platform's key, which would not help behind a proxy. That was not built.
+
+## The platform's addresses
+
+A back end that had to dial met four things that viewers can fill: the gate's ration, the kernel's queue, the line for handshakes, and the 64 places. Letting it past the gate alone would have left three.
+So the port has a second listener, to which the kernel steers the platform's addresses. Their connections are accepted and read at once, and past the limit they displace a viewer's request.
+
+| Which addresses | |
+|---|---|
+| A setting lists them | Nobody would keep it up to date |
+| Any that has shown the key | A proxy would bring the whole crowd past the gate |
+| The same, until a viewer's token comes from it | A back end that also records, or checks health, would lose its pass |
+| **Those from which most connections have lately begun with the key** | Chosen. It needs no clock. A proxy, or a stranger who inherits the address, loses it after 32 connections at most |
+
+Connections count, and not requests, since one connection with many gifts would vouch for a proxy. An edge knows 128 addresses, which keeps the kernel's filter near 1,200 instructions.
+
+- **Tests:** `ATrustedAddress.*` and `AFullEdge.TakesAGiftAmongOthersRequestsThatAreUnderWay`, on real sockets.
+- **Still open:** an address that has not called that edge since its start, and a back end that shares a proxy with the viewers. Those are covered only by `await_sign_off`, and by open connections.

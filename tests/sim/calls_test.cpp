@@ -1,6 +1,8 @@
 // No timely vote is lost when edges fail round zero, also in a backlog and under a deep tree.
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "contracts/placement/homes.h"
 #include "sim/contest.h"
 #include "support/known_bug.h"
@@ -331,6 +333,72 @@ TEST(ShutDoors, LoseNoTimelyVoteHoweverManyTheyAre) {
   }
 }
 
+// Three doors of fourteen are shut. In the second play the edge is so crowded that it lists only a sample.
+TEST(ShutDoors, LoseNoTimelyVoteOfALostEdgesVoterWhoMeetsOnlyThose) {
+  for (const size_t audience : {14, 1400}) {
+    Contest contest(1, 0s, kSevenMachines, 8s, audience);
+    Cluster& cluster = contest.cluster;
+    const std::vector<NodeId> edges = cluster.with_role(Role::edge);
+    SimViewer& unlucky = *contest.viewers[0];
+    std::vector<std::string> urls{cluster.member(edge_of(unlucky)).url};
+    contest.run_to(7s);
+    for (const NodeId edge : edges | std::views::filter([&](NodeId id) { return id != edge_of(unlucky); }) |
+                                 std::views::take(3)) {
+      urls.push_back(cluster.member(edge).url);
+      shut_door(cluster, edge);
+    }
+    unlucky.use_edges(urls);
+    cluster.crash(edge_of(unlucky));
+    // The close comes as soon as it is in.
+    EXPECT_LE(contest.judge(), 17s + 2500ms) << audience;
+  }
+}
+
+// In the second play no shut edge has a voter, so the close must ask them.
+TEST(ShutDoors, LoseNoTimelyVoteOfViewersWhoseEdgeDrains) {
+  for (const size_t audience : {4, 1}) {
+    SCOPED_TRACE(audience);
+    Contest contest(1, 4s, kSixEdges, 10s, audience);
+    Cluster& cluster = contest.cluster;
+    const NodeId drained = edge_of(*contest.viewers[0]);
+    contest.run_to(7s);
+    for (const NodeId edge : cluster.with_role(Role::edge)) {
+      if (edge != drained) shut_door(cluster, edge);
+    }
+    cluster.drain(drained);
+    contest.judge();
+  }
+}
+
+void overload(Contest& contest, NodeId edge, Duration until) {
+  Cluster& cluster = contest.cluster;
+  while (cluster.now() < contest.created + until) {
+    cluster.sim().node(edge).add_busy(80ms);
+    cluster.sim().pause(edge, true);
+    cluster.run_for(79ms);
+    cluster.sim().pause(edge, false);
+    cluster.run_for(1ms);
+  }
+}
+
+// One voter stays unheard, as in any real audience.
+TEST(ShutDoors, HoldNoCloseForViewersOfAnotherBattleWhoAreHandedOn) {
+  constexpr Duration kZero = 10s;
+  Contest contest(1, 0s, kSixEdges, kZero, 6);
+  Cluster& cluster = contest.cluster;
+  const BattleId other = cluster.create(thin_battle(2, 600s));
+  for (int viewer = 0; viewer < 300; ++viewer, cluster.run_for(1ms)) cluster.add_viewer(0).join(other, {});
+  cluster.add_viewer(0, {.only_watches = true}).join(contest.battle, {});
+  contest.viewers[0]->use_edges({cluster.member(node_id("edge5")).url});
+  contest.viewers[0]->line().reset_at_edges(Socket::Ending::broken);
+  cluster.join(contest.battle, {}, 3).go_offline(true);
+  contest.run_to(kZero + 2800ms);
+  shut_door(cluster, node_id("edge1"));
+  overload(contest, node_id("edge0"), kZero + 4200ms);
+  EXPECT_GT(cluster.total(Role::edge, "viewers_shed_total"), 20);
+  EXPECT_LE(contest.judge(), kZero + deadline::kGrace + 1s);
+}
+
 // A hand-on is no loss, so it brings no quiet time by itself. The screens are 4 s behind.
 TEST(ShutDoors, LoseNoTimelyVoteOfViewersWhoAreHandedOnInTheGrace) {
   constexpr Duration kZero = 10s;
@@ -341,13 +409,7 @@ TEST(ShutDoors, LoseNoTimelyVoteOfViewersWhoAreHandedOnInTheGrace) {
   contest.run_to(kZero + 2800ms);
   for (const NodeId edge : std::span(edges).subspan(1, 3))
     cluster.sim().after(1ms, [&cluster, edge] { shut_door(cluster, edge); });
-  while (cluster.now() < contest.created + kZero + 4200ms) {
-    cluster.sim().node(edges[0]).add_busy(80ms);
-    cluster.sim().pause(edges[0], true);
-    cluster.run_for(79ms);
-    cluster.sim().pause(edges[0], false);
-    cluster.run_for(1ms);
-  }
+  overload(contest, edges[0], kZero + 4200ms);
   EXPECT_GT(cluster.total(Role::edge, "viewers_shed_total"), 20);
   contest.judge();
 }

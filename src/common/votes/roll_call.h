@@ -80,7 +80,7 @@ class RollCall {
   calls::Blame blame_;
   calls::Blame blame_below_;
   calls::Stamp full_ = 0;
-  calls::Stamp overloaded_ = 0;
+  calls::Moves moves_;
   NodeId door_ = NodeId::none;
 };
 

@@ -182,6 +182,11 @@ void Crowd::part(Attendee& attendee) {
   if (visit->run().counted && visit->open()) flag(*person, Entry::kSingled);
 }
 
+void Crowd::send_on(const Attendee& attendee) {
+  if (const Probing* socket = find(attendee).second; socket != nullptr && !socket->through)
+    sent_on_ = node_.now();
+}
+
 // The visit keeps its number, or its pass would go stale.
 void Crowd::take_token(Name name, Attendee& attendee) {
   const auto [last, socket] = find(attendee);

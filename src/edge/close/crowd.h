@@ -27,6 +27,10 @@ class Crowd {
   // An attendee may enter again in a later way. It must part before it is destroyed.
   void enter(roster::Name name, Attendee& attendee, const std::optional<roster::Pass>& pass);
   void part(Attendee& attendee);
+  // The edge has told the attendee's socket to go on at another.
+  void send_on(const Attendee& attendee);
+  // When it last did so to one that may have a timely vote left.
+  Time sent_on_at() const { return sent_on_; }
   // The attendee's socket has a new token, which has that name.
   void take_token(roster::Name name, Attendee& attendee);
   // The attendee's visit may have a run at another edge, so the roster must learn which visit it is.
@@ -129,6 +133,7 @@ class Crowd {
   roster::Summary summary_;
   bool draining_ = false;
   Time voted_ = kLongAgo;
+  Time sent_on_ = kLongAgo;
   Time used_http_ = kLongAgo;
   Time used_ = node_.now();
   // When the first call came, and what the calls say.

@@ -26,6 +26,7 @@ Doors::Doors(Node& node) : node_(node) {
 void Doors::turned_away() {
   const Time now = node_.now();
   if (std::exchange(turned_away_, now) == now || !node_.hearing().heard_again(now - kComingBack)) return;
+  shut_at_ = now;
   const std::vector<NodeId> edges = others();
   const bool all_tell = node_.format() >= DoorShut::kSince;
   if (!all_tell || most_are_shut(edges)) kept_out_ = now;
@@ -36,10 +37,8 @@ void Doors::turned_away() {
   }
 }
 
-Time Doors::kept_out_at(Time unseated) const {
-  Time shut = kLongAgo;
-  for (const auto& [edge, said] : shut_) shut = std::max(shut, said);
-  return shut + kShutFor > unseated ? std::max(kept_out_, unseated) : kept_out_;
+bool Doors::any_shut_since(Time when) const {
+  return std::ranges::any_of(shut_, [when](const auto& said) { return said.second + kShutFor > when; });
 }
 
 std::vector<NodeId> Doors::others() const {

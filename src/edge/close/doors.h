@@ -10,7 +10,8 @@ namespace duelcast {
 //
 // A door that turns a client away costs it one turn, as a dead edge does, and the client dials the next. Its
 // directions name edges on five of the seven machines here. So it is *kept out* only while two thirds of
-// these machines' edges take nobody. journal/shut-doors.md has the reasons.
+// these machines' edges take nobody. Fewer matter only to a voter whom the close knows to be on its way: see
+// Close::awaits_doors, and journal/shut-doors.md for the reasons.
 class Doors {
  public:
   explicit Doors(Node& node);
@@ -19,9 +20,11 @@ class Doors {
   void turned_away();
 
   Time turned_away_at() const { return turned_away_; }
-  // A viewer who is `unseated` in the grace may have time for only two turns, as no loss gives it more. So
-  // for that one, any shut door around counts.
-  Time kept_out_at(Time unseated) const;
+  // The same, but for the first moment after an outage of this edge.
+  Time shut_at() const { return shut_at_; }
+  Time kept_out_at() const { return kept_out_; }
+  // Of the other edges on these machines.
+  bool any_shut_since(Time when) const;
 
  private:
   std::vector<NodeId> others() const;
@@ -29,6 +32,7 @@ class Doors {
 
   Node& node_;
   Time turned_away_ = kLongAgo;
+  Time shut_at_ = kLongAgo;
   Time kept_out_ = kLongAgo;
   Time told_ = kLongAgo;
   // When each of the others last said that it turns clients away.

@@ -32,13 +32,17 @@ calls::Mark Marks::mark_for(const calls::Call& call) {
       .lost = call.stamp_of(std::max(votes.returned, jammed), now),
       .blame = {jammed > votes.returned ? calls::Blame::Cause::jam : calls::Blame::Cause::returned,
                 node_.id()},
-      .full = call.stamp_of(doors_.kept_out_at(uses_.overload.unseated_at()), now),
+      .full = call.stamp_of(doors_.kept_out_at(), now),
       .door = node_.id(),
       .stake = votes.oldest != kNever || (has_voters && !call.overdue),
       .well = well,
       .well_for_ms = static_cast<uint32_t>(extend_streak(call.battle, well) / 1ms),
-      .overloaded = call.stamp_of(uses_.overload.unseated_at(), now)};
-  if (crowd != nullptr) crowd->answer(call, mark);
+      .moves = {.overloaded = call.stamp_of(uses_.overload.unseated_at(), now),
+                .shut = call.stamp_of(doors_.shut_at(), now)}};
+  if (crowd == nullptr) return mark;
+  mark.moves.sent_on = call.stamp_of(crowd->sent_on_at(), now);
+  if (doors_.any_shut_since(crowd->sent_on_at())) mark.moves.sent_past_door = mark.moves.sent_on;
+  crowd->answer(call, mark);
   return mark;
 }
 

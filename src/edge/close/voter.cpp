@@ -126,6 +126,12 @@ void Voter::leave_banned(const BattleId& id) {
   });
 }
 
+void Voter::send_on() {
+  for (const std::shared_ptr<Attendee>& attendee : attendees_) {
+    if (Crowd* crowd = voters_.find(attendee->battle)) crowd->send_on(*attendee);
+  }
+}
+
 void Voter::hang_up(bool in_good_order, bool watched) {
   if (owed_) owed_->hang_up();
   part([&](const Attendee& attendee) {

@@ -37,6 +37,8 @@ class Voter {
   // No other edge would take a banned viewer for a voter, so the close would miss it after a move.
   void leave_if_banned(const Grant& grant);
   void leave_banned(const BattleId& id);
+  // See Crowd.
+  void send_on();
   // The socket has ended. `watched` if it has had a segment. Call it before the line is destroyed.
   void hang_up(bool in_good_order, bool watched);
 

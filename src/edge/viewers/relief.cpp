@@ -77,7 +77,10 @@ void Relief::hand_on() {
     const uint32_t number = next_movers_.back();
     if (!watches(number) || audience_.find(number)->leaving()) continue;
     const Crowd* crowd = audience_.voters.find(audience_.find(number)->run()->battle_id());
-    if (crowd != nullptr && crowd->hears_last_words()) continue;
+    // A move can hold a close, so one that only evens out the machines waits until that is over.
+    if (crowd != nullptr &&
+        (audience_.overload.gives_up(Comfort::kept_viewers) ? crowd->hears_last_words() : crowd->closing()))
+      continue;
     audience_.find(number)->send_away(now, Code::overloaded);
     leaving_.push_back(number);
     note_mover();

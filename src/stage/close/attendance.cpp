@@ -457,24 +457,26 @@ std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& au
 }
 
 // An edge that stops in good order has ended its sockets by its last report.
-void Attendance::find_vacated(const Roster& roster, const Audience& audience, Stamp now) {
-  const auto is_lost = [now](const Roster::Life& life) { return now > life.lapses(); };
+void Attendance::find_vacated(const Roster& roster, const Audience& audience, const Moment& moment) {
+  const auto is_lost = [&](const Roster::Life& life) { return moment.now > life.lapses(); };
   const Spectators spectators(roster, is_lost);
   absl::flat_hash_set<const Roster::Life*> just_missed;
   for (const Missing& voter : audience.missing) {
     if (voter.to >= *voter.life->told - kTogether) just_missed.insert(voter.life);
   }
   vacated_.clear();
+  has_stranded_ = false;
   for (const auto& [id, life] : roster.lives) {
     if (!is_lost(life)) continue;
     const bool all_moved = !just_missed.contains(&life) && !audience.may_be_at(roster, id, spectators);
+    has_stranded_ |= !all_moved && *life.told >= moment.zero - roster::kRecent;
     if (all_moved || audience.has_mostly_moved(roster, id, spectators)) vacated_.insert(id);
   }
 }
 
 bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& moment) {
   const Audience audience(roster, moment);
-  find_vacated(roster, audience, moment.now);
+  find_vacated(roster, audience, moment);
   bool outage = false;
   bool deaf = false;
   absl::flat_hash_set<const Roster::Life*> seen;

@@ -42,6 +42,8 @@ class Attendance {
   const absl::btree_set<NodeId>& sought() const { return sought_; }
   // That life is lost, and most whom it served at the end have left or are heard elsewhere.
   bool is_vacated(uint64_t life) const { return vacated_.contains(life); }
+  // An edge that was lost in the last minute had somebody who has been heard nowhere since.
+  bool has_stranded() const { return has_stranded_; }
   // A lost edge of a region that is awaited, or none.
   NodeId silent_abroad() const { return silent_abroad_; }
   // When voters were last cut off, or one of them last came back.
@@ -69,9 +71,10 @@ class Attendance {
   std::optional<Stamp> parted(const Roster& roster, const Audience& audience, const Fleet& fleet,
                               const Moment& moment);
 
-  void find_vacated(const Roster& roster, const Audience& audience, Stamp now);
+  void find_vacated(const Roster& roster, const Audience& audience, const Moment& moment);
 
   absl::flat_hash_set<uint64_t> vacated_;
+  bool has_stranded_ = false;
   NodeId silent_abroad_ = NodeId::none;
   absl::btree_set<NodeId> sought_;
   // When each of those last answered.

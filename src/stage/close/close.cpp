@@ -295,7 +295,8 @@ void Close::call(const Schedule& schedule) {
                        [this](NodeId edge) { return term_.node.fleet().find(edge) != nullptr; });
   roll_.call(call, watching, lost(), sought);
   move_deadline(schedule.due);
-  if (!quiet_.troubled) return;
+  // For movers only their doors matter, and only at the end.
+  if (!quiet_.troubled && (now < hear_from_ || !has_movers())) return;
   for (const NodeId edge : witnesses()) {
     if (!roll_.calls(edge) && term_.node.healthy(edge)) calls_.send({edge}, call);
   }
@@ -330,14 +331,23 @@ bool Close::lacks_no_voter(Time due) const {
   return count && count->unheard == 0;
 }
 
-// A voter whom a loaded edge has sent on may be at a door that ignores it, with its vote.
+bool Close::within(Duration span, calls::Stamp when) const {
+  return term_.node.now() <= time_of(when) + span;
+}
+
+bool Close::has_movers() const {
+  return within(deadline::kLossRemembered, roll_.sum().moves.sent_on);
+}
+
+// A voter who has had to move may be at a door that ignores it, with its vote. A failed edge's may meet only
+// shut ones, however few they are, and one who is sent on in the grace has time for only two. Any other is
+// out only while most doors are shut.
 bool Close::awaits_doors(Time due) const {
-  const Time now = term_.node.now();
   const calls::Mark sum = roll_.sum();
-  if (now > time_of(sum.overloaded) + deadline::kLossRemembered ||
-      now > time_of(sum.full) + deadline::kQuietAfterLoss)
-    return false;
-  return !lacks_no_voter(due);
+  calls::Stamp out = sum.moves.sent_past_door;
+  if (quiet_.troubled && attendance_.has_stranded()) out = std::max(out, sum.moves.shut);
+  if (has_movers() || within(deadline::kLossRemembered, sum.moves.overloaded)) out = std::max(out, sum.full);
+  return within(deadline::kQuietAfterLoss, out) && !lacks_no_voter(due);
 }
 
 // Voters who are about to be cleared would otherwise be counted as unheard.

@@ -77,6 +77,9 @@ class Close {
   void note_wait(const Schedule& schedule, bool signed_off, bool settled);
   void hear_voters(Time due);
   bool lacks_no_voter(Time due) const;
+  bool within(Duration span, calls::Stamp when) const;
+  // An edge has sent voters on in the last minute. If it has stopped since, that was a loss.
+  bool has_movers() const;
   bool awaits_doors(Time due) const;
   bool awaits_clearings();
   const absl::flat_hash_set<roster::Name>& banned_names();
