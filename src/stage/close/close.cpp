@@ -335,9 +335,7 @@ bool Close::within(Duration span, calls::Stamp when) const {
   return term_.node.now() <= time_of(when) + span;
 }
 
-bool Close::has_movers() const {
-  return within(deadline::kLossRemembered, roll_.sum().moves.sent_on);
-}
+bool Close::has_movers() const { return within(deadline::kLossRemembered, roll_.sum().moves.sent_on); }
 
 // A voter who has had to move may be at a door that ignores it, with its vote. A failed edge's may meet only
 // shut ones, however few they are, and one who is sent on in the grace has time for only two. Any other is
