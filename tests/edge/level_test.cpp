@@ -54,5 +54,12 @@ TEST(Levels, EndRunsOnlyAsTheLastResort) {
   EXPECT_FALSE(ends_runs_unless([](Signs& signs) { signs.neighbours_have_room = true; }));
 }
 
+TEST(Levels, EndRunsForAShortLinkOnlyOnceItIsProvenAndNobodyHasRoom) {
+  const auto ends_runs = [](const Signs& signs) { return gives_up(from_calm(signs), Comfort::runs); };
+  EXPECT_TRUE(ends_runs({.resting = true, .link_is_short = true}));
+  EXPECT_FALSE(ends_runs({.resting = true}));
+  EXPECT_FALSE(ends_runs({.neighbours_have_room = true, .resting = true, .link_is_short = true}));
+}
+
 }  // namespace
 }  // namespace duelcast::test

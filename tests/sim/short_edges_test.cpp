@@ -1,4 +1,4 @@
-// Fleets in which every edge is short of CPU.
+// Fleets in which every edge is short of CPU, or has too small a link.
 #include <spdlog/spdlog.h>
 
 #include <ranges>
@@ -161,6 +161,113 @@ TEST_F(ShortEdges, RefuseNobodyForWaitsThatMakeNobodyLate) {
     if (turn >= 200 && turn % 10 == 0) cluster->add_viewer(turn / 10 % 2).join(battle, {});
   }
   EXPECT_EQ(total(R"(joins_total{outcome="refused"})"), 0);
+}
+
+class ShortLinks : public ShortEdges {
+ protected:
+  void SetUp() override {
+    seat(250);
+    give_all(100);
+    const SimNetwork::Machine before = link(edges.front());
+    cluster->run_for(2s);
+    calm_ = {.packets_per_s = static_cast<double>((link(edges.front()).packets - before.packets).total()) / 2,
+             .bytes_per_s = static_cast<double>(link(edges.front()).bytes - before.bytes) / 2};
+    tell_of_a_fault();
+  }
+  void TearDown() override {
+    limit({});
+    if (judged) ShortEdges::TearDown();
+  }
+
+  SimNetwork::Machine& link(NodeId edge) { return *cluster->sim().network().machine_of(edge); }
+  // Shares of the calm traffic.
+  void limit(LinkBudget shares) {
+    for (const NodeId edge : edges) {
+      link(edge).budget = {shares.packets_per_s * calm_.packets_per_s, shares.queue,
+                           shares.bytes_per_s * calm_.bytes_per_s};
+    }
+  }
+  void expect_all_to_go_on() {
+    cluster->run_for(6s);
+    EXPECT_EQ(live_for(3s, 250ms), people.size());
+    EXPECT_EQ(total("runs_broken_total"), 0);
+  }
+
+  bool judged = true;
+
+ private:
+  LinkBudget calm_;
+};
+
+class FarTooShortLinks : public ShortLinks, public testing::WithParamInterface<LinkBudget> {};
+
+TEST_P(FarTooShortLinks, KeepTheirFirstVotersLiveAndSeatTheOthersAfterwards) {
+  for (SimViewer* viewer : people) {
+    viewer->after_run = [this, viewer](Code code) {
+      if (code == Code::overloaded) cluster->sim().after(1s, [this, viewer] { viewer->join(battle, {}); });
+    };
+  }
+  limit(GetParam());
+  cluster->run_for(5s);
+  const double share = GetParam().packets_per_s + GetParam().bytes_per_s;
+  const auto live = static_cast<double>(live_for(10s, 250ms));
+  const double least = share * static_cast<double>(people.size()) / 2;
+  EXPECT_GT(live, least);
+  for (size_t i = 0; i < people.size(); ++i) {
+    if (people[i]->run_ends.empty()) continue;
+    EXPECT_THAT(people[i]->run_ends, testing::Each(Code::overloaded));
+    EXPECT_TRUE(is_spectator(i) || i > people.size() / 10 || people[i]->lost_connections > 0) << i;
+  }
+  EXPECT_TRUE(cluster->vote(*people.back(), 0).saved());
+  limit({});
+  cluster->run_for(15s);
+  EXPECT_EQ(live_for(2s, 250ms), people.size());
+}
+
+INSTANTIATE_TEST_SUITE_P(, FarTooShortLinks,
+                         testing::Values(LinkBudget{.packets_per_s = 0.67, .queue = 0s},
+                                         LinkBudget{.queue = 200ms, .bytes_per_s = 0.67}),
+                         [](const auto& link) { return fmt::format("QueueOf{}ms", link.param.queue / 1ms); });
+
+// The edge's own segments wait in that queue too.
+TEST_F(ShortLinks, KeepViewersLiveBehindALongQueue) {
+  limit({.packets_per_s = 0.67, .queue = 1s});
+  cluster->run_for(5s);
+  const size_t live = live_for(5s, 250ms);
+  EXPECT_KNOWN_BUG(EXPECT_GT(live, people.size() / 3), "live");
+  // The bitrate cap can break there by a few bytes.
+  judged = false;
+}
+
+TEST_F(ShortLinks, EndNoRunInAShortageOfUnderThreeSeconds) {
+  limit({.packets_per_s = 0.67, .queue = 0s});
+  cluster->run_for(2900ms);
+  limit({.packets_per_s = 2, .queue = 0s});
+  expect_all_to_go_on();
+}
+
+TEST_F(ShortLinks, EndNoRunInALag) {
+  Duration& lag = cluster->sim().network().client_lag;
+  lag = 400ms;
+  cluster->run_for(5s);
+  // All at once, that would bring segments too close together for the bitrate cap.
+  for (; lag > 0us; lag -= 10ms) cluster->run_for(50ms);
+  expect_all_to_go_on();
+}
+
+TEST_F(ShortLinks, EndNoRunForViewersWhoseOwnPathsFail) {
+  for (size_t i = 0; i < people.size(); i += 7) people[i]->go_offline(true);
+  cluster->run_for(5s);
+  for (size_t i = 0; i < people.size(); i += 7) people[i]->go_offline(false);
+  expect_all_to_go_on();
+}
+
+TEST_F(ShortLinks, EndNoRunInABlackout) {
+  limit({.packets_per_s = 2});
+  cluster->blackout();
+  cluster->run_for(4s);
+  cluster->blackout(false);
+  expect_all_to_go_on();
 }
 
 // The length of a segment, and the percentage of their CPU that the edges keep.

@@ -36,6 +36,8 @@ bool Admission::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {
       !overload_.has_seats(runs))
     return false;
   if (runs > 0 && who == Newcomer::resuming && overload_.gives_up(Comfort::resumes)) return false;
+  if (runs > 0 && who <= Newcomer::resuming && static_cast<double>(runs_ + runs) > overload_.link_seats())
+    return false;
   const double slack = who == Newcomer::fresh ? 1 : kTakeoverSlack;
   const Settings& settings = node_.settings();
   return (runs == 0 || static_cast<double>(runs_ + runs) <= settings.edge_viewers * slack) &&

@@ -40,9 +40,11 @@ constexpr auto kRows = std::to_array<Row>({
     {"rushed",    "xxxxxxx.xxx."},
     {"swamped",   "xxxxxxxxxxx."},
     {"over",      "xxxxxxxxxxxx"},
+    {"narrow",    "x.xxxxxxxxx."},
+    {"too narrow","x.xxxxxxxxxx"},
 });
 // clang-format on
-static_assert(kRows.size() == static_cast<size_t>(Level::over) + 1);
+static_assert(kRows.size() == static_cast<size_t>(Level::too_narrow) + 1);
 static_assert(kRows.back().comforts.size() == static_cast<size_t>(Comfort::runs) + 1);
 
 // An edge that is less busy has time for a write for each answer.
@@ -56,6 +58,8 @@ constexpr Duration kHandingOnTakes = 2500ms;
 }  // namespace
 
 Level level_of(const Signs& signs, Level before) {
+  if (signs.link_is_short && !signs.neighbours_have_room) return Level::too_narrow;
+  if (signs.resting && signs.lateness < kLateFrom && !signs.pairing) return Level::narrow;
   // Pairs leave a player little slack.
   if (signs.lateness >= (signs.pairing ? kLateFrom : kBehindFrom)) {
     // To refuse those who resume would cost more than to take them, and they would come again.

@@ -22,7 +22,9 @@ enum class Level : uint8_t {
   stretched,
   rushed,
   swamped,
-  over
+  over,
+  narrow,
+  too_narrow
 };
 
 // What a calm edge does, and a loaded one may give up.
@@ -69,7 +71,7 @@ struct Signs {
   bool stalls = false;
   // Its network loses packets or has a standing queue.
   bool jammed = false;
-  // The link of its machine is slow, and those of others are not.
+  // The link of its machine is slow and those of others are not, or it has rested runs for a while.
   bool choked = false;
   // Other tenants leave its machine too little. See MachineLoad.
   bool robbed = false;
@@ -84,6 +86,10 @@ struct Signs {
   Duration behind_for{};
   // Those who are served last are about to lose their pictures.
   bool sinking = false;
+  // Its way to the viewers seems too small, so the most junior runs rest. See LinkSeats.
+  bool resting = false;
+  // It has proved so, and some of those are due to end.
+  bool link_is_short = false;
 };
 
 // Lateness of this much is far less than a player's buffer, and more than a busy machine's scheduler adds.

@@ -55,6 +55,8 @@ constexpr Duration kLogEvery = 10s;
 constexpr double kWaitsBelow = 0.8;
 // Edges with this load are given nobody for the sake of even machines. It leaves room for a finale.
 constexpr double kLightBelow = 0.7;
+// Neighbours whose links are short too have said so by then.
+constexpr Duration kNeighboursHeard = 1500ms;
 // Whether the runs are sinking takes a look at many, so it is asked no more often.
 constexpr Duration kSoundEvery = 250ms;
 
@@ -64,7 +66,7 @@ Overload::Overload(Node& node, EdgeLoads& loads, Viewers viewers)
     : node_(node), loads_(loads), viewers_(std::move(viewers)) {
   gave_up_at_.fill(kLongAgo);
   loads.on_choked = [this] { review(); };
-  node.metrics().gauge("edge_level", "How loaded the edge is, from 0 for calm to 12 for ending runs",
+  node.metrics().gauge("edge_level", "How loaded the edge is, from 0 for calm. At 12 and 14 it ends runs",
                        [this] { return static_cast<int>(level_); });
   node.metrics().gauge("edge_lateness_seconds",
                        "How late sends have been of late. From 0.025 on, a busy edge refuses joins",
@@ -92,8 +94,8 @@ double Overload::need() const {
 // Pairs make an edge seem to have room, and so does the first moment of a shortage. Waits for a core count
 // here, since they show that another machine would do better.
 double Overload::share_in_use() const {
-  const bool lacks_room =
-      node_.cpu().stalls() || loads_.choked() || gives_up(Comfort::open_door) || signs_.just_over;
+  const bool lacks_room = node_.cpu().stalls() || loads_.choked() || gives_up(Comfort::open_door) ||
+                          signs_.just_over || link_.narrow(node_.now());
   return std::max({(meter_.sending_share() - handshake_share_) / kFullSendingShare,
                    node_.cpu().share() / kFullBusyShare, shedding_.share(node_.now(), runs_),
                    lacks_room ? 1.0 : 0.0});
@@ -113,7 +115,8 @@ bool Overload::takes_turns() const {
 
 bool Overload::starves() const {
   const bool too_many = signs_.just_over || static_cast<double>(runs_) > kKeptShare * meter_.most_now();
-  return viewers_.telling() || (signs_.last_lateness >= kStarvesFrom && too_many && !signs_.rush);
+  return viewers_.telling() || signs_.resting ||
+         (signs_.last_lateness >= kStarvesFrom && too_many && !signs_.rush);
 }
 
 // Runs that are about to be paired will not be late for long.
@@ -166,12 +169,13 @@ void Overload::review() {
   const Time now = node_.now();
   // An edge that has shed down to a few runs may still have too many.
   const bool measures = std::max(runs_, connections_) >= kFewRuns || loads_.choked() || jams_.jammed() ||
-                        loads_.machine().robbed() || level_ >= Level::late ||
+                        loads_.machine().robbed() || level_ >= Level::late || link_.narrow(now) ||
                         now < gave_up_at(Comfort::runs) + kOverRemembered ||
                         shedding_.share(now, runs_) > 0 ||
                         (runs_ > 0 && meter_.busy_share() - handshake_share_ > CpuLoad::kRelieved);
   if (measures != measuring()) {
     meter_ = LoopMeter(node_);
+    link_ = {};
     signs_ = {};
     paired_share_ = 0;
     relieved_at_ = now;
@@ -187,8 +191,10 @@ void Overload::review() {
     signs_.rush = meter_.joins_per_s() > kRushPerS * static_cast<double>(runs_) && !loads_.choked() &&
                   now < relieved_at_ + kRushTakes;
     signs_.need = need();
-    signs_.jammed = jams_.jammed();
-    signs_.choked = loads_.choked();
+    signs_.jammed = jams_.jammed() || link_.narrow(now);
+    signs_.resting = link_.rests_runs();
+    signs_.link_is_short = link_.endings_due() > 0;
+    signs_.choked = loads_.choked() || link_.rested_since() <= now - kNeighboursHeard;
     signs_.robbed = loads_.machine().robbed();
     signs_.votes_in_the_way = now < needed_time_at_ + deadline::kVoteAnswer;
     signs_.just_over = now < gave_up_at(Comfort::runs) + kOverRemembered;
@@ -212,12 +218,19 @@ void Overload::look() {
 
   if (!gives_up(Comfort::kept_viewers)) relieved_at_ = now;
   signs_.neighbours_have_room = loads_.room() > 0;
+  link_.look(now, static_cast<double>(viewers_.seated()), patience_with_link());
   time_shortage(span);
   review();
   pace_pairs(span);
   log_trouble();
   loads_.post_if_changed();
   viewers_.looked();
+}
+
+// After an outage or an edge's loss, many viewers catch up at once, and that passes.
+std::optional<Duration> Overload::patience_with_link() const {
+  if (viewers_.seated() < kFewRuns) return std::nullopt;
+  return node_.in_doubt() || loads_.just_lost_a_neighbour() ? kOverAfter : 0us;
 }
 
 void Overload::log_trouble() {
@@ -328,6 +341,11 @@ double Overload::share_of_a_run() const {
 
 size_t Overload::endings_due() {
   if (!gives_up(Comfort::runs)) return 0;
+  if (const size_t count = link_.endings_due(); count > 0) {
+    link_.note_endings();
+    review();
+    return count;
+  }
   const auto runs = static_cast<double>(runs_);
   seats_ = std::max(kLeastKept * runs, kKeptShare / share_of_a_run());
   const double kept = seats_ * (1 - std::min(kLentForTelling * (runs / seats_ - 1), kMostLent));

@@ -3,6 +3,7 @@
 #include "edge/load/edge_loads.h"
 #include "edge/load/jams.h"
 #include "edge/load/level.h"
+#include "edge/load/link_seats.h"
 #include "edge/load/loop_meter.h"
 #include "edge/load/shedding.h"
 
@@ -18,6 +19,8 @@ class Overload {
     std::function<Duration()> waited;
     // See Signs::sinking.
     std::function<bool()> sinking;
+    // The runs, with those that have lent their places.
+    std::function<int64_t()> seated;
     // Some have yet to be told that their runs have ended.
     std::function<bool()> telling;
     // Is called after each look at the signs.
@@ -54,6 +57,8 @@ class Overload {
   double ranked_share() const;
   // The share of the runs that get two segments in a write, while single writes are given up.
   double paired_share() const { return paired_share_; }
+  // How many runs its way to the viewers carries. Any beyond that rest, if the signs say so.
+  double link_seats() const { return link_.seats(); }
   // How many of the runs that are `staying` should go to a neighbour now.
   size_t movers_due(int64_t staying);
   // It is so late that those who go should not wait for their next segment.
@@ -89,6 +94,8 @@ class Overload {
   void note_write(Duration period, int pictures, bool suits_pairs) {
     meter_.note_write(period, pictures, suits_pairs);
   }
+  void note_picture(Duration period) { link_.note_picture(period); }
+  void note_fate(Time sent, uint32_t packets, uint32_t resends) { link_.note_fate(sent, packets, resends); }
   void note_pair(Time now) { paired_at_ = now; }
 
  private:
@@ -99,6 +106,7 @@ class Overload {
   double sending_load() const;
   double need() const;
   double share_of_a_run() const;
+  std::optional<Duration> patience_with_link() const;
   void review();
   void look();
   void log_trouble();
@@ -113,6 +121,7 @@ class Overload {
   Signs signs_;
   LoopMeter meter_{node_};
   Jams jams_{node_};
+  LinkSeats link_;
   Shedding shedding_;
   int64_t runs_ = 0;
   int64_t connections_ = 0;

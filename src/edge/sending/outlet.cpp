@@ -135,7 +135,8 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
   const bool may_keep_end = picture && terms_.report_every <= 1 && !gathering();
   const Duration guard = may_keep_end && rich ? transit_.guard_of(now, size) : 0us;
   const Duration unfinished = may_keep_end ? std::max(guard, transit_.least_way(size)) : 0us;
-  const bool gathers = gathering() || (pacer_.deep() && !rich && unfinished == 0us);
+  const bool gathers =
+      gathering() || (!picture && gathers_bridges_) || (pacer_.deep() && !rich && unfinished == 0us);
   const std::string trailer = rich && !gathers && steering_.has_lost() ? protocol::framed(terms_) : "";
   const std::string ping = picture && terms_.vote_gap_ms == 0 && transit_.wants_ping(now) ? ping_at(now) : "";
   if (!ping.empty()) transit_.pinged(now);
@@ -161,7 +162,7 @@ void Outlet::send_segment(Time now, std::string_view prefix, const SharedFrame& 
   last_beat_ = now;
   const Time written = gathers ? now : clock();
   pacer_.postpone(written - now);
-  steering_.sent_segment(written);
+  steering_.sent_segment(written, shape.follows);
   transit_.sent_segment(written, bytes, picture, std::max(paced, unfinished), terms_.report_every, shape,
                         guarded_);
   if (unfinished > 0us) finish_at_ = written + unfinished;

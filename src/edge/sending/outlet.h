@@ -23,6 +23,7 @@ class Outlet {
   Pacer& pacer() { return pacer_; }
   Transit& transit() { return transit_; }
   Receipts& receipts() { return receipts_; }
+  Steering& steering() { return steering_; }
   const Steering& steering() const { return steering_; }
   Socket& socket() { return socket_; }
   Beat beat() const { return beat_; }
@@ -77,6 +78,8 @@ class Outlet {
                     absl::FunctionRef<Time()> clock);
   // While the pacer is deep, small segments are gathered until this writes them together. False if none were.
   bool write_gathered(Time now, absl::FunctionRef<Time()> clock);
+  // On a link that is short, so are the bridges with which a run catches up.
+  void gather_bridges(bool gathers) { gathers_bridges_ = gathers; }
   bool gathering() const { return gathering_; }
   // Whether its segments are small enough to share a write. A large one costs by its bytes.
   bool can_gather() const;
@@ -132,6 +135,7 @@ class Outlet {
   bool turned_out_ = false;
   bool pressing_ = false;
   bool gathering_ = false;
+  bool gathers_bridges_ = false;
 };
 
 }  // namespace duelcast

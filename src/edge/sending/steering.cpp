@@ -15,6 +15,8 @@ constexpr int64_t kOftenIsOneIn = 250;
 constexpr int64_t kLossesRemembered = 8;
 constexpr int kPicturesToWearOff = 100;
 constexpr uint32_t kWindowsRemembered = 4;
+// Linux waits so long at least, unless later packets show the loss.
+constexpr Duration kFirstResend = 200ms;
 // The cap has room for about so much picture beside another.
 constexpr Duration kCapsRoom = 300ms;
 
@@ -34,9 +36,10 @@ void Steering::look(Time now, const Flight& flight) {
   window_ = flight.window;
 }
 
-void Steering::sent_segment(Time now) {
+void Steering::sent_segment(Time now, bool follows) {
   was_clean_ = now > lost_at_ + kTroubleRemembered;
   at_segment_ = now_;
+  sent_at_ = follows ? kNever : now;
 }
 
 double Steering::loss_share() const {
@@ -46,6 +49,13 @@ double Steering::loss_share() const {
 
 std::optional<double> Steering::fresh_loss_share() const {
   return was_clean_ ? std::optional(loss_share()) : std::nullopt;
+}
+
+std::optional<Steering::Fate> Steering::take_fate(Time now) {
+  if (sent_at_ > now - kFirstResend) return std::nullopt;
+  const uint32_t packets = now_.packets - at_segment_.packets;
+  return Fate{std::exchange(sent_at_, kNever), std::max(packets - std::min(packets, lost_packets()), 1U),
+              lost_packets()};
 }
 
 Duration Steering::prepare(Socket& socket, const Picture& picture) {

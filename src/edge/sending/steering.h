@@ -32,7 +32,8 @@ class Steering {
   void look(Time now, const Flight& flight);
   // Sets TCP's top speed, and has it start afresh if that helps. Returns the least time that sending takes.
   Duration prepare(Socket& socket, const Picture& picture);
-  void sent_segment(Time now);
+  // See Picture::follows.
+  void sent_segment(Time now, bool follows = false);
 
   bool has_lost() const { return lost_at_ != Time(); }
   // Of late, at least one packet in 250.
@@ -45,6 +46,15 @@ class Steering {
   // Of the packets since the last segment was sent. Empty if the path had lately lost others, as a bad link
   // does.
   std::optional<double> fresh_loss_share() const;
+  // The counts of those, on any path. They are told once for each segment, when TCP has had the time to
+  // resend, but not for one that followed another, whose resends would count too.
+  struct Fate {
+    Time sent;
+    // Those that were sent for the first time, and again.
+    uint32_t packets = 0;
+    uint32_t resends = 0;
+  };
+  std::optional<Fate> take_fate(Time now);
 
  private:
   struct Counts {
@@ -63,6 +73,8 @@ class Steering {
   Duration spread_{};
   Duration least_sending_{};
   Time lost_at_;
+  // Of the last segment, until its fate has been told.
+  Time sent_at_ = kNever;
   uint32_t window_ = 0;
   // Over the last few pictures, once TCP has proved to go by losses.
   uint32_t mean_window_ = 0;

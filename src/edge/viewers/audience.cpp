@@ -46,6 +46,7 @@ Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Subsc
       overload(node, directions.loads(),
                {.waited = [this] { return turns_.waited(); },
                 .sinking = [this] { return turns_.sinking(); },
+                .seated = [this] { return runs() + places.lent; },
                 .telling = [this] { return turns_.telling(); },
                 .looked =
                     [this] {

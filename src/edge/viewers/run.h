@@ -49,8 +49,11 @@ class Run {
   void end(Code code, bool by_viewer = false);
   // Ends it as `overloaded`, so that others stay live. Its connection stays open for its votes.
   void turn_out();
-  // Its viewer's rank, in 256ths of the edge's. See Seniority.
-  void set_standing(uint8_t standing) { standing_ = standing; }
+  // Its viewer's rank, in 256ths of the edge's. See Seniority. It may be `beyond_seats` of its link.
+  void set_standing(uint8_t standing, bool beyond_seats) {
+    standing_ = standing;
+    beyond_seats_ = beyond_seats;
+  }
 
   const BattleId& battle_id() const { return join_.battle; }
   uint64_t token() const { return token_; }
@@ -216,6 +219,7 @@ class Run {
   uint8_t standing_ = UINT8_MAX;
   Newcomer newcomer_;
   bool started_ = false;
+  bool beyond_seats_ = false;
   bool withheld_ = false;
   bool of_spectator_ = false;
   // It gets two segments in each write.

@@ -50,6 +50,8 @@ void Run::mind_load(Time now) {
 // Returns as `advance` does.
 Time Run::send_due(Time now) {
   audience_.overload.note_step();
+  if (beyond_seats_ && audience_.overload.signs().resting) return now + media().segment();
+  outlet_.gather_bridges(audience_.overload.signs().resting);
   mind_load(now);
   const uint64_t sent_before = audience_.counters.segments;
   Time wake = now;

@@ -68,6 +68,8 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   // The first packet's bytes load during the look's system call.
   prefetch(frame.data(), std::min<size_t>(frame.size(), 1500));
   outlet_.look(now);
+  if (const auto fate = outlet_.steering().take_fate(now))
+    audience_.overload.note_fate(fate->sent, fate->packets, fate->resends);
   const protocol::Terms terms = terms_at(now, from.layout().rung());
   const std::string restated = outlet_.restate(terms);
   prefix.insert(0, outlet_.receipts().frame() + restated);
@@ -164,6 +166,7 @@ void Run::move_slot(Time now, Index index, bool picture) {
 void Run::sent_picture(Time now, bool switching) {
   Audience::Counters& counters = audience_.counters;
   const Duration period = media().segment();
+  audience_.overload.note_picture(period);
   bridge_.close();
   if (switching) target_.close();
   if (switching && tap_) {

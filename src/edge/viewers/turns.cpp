@@ -107,6 +107,11 @@ Turns::Line* Turns::next_line() {
   return !free ? &seated_[front_line_] : unseated_.empty() ? nullptr : &unseated_;
 }
 
+bool Turns::has_seat(uint8_t standing) const {
+  return static_cast<double>(standing * seniority_.order().size()) / (UINT8_MAX + 1) <
+         audience_.overload.link_seats();
+}
+
 void Turns::serve_slice() {
   // Within a turn of the loop, the server's clock runs and the simulator's busy time does.
   const auto spent = [&node = audience_.node()] { return node.now() + node.busy(); };
@@ -124,7 +129,7 @@ void Turns::serve_slice() {
     }
     Viewer* viewer = audience_.find(number);
     if (waiting_.erase(number) == 0 || viewer == nullptr) continue;
-    if (standing && viewer->run() != nullptr) viewer->run()->set_standing(*standing);
+    if (standing && viewer->run() != nullptr) viewer->run()->set_standing(*standing, !has_seat(*standing));
     viewer->step();
   }
   slice_.set_in(1us);

@@ -46,6 +46,7 @@ class Turns {
   void line_up(uint32_t number, Time since);
   Line* next_line();
   void rank();
+  bool has_seat(uint8_t standing) const;
   void serve_slice();
 
   Audience& audience_;
