@@ -372,3 +372,9 @@ From the close as it came, 99% of the finals showed within 1.1 s. We saw no fail
 Since that build, [a hand-on beside any shut door holds a close again](shut-doors.md#viewers-who-are-handed-on), because timely votes were lost without that. And [a member on a robbed machine leads nothing](robbed-machines.md#members-on-robbed-machines). No run on many machines has had either.
 
 6b2d2960 has both. On one quiet machine with the default segments, it passed `peak-machines.toml` and `peak-slow.toml` at 0.01 twice each. `peak-faults.toml` at 0.002 passed once, and failed once by its final alone, which took 3.9 s.
+
+## Before the release
+
+Since the whole peak, a robbed member leads nothing, [a shut door holds a close only for voters who are on their way](shut-doors.md), and the rig dials a silent road anew. None of that has met stolen cores on real machines, and no run of this release has had 250 ms segments there:
+
+15. Are the quarter's closes now on time, and what breaks `gapless`? Does 0.15 pass at 250 ms?
