@@ -17,6 +17,7 @@ const ENGLISH = {
 // The page hides its words for so long, rather than flash English.
 const AWAITED_MS = 2000;
 const ASK_AGAIN_MS = 3000;
+const LONGEST_ATTEMPT_MS = 15_000;
 
 let language = ENGLISH;
 let address = "";
@@ -74,8 +75,11 @@ export function speak(given) {
  */
 async function download(url) {
   while (url === address) {
-    const response = await fetch(url, { credentials: "omit" }).catch(() => undefined);
+    const attempt = new AbortController();
+    const timer = setTimeout(() => attempt.abort(), LONGEST_ATTEMPT_MS);
+    const response = await fetch(url, { credentials: "omit", signal: attempt.signal }).catch(() => undefined);
     const text = await response?.text().catch(() => undefined);
+    clearTimeout(timer);
     if (response && text !== undefined && response.status < 500 && response.status !== 429) {
       if (!response.ok) throw new Error(`its address answers ${response.status}`);
       return url === address ? JSON.parse(text) : undefined;

@@ -62,15 +62,22 @@ test("a file that is no language is refused with its fault, and changes nothing"
   assert.equal(t("Mute"), "Stumm");
 });
 
-test("a server that is busy or out of reach is asked again for the words", async ({ mock }) => {
+test("a server that is busy, hangs or is out of reach is asked again for the words", async ({ mock }) => {
   const language = { lang: "it", words: { Mute: "Muto" } };
   const answers = [undefined, ...[503, 429].map((status) => new Response("", { status })), Response.json(language)];
-  mock.method(globalThis, "fetch", async () => answers.shift() ?? Promise.reject(new TypeError("offline")));
+  const fetch = mock.method(
+    globalThis,
+    "fetch",
+    async () => answers.shift() ?? Promise.reject(new TypeError("offline")),
+  );
+  fetch.mock.mockImplementationOnce(
+    (_, { signal }) => new Promise((_, fail) => signal?.addEventListener("abort", fail)),
+  );
   mock.timers.enable({ apis: ["setTimeout"] });
   const documentElement = { classList: { toggle() {}, remove() {} } };
   Object.assign(globalThis, { location: { hash: "#words=it.json" }, document: { documentElement } });
   takeWords();
-  while (!documentElement.lang) {
+  for (let second = 0; second < 60 && !documentElement.lang; second++) {
     await new Promise(setImmediate);
     mock.timers.tick(1000);
   }
