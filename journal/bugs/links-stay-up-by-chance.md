@@ -7,6 +7,6 @@
 - **The old check is back beside it,** since [a review](../fault-checks.md#a-review-of-the-tests-that-changed-after-050) found that the new one sees no links that stay up while a battle runs. So such seeds still fail.
 - **Tests:** `Seeds.KeepEveryPromiseAndRecover`, and `SeedFinds.AFaultThatScattersViewers*`, which is expected to fail. There a paused edge's eight viewers scatter, which left 1.17 to 1.65 times as many links open on 12 seeds.
   Against a run without the fault, whose viewers join at the edges where those ended up, it was 1.00 to 1.09 times. So the links follow the viewers, and the fault leaves nothing behind.
-- **Seed 24004456** has 1.31 times the packets, and most of the rise is pings. Its faults leave the long battle's three viewers on two edges, where the run without faults has them on one. No link fails after the faults. `Seeds.OneThatScattersViewers*` is expected to fail by it.
+- **Seed 24004456** has 1.31 times the packets, and most of the rise is pings. Its faults leave the long battle's three viewers on two edges, where the run without faults has them on one. No link fails after the faults. `Seeds.OneThatScattersViewers*` is expected to fail by it. With 0.11.0 that seed no longer shows it, nor did any of 4,000 others.
 - **Seed 25003572,** at commit feeef38, has 126 link ends against 94. Its faults move the long battle's three viewers to the one edge that gets that battle through a relay. The two relays then have 15 links, which are 30 ends, and they have none in the run without faults. All close once the battles are over.
 - **Cost:** a seed plays about 45 s more of an idle fleet.

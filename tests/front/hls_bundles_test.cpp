@@ -5,6 +5,7 @@
 #include "edge/api/hls/bundles.h"
 #include "edge/api/hls/joined_mp4.h"
 #include "front/hls.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -195,6 +196,24 @@ TEST_F(HlsBundles, ViewersBehindACacheMakeACrowdButOneWhoReopensDoesNot) {
   for (int number = 1; number < 50; ++number)
     call("GET", battle + "/hls/grid.portrait.m3u8", token_of(number));
   EXPECT_FALSE(gets_high_effort([&] { got(playlist); }));
+}
+
+// The cache asks this edge every sixth second. One viewer's socket stands for the other edges' interest.
+TEST_F(HlsBundles, ViewersBehindACacheThatTakesTurnsOverEdgesMakeACrowd) {
+  set_crowd(20);
+  sim.run_for(3s);
+  const std::string playlist = signed_folder(viewer) + "av.m3u8";
+  for (int number = 0; number < 50; ++number) call("GET", entry(), token_of(number));
+  Peer other = open_socket("/v1/watch", viewer);
+  other.send(
+      client_frame(protocol::encode(protocol::Join{.battle = id_of(battle), .layout = {seat_focus(1), 0}})));
+  ASSERT_TRUE(gets_high_effort([&] { got(playlist); }));
+  int turn = 0;
+  const bool is_a_crowd = gets_high_effort([&] {
+    if (turn++ == 0) got(playlist);
+    next<Segment>(other);
+  });
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_a_crowd), "is_a_crowd");
 }
 
 TEST_F(HlsBundles, ViewersWhoFetchFromTheEdgeMakeACrowdButPollsDoNot) {

@@ -455,6 +455,14 @@ TEST_P(RevertedUnseen, APausedMemberWaitsTooIfTheLeaderDiesMeanwhile) {
   expect_recovery("first");
 }
 
+TEST_P(RevertedUnseen, ARunningMajorityGoesOnAfterOneOfItWasPaused) {
+  halt(b_, true);
+  rig_.sim.run_for(3s);
+  rig_.sim.crash(a_);
+  halt(b_, false);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(rig_.commit("second", 0, 20s)) << "the cell waits", "the cell waits");
+}
+
 // The leader would write other entries in the places of those that it has forgotten.
 TEST_P(RevertedUnseen, ALeaderIsNotFollowedThoughItsSessionHasSurvived) {
   halt(a_, true);

@@ -2,6 +2,7 @@
 #include "common/media/tracks.h"
 #include "contracts/protocol/frame.h"
 #include "cuts.h"
+#include "support/known_bug.h"
 
 namespace duelcast::synthetic {
 namespace {
@@ -51,6 +52,14 @@ TEST(Synthetic, TheBigTileComesFirstAndQuotesItsHostsFrames) {
     EXPECT_EQ(frames[k].tiles[0], (MixedTile{2, 2, TileState::live, 2000 + k, sent.checksums[k], 200}));
     EXPECT_EQ(frames[k].tiles[1].host, 0);
   }
+}
+
+TEST(Synthetic, FollowingTheLeadShowsTheBestHostOfTheBestTeam) {
+  Cut cut = battle(thin(), 4);
+  cut.teams = {{"Odd", 0b1010}, {"Even", 0b0101}};
+  cut.header.counts = {40, 29, 0, 30};
+  const int big = frames_of(cut, {kLeaderFocus, 1}).at(0).tiles[0].host;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(big, 3), "big");
 }
 
 TEST(Synthetic, TilesShowHeldBlankedDamagedAndEmptySeats) {

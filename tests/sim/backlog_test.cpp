@@ -79,5 +79,45 @@ TEST(Backlog, LittleIsMixedForAViewerWhoOftenStalls) {
   EXPECT_KNOWN_BUG(EXPECT_LE(mixed_per_watched, 1.1), "mixed_per_watched");
 }
 
+// As in a load run: it reads at half the bitrate that it joins with, and asks for a rung less while it lags.
+std::string taps_of_a_narrow_stalling_viewer(uint64_t seed) {
+  Cluster cluster(kSmallCluster, seed);
+  BattleSpec spec = thin_battle(2, 2000s);
+  spec.media.segment_ms = 1000;
+  const uint32_t bytes_per_s = spec.media.rung_bits_per_s[3] / 8 / 2;
+  SimViewer& viewer = cluster.add_viewer();
+  viewer.witness().set_slow(bytes_per_s);
+  viewer.witness().set_impaired();
+  viewer.keep_backlogs();
+  bool stalled = false;
+  viewer.after_segment = [&] {
+    viewer.line().stalled = true;
+    const size_t bytes = wire::encode(viewer.segments.back()).size();
+    cluster.sim().after(Duration(1s) * bytes / bytes_per_s, [&] { viewer.line().stalled = stalled; });
+  };
+  viewer.join(cluster.create(spec), {kGridFocus, 3});
+  for (int round = 0; round < 3; ++round) {
+    for (const Time end = cluster.now() + 21s; cluster.now() < end;) {
+      cluster.run_for(cluster.sim().between(100ms, 4s));
+      Layout layout = viewer.client().wanted_layout();
+      if (layout.size > 0 && viewer.witness().behind_by() > 2s) --layout.size;
+      viewer.switch_to({seat_focus(layout.focus % 2), layout.size});
+    }
+    viewer.stall(stalled = true);
+    cluster.run_for(9s);
+    viewer.stall(stalled = false);
+  }
+  viewer.after_segment = {};
+  return cluster.finish().scores.examples();
+}
+
+TEST(Backlog, ANarrowViewerWhoKeepsItHasEveryTapAnswered) {
+  spdlog::set_level(spdlog::level::critical);
+  std::string broken;
+  for (uint64_t seed = 1; seed <= plays_to_show(40, 1) && broken.empty(); ++seed)
+    broken = taps_of_a_narrow_stalling_viewer(seed);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(broken, ""), "had to refuse a tap itself");
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -1,6 +1,7 @@
 // Clocks that are slewed, or that miss a pause of their VM.
 #include "common/clocks/fleet_time.h"
 #include "sim/live_battle.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -120,6 +121,43 @@ TEST_P(Clocks, NoOldPictureFollowsAPauseThatStopsTheWallClockToo) {
     cluster->run_for(8s);
   }
   expect_picture_for(2s);
+}
+
+// The viewer's app is not running meanwhile, so it keeps its socket. Gives its oldest picture's age.
+WallMs age_after_a_pause_of_both_clocks(Duration after_the_join) {
+  Shape shape = kSmallCluster;
+  shape.edges = 1;
+  Cluster cluster(shape);
+  const NodeId edge = node_id("edge0");
+  SimViewer& viewer = cluster.join(cluster.create());
+  cluster.run_for(after_the_join);
+  cluster.pause_vm(edge);
+  // What the edge has sent still arrives.
+  cluster.run_for(50ms);
+  viewer.stall(true);
+  // The fleet's packets are lost meanwhile, so the edge's timers come before its input.
+  cluster.sim().isolate(edge, true);
+  cluster.sim().after(4300ms, [&] { cluster.sim().isolate(edge, false); });
+  cluster.run_for(4s);
+  cluster.sim().step_wall_clock(edge, -4s);
+  cluster.pause_vm(edge, false);
+  viewer.line().stalled = false;
+  WallMs oldest_ms = 0;
+  viewer.after_segment = [&] {
+    const Segment& segment = viewer.segments.back();
+    if (!segment.layout.is_bridge())
+      oldest_ms = std::max(oldest_ms, cluster.sim().wall_ms() - segment.header.cut_ms);
+  };
+  cluster.run_for(3s);
+  EXPECT_EQ(viewer.lost_connections, 0);
+  return oldest_ms;
+}
+
+TEST(PauseOfBothClocks, BringsNoOldPictureToAViewerWhoDoesNotResume) {
+  WallMs oldest_ms = 0;
+  for (Duration after = 1s; after < 1500ms; after += 25ms)
+    oldest_ms = std::max(oldest_ms, age_after_a_pause_of_both_clocks(after));
+  EXPECT_KNOWN_BUG(EXPECT_LE(oldest_ms, 1500), "oldest_ms");
 }
 
 TEST(SteppedClock, MakesNoCloseLookLate) {

@@ -153,7 +153,7 @@ TEST_F(HardPaths, ALastingLagMakesNoLinkSeemToKeepFailingEither) {
   cluster.lag(250ms);
   cluster.run_for(15s);
   int doubts = 0;
-  for (int second = 0; second < 30; ++second, cluster.run_for(1s)) {
+  for (int second = 0; second < 300 && doubts == 0; ++second, cluster.run_for(1s)) {
     for (const NodeId edge : cluster.with_role(Role::edge))
       doubts += cluster.sim().node(edge).hearing().footing(cluster.now()) != Hearing::Footing::firm ? 1 : 0;
   }

@@ -26,8 +26,9 @@ class SimViewer final : private client::ViewerListener {
   void resend(const client::Cast& cast);
   void close();
   void set_hidden(bool hidden);
-  // Like a client of a release before 0.9.0.
+  // Both are like a client of a release before 0.9.0.
   void refuse_chains() { viewer_.take_chains(false); }
+  void keep_backlogs() { viewer_.keep_backlogs(); }
   // It stops reading, with the connection open.
   void stall(bool stalled);
   // It drops off the network without closing. Back on it, it connects anew.

@@ -186,8 +186,10 @@ TEST_P(StolenCores, CostNoPictureThoughTheLinkSuddenlyCarriesAThirdOfItsTraffic)
 }
 
 TEST_P(StolenCores, CostNoPictureThoughThreeQuartersAreTaken) {
-  start(24);
-  steal({.share = 0.75, .longest = 600ms, .link = 2}, 6s);
+  for (uint64_t i = 0; i < plays_to_show(3, 1) && (i == 0 || bridges() == 0); ++i) {
+    start(24);
+    steal({.share = 0.75, .longest = 600ms, .link = 2}, 6s);
+  }
   EXPECT_KNOWN_BUG(EXPECT_EQ(bridges(), 0), "bridges");
 }
 

@@ -1,4 +1,5 @@
 // Votes that wait at their edge.
+#include "support/known_bug.h"
 #include "tally/lane.h"
 #include "vote_rig.h"
 
@@ -177,6 +178,40 @@ TEST_F(CopiedVotes, ThatAreRefusedDoNotSendEachOtherBackForEver) {
   rig.sim.tap = [](NodeId, NodeId, const Bytes&) {};
   const std::vector both(2, VoteAnswer{Verdict::unknown_host});
   EXPECT_THAT(given, ElementsAre(testing::Pair(1, both), testing::Pair(2, both)));
+}
+
+// Gives the longest wait of 300 gifts a second that each come to three edges within 1.3 s, on slow disks.
+Duration wait_of_copied_gifts(bool some_are_refused) {
+  VoteRig rig({.edges = 3, .logs = 1}, 2);
+  rig.watcher->orders_for(rig.ballot.lanes[0]).bar.push_back({rig.ballot.poll, 1U << 1U});
+  rig.sim.run_for(200ms);
+  rig.sim.work_time = [&](NodeId, Workers) { return rig.sim.between(475ms, 650ms); };
+  Duration longest{};
+  size_t open = 0;
+  std::function<void(Vote, size_t, Time)> send = [&](Vote gift, size_t edge, Time first) {
+    rig.router(edge).cast(
+        rig.ballot, std::span(&gift, 1),
+        [&, gift, edge, first](auto answers) {
+          if (answers[0].verdict == Verdict::retry)
+            return void(rig.sim.after(200ms, [&, gift, edge, first] { send(gift, edge, first); }));
+          longest = std::max(longest, rig.sim.now() - first);
+          --open;
+        },
+        VoteRouter::Asker::other);
+  };
+  for (uint64_t number = 1; number <= 6000; ++number, rig.sim.run_for(3333us)) {
+    const Vote gift{{number, 0}, static_cast<HostNumber>(some_are_refused && number % 8 == 0), 5};
+    for (size_t edge = 0; edge < 3; ++edge, ++open)
+      rig.sim.after(rig.sim.between(0ms, 1300ms), [&, gift, edge] { send(gift, edge, rig.sim.now()); });
+  }
+  EXPECT_TRUE(rig.sim.run_until([&] { return open == 0; }, 120s));
+  return longest;
+}
+
+TEST(CopiedGifts, WaitAtMostTwiceAsLongIfAnEighthAreRefused) {
+  const double usual_s = to_seconds(wait_of_copied_gifts(false));
+  const double longest_s = to_seconds(wait_of_copied_gifts(true));
+  EXPECT_KNOWN_BUG(EXPECT_LE(longest_s, 2 * usual_s), "longest_s");
 }
 
 TEST_F(Backlog, OtherBattlesAndVotesCastAloneTakeTurnsWithIt) {

@@ -23,7 +23,7 @@ def seconds_of(fleet, battle):
 
 def check_hand_over(fleet, recorder, short, last, in_the_pause, clocks_differ=False):
     """The recorder is paused, and `short` hands over to `last`. The file must be as long as the audience has seen those two.
-    If the stages' clocks differ, segments that the recorder names as left out count too."""
+    If the stages' clocks differ, the last line says whether the recorder has at least named all that it left out."""
     time.sleep(1)
     if in_the_pause:
         end(fleet, short, next=last)
@@ -42,9 +42,10 @@ def check_hand_over(fleet, recorder, short, last, in_the_pause, clocks_differ=Fa
     gaps = re.findall(r"Segments (\d+) to (\d+) were left out", said) if clocks_differ else []
     segment_s = fleet.insist("GET", f"battles/{last}")["media"]["segment_ms"] / 1000
     named = sum(int(to) + 1 - int(first) for first, to in gaps) * segment_s
+    saw = f"the audience saw {seen} s after the first battle, and the whole file has {wrote} s"
     return (
-        wrote + named >= seen,
-        f"the audience saw {seen} s after the first battle, the whole file has {wrote} s, and {named} s are named as left out",
+        wrote >= seen,
+        f"{saw}. {named} s are named as left out, which {'covers' if wrote + named >= seen else 'hides'} the rest",
     )
 
 
