@@ -378,3 +378,5 @@ Since that build, [a hand-on beside any shut door holds a close again](shut-door
 Since the whole peak, a robbed member leads nothing, [a shut door holds a close only for voters who are on their way](shut-doors.md), and the rig dials a silent road anew. None of that has met stolen cores on real machines, and no run of this release has had 250 ms segments there:
 
 15. Are the quarter's closes now on time, and what breaks `gapless`? Does 0.15 pass at 250 ms?
+
+16. Does `peak-machines.toml` pass on 16 machines with TLS and full bitrates, with every viewer across the network and links half full? Only real links can tell.
