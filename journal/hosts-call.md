@@ -66,7 +66,7 @@ The first version could spread a chunk until it counted as held up, which lowers
 
 Her full picture is too large for the call, and encoding a small one would make the node decode. So only her sound goes there, unless she sends a layer for it.
 
-At first a feed spoke in one call, that of the first battle that it had reached. With a rematch waiting in its lobby, that was the wrong one in two plays of five: the others did not hear her for a whole battle. It now has a stand-in in each battle that airs it. Picking the right one would have needed a watch on all of them anyway.
+At first a feed spoke in one call, that of the first battle that it had reached. With a rematch waiting in its lobby, that was the wrong one in at least two plays of five: the others did not hear her for a whole battle. It now has a stand-in in each battle that airs it. Picking the right one would have needed a watch on all of them anyway.
 
 ## What failed on the way
 
