@@ -17,7 +17,7 @@ A ledger of all verdicts was compared with each result, its list of gifts, its l
 | `duelcast host --listen`, and a pipe, with a sender that stalls for 1.5 to 4 s across a lifting and across a break | 1.4 s of a muting on air. Nothing after the fix |
 | Two teams by browser, RTMP, SRT and WHIP, with passed feeds, the call, stills, a recording, HLS and a rematch. Twelve bars, stalls, a change of device and back, and killed stage, mixer and ingest nodes | The WHIP host was in the wrong battle's call in at least 2 plays of 5. Nothing after the fix |
 | A host who is created blanked, her own mute across a reload, unseating, a guest in a removed host's seat, *Take me off air*. Two sizes of HLS through the manual's nginx cache, in ffmpeg and Chromium | Nothing private. 2 s after a take-down the cache gave only 410 |
-| Six rooms play matches behind the nginx recipe: teams, lobbies, ties and overtime, added time, guests, removals, forfeits, take-downs, bans, limits, and voters on sockets and HTTP. Gifts are repeated and withdrawn in a race, and signed off. Machines of a joinable fleet join, drain, leave and die, also those with members or ingest | In the last two plays, 66 results with 5,835 votes and 2,730 gifts were `exact` and agreed with the ledger. Ten earlier plays differed only as told below |
+| Six rooms play matches behind the nginx recipe: teams, lobbies, ties and overtime, added time, guests, removals, forfeits, take-downs, bans, limits, and voters on sockets and HTTP. Gifts are repeated and withdrawn in a race, and signed off. Machines of a joinable fleet join, drain, leave and die, also those with members or ingest | In the last two plays, 66 results with 5,835 votes and 2,730 gifts were `exact` and agreed with the ledger. Nine earlier plays differed only as told below |
 | A phone in Arabic taps through ties, overtime and rematches, while it reloads, renews its token, and loses its network and its edge | Each of 2,431 taps that the page took counted once |
 | `variants` on a fleet file, a list of machines, a scenario, a file of words and a battle's JSON: 154 files | No misreading. Each refusal named its cause |
 | About 85 bad command lines | Five small bugs |
