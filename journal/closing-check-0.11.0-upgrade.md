@@ -69,3 +69,8 @@ The 67 C++ tests or groups that the page named were run on ddc9e4e6. All exist, 
 
 With 250 machines, `Growth.LinksPings*` still fails, at 1.67 times the packets. Seven rows got tests that are expected to fail, and a request for a page's words that hangs is now repeated.
 No test is known for the 2.65 s without a picture after two of six machines lose power.
+
+### A close came 0.17 s early
+
+Of 4,000 new seeds of the simulator, 80002513 failed. A stage member's VM was paused for 0.86 s in the grace. Its clock made up for that only after it had learnt further cuts, which left its slots 0.3 s early. It then got its log back and closed by them.
+So a grace could be short by up to one segment. A close is now never due before its schedule. `VotingClock.ClosesNoSoonerUnderALeaderWhoseVmWasPaused` was seen to fail, by up to 245 ms.

@@ -363,5 +363,26 @@ TEST(VotingClock, TakesNoHeartbeatFromBeforeTheStagesPauseForNew) {
   EXPECT_GT(cuts, 4);
 }
 
+// Its clock makes up for the pause only later, which moves the slots that it has learnt meanwhile.
+TEST(VotingClock, ClosesNoSoonerUnderALeaderWhoseVmWasPaused) {
+  for (const auto pause : {700ms, 860ms, 1200ms}) {
+    Cluster cluster;
+    const BattleId battle = cluster.create(thin_battle(2, 5s));
+    const NodeId leader = cluster.stage_leader(battle);
+    cluster.run_for(5200ms);
+    cluster.pause_vm(leader);
+    cluster.run_for(pause);
+    cluster.sim().step_wall_clock(leader, -pause);
+    cluster.pause_vm(leader, false);
+    cluster.run_for(600ms);
+    cluster.sim().step_wall_clock(leader, pause);
+    World& world = cluster.sim().node(leader).world();
+    world.missed.confirm(world.now(), world.wall_ms());
+    cluster.run_for(10s);
+    const BattlePtr closed = read(cluster, battle);
+    EXPECT_GE(closed->closed_ms - closed->created_ms, 10'000) << pause / 1ms;
+  }
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -218,7 +218,9 @@ void VotingClock::step() {
   // Only after the last cut of the grace, since cuts are the proof that the shard itself commits.
   const Duration after_slot =
       std::min(staged_.voting_left() - staged_.period() - uncut_grace_, latest - slot_);
-  step_.set(close_->step({.due = slot_ + after_slot, .fixed = after_slot <= 0s, .on_time = on_time}));
+  // A member whose clock has made up for a pause can have slots that are up to a period early.
+  const Time due = std::max(slot_ + after_slot, on_time);
+  step_.set(close_->step({.due = due, .fixed = after_slot <= 0s, .on_time = on_time}));
 }
 
 }  // namespace duelcast::stage
