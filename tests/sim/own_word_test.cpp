@@ -156,12 +156,12 @@ TEST_F(BehindAProxy, ClosedTabsWithoutVisitsAreNotAwaitedIfOthersStay) {
   const auto viewers = join_without_visits(10);
   const Duration late = close_tabs(std::span(viewers).first(6));
   EXPECT_EQ(final()->voter_count, (VoterCount{10, 10, 10}));
-  EXPECT_KNOWN_BUG(EXPECT_LE(late / 1ms, 1000), "late");
+  EXPECT_LE(late / 1ms, 1000);
 }
 
 TEST_F(BehindAProxy, ClosedTabsWithoutVisitsAreNotAwaitedIfNobodyStays) {
   const Duration late = close_tabs(join_without_visits(6));
-  EXPECT_KNOWN_BUG(EXPECT_LE(late / 1ms, 1000), "late");
+  EXPECT_LE(late / 1ms, 1000);
 }
 
 TEST_F(BehindAProxy, APongClearsNobody) {

@@ -36,6 +36,52 @@ TEST(Stalls, ThatGoOnDelayACloseByTwoOfThemAtMost) {
   for (uint64_t seed = 1; seed <= 10; ++seed) EXPECT_LE(delay_by_stalls(seed, kClose + 20s), 5s) << seed;
 }
 
+// From about zero on, the first machine stalls for up to 0.25 s at a time, which takes two thirds of its
+// time. Its edge needs that share of a core. Every voter stays connected.
+VoterCount count_under_stalls(uint64_t seed, size_t edges, size_t voters, double need, Duration latency) {
+  constexpr Duration kZero = 10s;
+  Contest contest(
+      seed, 0s, {.edges = edges, .relays = 3, .mixers = 3, .stage_cells = 1, .tally_cells = 1, .machines = 3},
+      kZero, 0);
+  Cluster& cluster = contest.cluster;
+  Sim& sim = cluster.sim();
+  const NodeId edge = node_id("edge0");
+  for (size_t voter = 0; voter < voters; ++voter, cluster.run_for(5ms)) {
+    SimViewer& viewer = cluster.add_viewer(0);
+    viewer.line().latency = sim.between(2ms, latency);
+    viewer.join(contest.battle, {});
+  }
+  contest.run_to(2s);
+  const double work_s = sim.hardware(edge).work_s;
+  contest.run_to(4s);
+  const double slowness = 2 * need / (sim.hardware(edge).work_s - work_s);
+  contest.run_to(kZero + sim.between(-4s, 3s));
+  sim.hardware(edge).slowness = slowness;
+  while (cluster.now() < contest.created + kZero + 10s) {
+    const Duration stall = sim.between(60ms, 250ms);
+    for (const NodeId node : cluster.beside(edge)) sim.stall(node, stall);
+    cluster.run_for(stall + sim.between(5ms, 150ms));
+  }
+  sim.hardware(edge).slowness = 1;
+  cluster.run_for(10s);
+  return (*cluster.command(contest.battle, command::Read{}))->voter_count.value();
+}
+
+TEST(Stalls, LeaveNoVoterOfASmallBattleUnheard) {
+  for (uint64_t seed = 1; seed <= 12; ++seed)
+    EXPECT_EQ(count_under_stalls(seed, 1, 2, 0.35, 40ms).unheard, 0) << seed;
+}
+
+TEST(Stalls, LeaveNoVoterUnheardWhomTheEdgeHandsOn) {
+  for (uint64_t seed = 1; seed <= 12; ++seed)
+    EXPECT_EQ(count_under_stalls(seed, 3, 60, 0.2, 150ms).unheard, 0) << seed;
+}
+
+TEST(Stalls, LeaveNoVoterUnheardAtAnEdgeThatIsSecondsBehind) {
+  for (uint64_t seed = 1; seed <= 12; ++seed)
+    EXPECT_EQ(count_under_stalls(seed, 1, 100, 0.35, 40ms).unheard, 0) << seed;
+}
+
 TEST(AnEdgeThatWasCutOff, DelaysNoCloseByTurningClientsAwayAsItReturns) {
   Contest contest(1, 0s, kFiveMachines, 10s, 10);
   Cluster& cluster = contest.cluster;

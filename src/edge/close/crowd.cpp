@@ -92,7 +92,7 @@ Probing& Crowd::add_socket(Person& person, Attendee& attendee) {
   attendee.name = person.name;
   Probing* socket = person.find(attendee);
   if (socket == nullptr) {
-    socket = &person.sockets.emplace_back(Probing{.attendee = &attendee, .heard = now});
+    socket = &person.sockets.emplace_back(Probing{.attendee = &attendee, .came = now, .heard = now});
     ++sockets_;
   }
   socket->restart();
@@ -174,7 +174,11 @@ void Crowd::part(Attendee& attendee) {
   using enum Attendee::Parting;
   const auto [person, socket] = find(attendee);
   if (person == nullptr) return;
-  drop_socket(*person, *socket, attendee.parting != dropped);
+  drop_socket(*person, *socket, attendee.parting > went_away);
+  if (attendee.parting == went_away) {
+    closed_tabs_.add(node_.now(), person->name);
+    if (sockets_ <= kSmallCrowd) round_.set_by(node_.now() + kRoundGap);
+  }
   Visit* const visit = person->find(attendee.run);
   if (visit == nullptr) return;
   if (attendee.parting == left) return clear(*person, attendee, Visit::Event::left, attendee.parted_at);
@@ -234,6 +238,12 @@ void Crowd::hear(const Attendee& attendee, Time ping, Votes votes) {
       visit->open())
     apply(*person, attendee.run, Visit::Event::signed_out);
   restate(*person, now);
+  closed_tabs_.take_answer(socket->came, ping, [this](Time when, Name name) {
+    const auto gone = people_.find(name);
+    if (gone == people_.end()) return;
+    gone->second.goodbye = std::max(gone->second.goodbye, when);
+    restate(gone->second, when);
+  });
 }
 
 void Crowd::clear(Person& person, const Attendee& attendee, Visit::Event word, OwedVotes::Point at) {

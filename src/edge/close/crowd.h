@@ -2,6 +2,7 @@
 
 #include "base/retrace.h"
 #include "contracts/messages/calls.h"
+#include "edge/close/closed_tabs.h"
 #include "edge/close/http_use.h"
 #include "edge/close/person.h"
 #include "edge/close/reporter.h"
@@ -80,6 +81,9 @@ class Crowd {
  private:
   // Rounds for single attendees are so far apart at least.
   static constexpr Duration kRoundGap = 100ms;
+  // In a crowd of up to so many sockets, a few who go can pass for an outage. So it is pinged sooner, which
+  // tells the close when each went.
+  static constexpr size_t kSmallCrowd = 32;
 
   // A client's word that it has no timely vote left. It holds once its socket's votes have lasting answers.
   struct Clearing {
@@ -114,8 +118,8 @@ class Crowd {
 
   // Returns when to look at the socket again, if before the next round.
   Time tend(Person& person, Probing& socket, Duration quiet);
-  // See Summary::behind.
-  bool is_behind() const;
+  // See Summary::behind and Summary::busy. In a small crowd, each voter is one of many.
+  bool is_behind(bool busy) const;
   roster::Summary summarize() const;
 
   Node& node_;
@@ -130,6 +134,7 @@ class Crowd {
   // The IDs of unlisted visits lie above every client's.
   uint64_t last_own_id_ = uint64_t{1} << 63U;
   SpectatorList spectators_{reporter};
+  ClosedTabs closed_tabs_;
   roster::Summary summary_;
   bool draining_ = false;
   Time voted_ = kLongAgo;

@@ -8,9 +8,6 @@ namespace {
 
 // One who has answered the last ping and could not be cleared is pinged again after this.
 constexpr Duration kPingAgain = 500ms;
-// In a crowd of up to so many sockets, a few who go can pass for an outage. So it is pinged sooner, which
-// tells the close when each went.
-constexpr size_t kSmallCrowd = 32;
 constexpr Duration kQuietInFinale = 2s;
 // An edge that stops waits this long after its last voter for the answer to its last report.
 constexpr Duration kLastReport = 1s;
@@ -69,9 +66,12 @@ Time Crowd::tend(Person& person, Probing& socket, Duration quiet) {
   // Everybody is to be heard after zero.
   const Time stale = std::max(now - (quick ? std::min(quiet, kQuietInFinale) : quiet), called_);
   if (socket.heard < stale) socket.heard = std::max(socket.heard, line().last_heard());
-  const bool due = socket.heard < stale || signs_out(person, socket);
+  // A small crowd may all be gone by its next usual ping.
+  const Time tells_from =
+      sockets_ <= kSmallCrowd ? closed_tabs_.tells_from(socket.came, socket.pinged) : kNever;
+  const bool due = socket.heard < stale || now >= tells_from || signs_out(person, socket);
   if (now >= last_ping_at || (due && socket.asked == kNever)) {
-    const VoterLine::Ping ping = line().ping(closing() || quiet < roster::kQuiet);
+    const VoterLine::Ping ping = line().ping(closing() || now >= tells_from || quiet < roster::kQuiet);
     socket.pinged = ping.sent;
     socket.asked = std::min(socket.asked, ping.sent);
     socket.overdue = std::min(socket.overdue, ping.overdue);
@@ -79,8 +79,8 @@ Time Crowd::tend(Person& person, Probing& socket, Duration quiet) {
     socket.saw_zero = line().has_been_sent(battle_, zero_);
   }
   if (now >= socket.renews_from) flag(person, roster::Entry::kRenews);
-  return std::min(last_ping_at > now ? last_ping_at : kNever,
-                  socket.silent || !closing() ? kNever : socket.overdue);
+  return std::min({last_ping_at > now ? last_ping_at : kNever, tells_from > now ? tells_from : kNever,
+                   socket.silent || !closing() ? kNever : socket.overdue});
 }
 
 void Crowd::go_round(Duration quiet, Hearing& hearing) {
@@ -143,12 +143,17 @@ bool Crowd::deserted() const {
   return sockets_ == 0 && clearings_.empty() && used_ < node_.now() - roster::kVotedLately && reporter.idle();
 }
 
-bool Crowd::is_behind() const {
+bool Crowd::is_behind(bool busy) const {
   if (!closing() || !(node_.cpu().is_short() || node_.cpu().was_just_short())) return false;
   size_t open = clearings_.size();
-  for (const auto& [name, person] : people_)
-    open += std::ranges::count(person.sockets, false, &Probing::through);
-  return open >= roster::kFewVoters && 4 * open >= sockets_;
+  for (const auto& [name, person] : people_) {
+    for (const Probing& socket : person.sockets) {
+      open += socket.through ? 0 : 1;
+      // It seems silent too if this edge has yet to read its last answer.
+      busy |= socket.silent && !socket.answered && socket.asked >= hear_from_ - kRoundGap;
+    }
+  }
+  return (busy && sockets_ <= kSmallCrowd) || (open >= roster::kFewVoters && 4 * open >= sockets_);
 }
 
 roster::Summary Crowd::summarize() const {
@@ -162,11 +167,11 @@ roster::Summary Crowd::summarize() const {
   roster::Summary summary = summary_;
   summary.busy = std::ranges::any_of(clearings_, clears_soon) ||
                  (sockets_ > 0 && (!closing() || std::ranges::any_of(people_, answers_soon)));
+  summary.behind = is_behind(summary.busy);
   summary.spectators = draining_ ? 0 : spectators_.count();
   summary.serves_http = !draining_ && serves_http();
   summary.past_taps = node_.now() >= hear_from_;
   summary.busy |= !summary.past_taps && (summary.spectators > 0 || summary.serves_http);
-  summary.behind = is_behind();
   return summary;
 }
 

@@ -13,6 +13,7 @@ struct Probing {
   void restart() { last_ping = answered = through = false; }
 
   Attendee* attendee = nullptr;
+  Time came;
   Time heard;
   // Of the first unanswered ping, when that is overdue, and of the last ping.
   Time asked = kNever;

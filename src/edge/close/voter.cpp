@@ -132,14 +132,14 @@ void Voter::send_on() {
   }
 }
 
-void Voter::hang_up(bool in_good_order, bool watched) {
+void Voter::hang_up(Parting how, bool watched) {
   if (owed_) owed_->hang_up();
   part([&](const Attendee& attendee) {
     using enum Attendee::Way;
     if (attendee.way == join && !watched && !voted_) return Parting::unserved;
     // A client also closes a connection that it has only tried.
     const bool tried = attendee.way == second || (attendee.way == resume && !watched);
-    return attendee.signed_out() || (in_good_order && !tried) ? Parting::closed : Parting::dropped;
+    return attendee.signed_out() ? Parting::closed : tried ? Parting::dropped : how;
   });
 }
 

@@ -40,7 +40,7 @@ class Voter {
   // See Crowd.
   void send_on();
   // The socket has ended. `watched` if it has had a segment. Call it before the line is destroyed.
-  void hang_up(bool in_good_order, bool watched);
+  void hang_up(Attendee::Parting how, bool watched);
 
   // 0 after a Leave, or if its client has shown none.
   protocol::Visit visit() const { return visit_; }

@@ -24,11 +24,18 @@ void Relief::note_mover() {
 
 bool Relief::handing_on(Time now) const { return now < chose_at_ + kGoneWithin; }
 
+// A move can hold a close, so an edge that only evens out the machines makes none from zero on.
+bool Relief::keeps_for_close(const Run& run) const {
+  const Crowd* crowd = audience_.voters.find(run.battle_id());
+  const bool must = audience_.overload.gives_up(Comfort::kept_viewers) || audience_.overload.signs().stalls;
+  return crowd != nullptr && (must ? crowd->hears_last_words() : crowd->closing());
+}
+
 // The bitrate cap lets a viewer catch up only slowly, so stalls add up. It must leave while a move still
 // fits.
 bool Relief::hands_on(Time now, const Run& run) {
   if (!audience_.overload.signs().stalls || run.behind(now) < deadline::kLatePicture + run.pair_wait() ||
-      audience_.overload.machine_is_full() || audience_.loads().room() == 0)
+      audience_.overload.machine_is_full() || audience_.loads().room() == 0 || keeps_for_close(run))
     return false;
   note_mover();
   return true;
@@ -36,7 +43,8 @@ bool Relief::hands_on(Time now, const Run& run) {
 
 // This edge must shed viewers anyway, and might get to the tap only in time to refuse it.
 bool Relief::hands_on_with_tap(Time now, const Run& run) {
-  if (!run.tap_fits_a_move(now) || !audience_.overload.sheds_at_once() || audience_.loads().room() == 0)
+  if (!run.tap_fits_a_move(now) || !audience_.overload.sheds_at_once() || audience_.loads().room() == 0 ||
+      keeps_for_close(run))
     return false;
   note_mover();
   return true;
@@ -76,11 +84,7 @@ void Relief::hand_on() {
   for (; due > 0 && !next_movers_.empty(); next_movers_.pop_back()) {
     const uint32_t number = next_movers_.back();
     if (!watches(number) || audience_.find(number)->leaving()) continue;
-    const Crowd* crowd = audience_.voters.find(audience_.find(number)->run()->battle_id());
-    // A move can hold a close, so one that only evens out the machines waits until that is over.
-    if (crowd != nullptr &&
-        (audience_.overload.gives_up(Comfort::kept_viewers) ? crowd->hears_last_words() : crowd->closing()))
-      continue;
+    if (keeps_for_close(*audience_.find(number)->run())) continue;
     audience_.find(number)->send_away(now, Code::overloaded);
     leaving_.push_back(number);
     note_mover();

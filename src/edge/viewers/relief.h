@@ -25,6 +25,7 @@ class Relief {
 
  private:
   void note_mover();
+  bool keeps_for_close(const Run& run) const;
   void order_movers();
 
   Audience& audience_;

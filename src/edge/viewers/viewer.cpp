@@ -49,7 +49,12 @@ Viewer::~Viewer() {
   // have said Leave, unless this edge had room only for its votes.
   const bool may_be_proxy = audience_.node().self().proxied && stay_ == Edge::Stay::to_watch &&
                             !turned_away_ && (ending != close_frame || (voter_.visit() != 0 && !closed_));
-  voter_.hang_up(!may_be_proxy && !sent_on_ && ending != broken, watched_ || (run_ && run_->started()));
+  using enum Attendee::Parting;
+  const auto by_proxy = ending == going_away && !voter_.has_shown_visit() ? went_away : dropped;
+  voter_.hang_up(sent_on_ || ending == broken ? dropped
+                 : may_be_proxy               ? by_proxy
+                                              : closed,
+                 watched_ || (run_ && run_->started()));
   audience_.remove(number_);
 }
 

@@ -21,7 +21,7 @@ constexpr Duration kWatchersReturn = 3s;
 constexpr Duration kLastClearing = 400ms;
 // The same if they are the last few, so that nobody may be unheard. The close is still within its second.
 constexpr Duration kVeryLastClearing = 750ms;
-// It waits so much longer at most for an edge that is behind.
+// It waits so much longer at most for an edge that is behind, from when the marks have reached the deadline.
 constexpr Duration kMostBehind = 2s;
 // The log says what held up a close that is this late.
 constexpr Duration kLateClose = 1s;
@@ -75,10 +75,10 @@ int64_t entries_to_look_at(const Roster& roster) {
   return std::ssize(roster.entries) + spectators / kSpectatorsPerEntry;
 }
 
-bool has_few_open_runs(const Roster& roster) {
+bool has_fewer_open_runs(const Roster& roster, uint64_t than) {
   uint64_t open = 0;
   return std::ranges::all_of(std::views::values(roster.lives), [&](const Roster::Life& life) {
-    return (open += roster.open_runs(life)) < roster::kFewVoters;
+    return (open += roster.open_runs(life)) < than;
   });
 }
 
@@ -306,6 +306,7 @@ void Close::call(const Schedule& schedule) {
 void Close::hear_voters(Time due) {
   const Time now = term_.node.now();
   const bool settled = time_of(roll_.sum().settled) >= quiet_.deadline;
+  if (!heard_settled_) settled_at_ = now;
   if (std::exchange(heard_settled_, settled) == settled && now < next_hearing_) return;
   const int64_t size = entries_to_look_at(staged_.roster);
   const Duration usual = settled ? kLookWhenSettled : deadline::kCallEvery;
@@ -357,9 +358,13 @@ bool Close::awaits_clearings() {
     busy |= life.summary.busy || life.summary.behind;
     if (life.summary.behind) behind_ = now;
   }
-  if (!busy) return false;
-  if (now < std::clamp(behind_, quiet_.deadline, quiet_.deadline + kMostBehind) + kLastClearing) return true;
-  return now < quiet_.deadline + kVeryLastClearing && has_few_open_runs(staged_.roster);
+  // One who has just been sent on is at no edge.
+  if (!busy && (!within(deadline::kQuietAfterLoss, roll_.sum().moves.sent_on) ||
+                has_fewer_open_runs(staged_.roster, 1)))
+    return false;
+  const Time latest = std::max(quiet_.deadline, settled_at_) + kMostBehind;
+  if (now < std::clamp(behind_, quiet_.deadline, latest) + kLastClearing) return true;
+  return now < quiet_.deadline + kVeryLastClearing && has_fewer_open_runs(staged_.roster, roster::kFewVoters);
 }
 
 const absl::flat_hash_set<roster::Name>& Close::banned_names() {

@@ -110,6 +110,7 @@ class Close {
   // The voters are looked at again by then, and whenever the marks reach the deadline.
   Time next_hearing_ = kLongAgo;
   bool heard_settled_ = false;
+  Time settled_at_ = kLongAgo;
   // The platform has signed off and every voter is heard to the end, so no loss can have cost a timely vote.
   bool all_have_spoken_ = false;
   // Of the call since which the voters count as heard.
