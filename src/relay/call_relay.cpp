@@ -59,6 +59,7 @@ void CallRelay::answer(Entry& entry) {
   for (const CallPost::Address& caller : std::exchange(entry.callers, {})) {
     calls::Mark sum = entry.roll.sum(caller.node);
     sum.reports = reports;
+    sum.movers = entry.roll.movers(caller.node);
     post_.send(caller, sum);
   }
 }

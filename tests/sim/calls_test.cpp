@@ -354,7 +354,7 @@ TEST(ShutDoors, LoseNoTimelyVoteOfALostEdgesVoterWhoMeetsOnlyThose) {
   }
 }
 
-// In the second play no shut edge has a voter, so the close must ask them.
+// In the second play no shut edge has a voter.
 TEST(ShutDoors, LoseNoTimelyVoteOfViewersWhoseEdgeDrains) {
   for (const size_t audience : {4, 1}) {
     SCOPED_TRACE(audience);
@@ -397,6 +397,42 @@ TEST(ShutDoors, HoldNoCloseForViewersOfAnotherBattleWhoAreHandedOn) {
   overload(contest, node_id("edge0"), kZero + 4200ms);
   EXPECT_GT(cluster.total(Role::edge, "viewers_shed_total"), 20);
   EXPECT_LE(contest.judge(), kZero + deadline::kGrace + 1s);
+}
+
+// The last door stays shut, and one voter of another edge stays unheard.
+TEST(ShutDoors, HoldNoCloseOnceThoseWhoWereSentOnHaveArrived) {
+  Contest contest(1, 0s, kSevenMachines, 10s, 28);
+  Cluster& cluster = contest.cluster;
+  cluster.join(contest.battle, {}, 3).go_offline(true);
+  contest.run_to(12s);
+  shut_door(cluster, node_id("edge13"));
+  cluster.drain(node_id("edge0"));
+  EXPECT_LE(contest.judge(), 16s);
+}
+
+TEST(ShutDoors, HoldNoCloseForAVoterWhoseEdgeWasLostLongBefore) {
+  Contest contest(1, 0s, kSevenMachines, 15s, 28);
+  Cluster& cluster = contest.cluster;
+  cluster.join(contest.battle, {}, 3).go_offline(true);
+  cluster.crash(node_id("edge3"));
+  contest.run_to(15s);
+  shut_door(cluster, node_id("edge13"));
+  EXPECT_LE(contest.judge(), 21s);
+}
+
+// With its own edge, four of six take nobody. It gets to an open one only after 9 s.
+TEST(ShutDoors, LoseNoTimelyVoteOfOneWhoIsSentOnAndStaysOut) {
+  Contest contest(1, 4s, kSixEdges);
+  Cluster& cluster = contest.cluster;
+  contest.run_to(kVoting);
+  for (const char* edge : {"edge1", "edge2", "edge3"}) shut_door(cluster, node_id(edge));
+  SimViewer& mover = *contest.viewers[0];
+  cluster.drain(node_id("edge0"));
+  cluster.await("its move", [&] { return !mover.client().connected(); });
+  mover.line().offline = true;
+  contest.run_to(kVoting + 9s);
+  mover.line().offline = false;
+  contest.judge();
 }
 
 // A hand-on is no loss, so it brings no quiet time by itself. The screens are 4 s behind.

@@ -33,9 +33,10 @@ class RollCall {
   void add_stakes(std::vector<NodeId>& nodes) const;
   // Every watcher that is not lost has answered the last call.
   bool complete() const;
-  // Without the reports. While the tree of relays changes, two of them can be on each other's roll. An answer
-  // leaves out the `caller`'s own mark, or an old one would go back and forth between them.
+  // Without the reports and the movers. While the tree of relays changes, two of them can be on each other's
+  // roll. An answer leaves out the `caller`'s own mark, or an old one would go back and forth between them.
   calls::Mark sum(NodeId caller = NodeId::none) const;
+  std::vector<calls::Movers> movers(NodeId caller = NodeId::none) const;
 
  private:
   struct Watcher {
@@ -80,7 +81,8 @@ class RollCall {
   calls::Blame blame_;
   calls::Blame blame_below_;
   calls::Stamp full_ = 0;
-  calls::Moves moves_;
+  calls::Stamp overloaded_ = 0;
+  calls::Stamp shut_ = 0;
   NodeId door_ = NodeId::none;
 };
 

@@ -186,9 +186,11 @@ void Crowd::part(Attendee& attendee) {
   if (visit->run().counted && visit->open()) flag(*person, Entry::kSingled);
 }
 
-void Crowd::send_on(const Attendee& attendee) {
-  if (const Probing* socket = find(attendee).second; socket != nullptr && !socket->through)
-    sent_on_ = node_.now();
+// One who is silent will not get that word.
+void Crowd::send_on(const Attendee& attendee, std::span<const std::string> named) {
+  const Probing* const socket = find(attendee).second;
+  const std::optional<roster::Pass> pass = pass_of(attendee);
+  if (pass && !socket->through && !socket->silent) sent_on_.add(node_.now(), pass->number, named);
 }
 
 // The visit keeps its number, or its pass would go stale.

@@ -6,6 +6,7 @@
 #include "edge/close/http_use.h"
 #include "edge/close/person.h"
 #include "edge/close/reporter.h"
+#include "edge/close/sent_voters.h"
 #include "edge/close/spectator_list.h"
 
 namespace duelcast {
@@ -28,10 +29,9 @@ class Crowd {
   // An attendee may enter again in a later way. It must part before it is destroyed.
   void enter(roster::Name name, Attendee& attendee, const std::optional<roster::Pass>& pass);
   void part(Attendee& attendee);
-  // The edge has told the attendee's socket to go on at another.
-  void send_on(const Attendee& attendee);
-  // When it last did so to one that may have a timely vote left.
-  Time sent_on_at() const { return sent_on_; }
+  // The edge has told the attendee's socket to go on at another, and has named those.
+  void send_on(const Attendee& attendee, std::span<const std::string> named);
+  const SentVoters& sent_on() const { return sent_on_; }
   // The attendee's socket has a new token, which has that name.
   void take_token(roster::Name name, Attendee& attendee);
   // The attendee's visit may have a run at another edge, so the roster must learn which visit it is.
@@ -135,10 +135,10 @@ class Crowd {
   uint64_t last_own_id_ = uint64_t{1} << 63U;
   SpectatorList spectators_{reporter};
   ClosedTabs closed_tabs_;
+  SentVoters sent_on_;
   roster::Summary summary_;
   bool draining_ = false;
   Time voted_ = kLongAgo;
-  Time sent_on_ = kLongAgo;
   Time used_http_ = kLongAgo;
   Time used_ = node_.now();
   // When the first call came, and what the calls say.

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kTellEvery = 500ms;
 constexpr Duration kShutFor = 2 * kTellEvery;
+constexpr double kMany = 1.0 / 2;
+constexpr double kMost = 2.0 / 3;
 // For so long after an outage, an edge is no worse than one that is still cut off.
 constexpr Duration kComingBack = 500ms;
 
@@ -29,7 +31,7 @@ void Doors::turned_away() {
   shut_at_ = now;
   const std::vector<NodeId> edges = others();
   const bool all_tell = node_.format() >= DoorShut::kSince;
-  if (!all_tell || most_are_shut(edges)) kept_out_ = now;
+  if (!all_tell || share_shut(edges, now) >= kMost) kept_out_ = now;
   if (!all_tell || now < told_ + kTellEvery) return;
   told_ = now;
   for (const NodeId edge : edges) {
@@ -37,8 +39,12 @@ void Doors::turned_away() {
   }
 }
 
-bool Doors::any_shut_since(Time when) const {
-  return std::ranges::any_of(shut_, [when](const auto& said) { return said.second + kShutFor > when; });
+std::vector<NodeId> Doors::shut_since(Time when) const {
+  std::vector<NodeId> edges;
+  for (const auto& [edge, said] : shut_) {
+    if (when < said + kShutFor) edges.push_back(edge);
+  }
+  return edges;
 }
 
 std::vector<NodeId> Doors::others() const {
@@ -51,12 +57,17 @@ std::vector<NodeId> Doors::others() const {
   return edges;
 }
 
-bool Doors::most_are_shut(std::span<const NodeId> others) const {
-  const auto takes_nobody = [this](NodeId edge) {
+bool Doors::many_shut_since(Time when) const {
+  return !shut_since(when).empty() && share_shut(others(), when) >= kMany;
+}
+
+double Doors::share_shut(std::span<const NodeId> others, Time since) const {
+  const auto takes_nobody = [&](NodeId edge) {
     const auto said = shut_.find(edge);
-    return !node_.healthy(edge) || (said != shut_.end() && node_.now() < said->second + kShutFor);
+    return !node_.healthy(edge) || (said != shut_.end() && since < said->second + kShutFor);
   };
-  return 3 * (1 + std::ranges::count_if(others, takes_nobody)) >= 2 * (1 + std::ssize(others));
+  return static_cast<double>(1 + std::ranges::count_if(others, takes_nobody)) /
+         static_cast<double>(1 + others.size());
 }
 
 }  // namespace duelcast

@@ -11,7 +11,7 @@ namespace duelcast {
 // A door that turns a client away costs it one turn, as a dead edge does, and the client dials the next. Its
 // directions name edges on five of the seven machines here. So it is *kept out* only while two thirds of
 // these machines' edges take nobody. Fewer matter only to a voter whom the close knows to be on its way: see
-// Close::awaits_doors, and journal/shut-doors.md for the reasons.
+// Close::awaited_at_doors, and journal/shut-doors.md for the reasons.
 class Doors {
  public:
   explicit Doors(Node& node);
@@ -24,11 +24,14 @@ class Doors {
   Time shut_at() const { return shut_at_; }
   Time kept_out_at() const { return kept_out_; }
   // Of the other edges on these machines.
-  bool any_shut_since(Time when) const;
+  std::vector<NodeId> shut_since(Time when) const;
+  // With this one, half of them have taken nobody.
+  bool many_shut_since(Time when) const;
 
  private:
   std::vector<NodeId> others() const;
-  bool most_are_shut(std::span<const NodeId> others) const;
+  // With this one.
+  double share_shut(std::span<const NodeId> others, Time since) const;
 
   Node& node_;
   Time turned_away_ = kLongAgo;

@@ -37,13 +37,28 @@ calls::Mark Marks::mark_for(const calls::Call& call) {
       .stake = votes.oldest != kNever || (has_voters && !call.overdue),
       .well = well,
       .well_for_ms = static_cast<uint32_t>(extend_streak(call.battle, well) / 1ms),
-      .moves = {.overloaded = call.stamp_of(uses_.overload.unseated_at(), now),
-                .shut = call.stamp_of(doors_.shut_at(), now)}};
+      .overloaded = call.stamp_of(uses_.overload.unseated_at(), now),
+      .shut = call.stamp_of(doors_.shut_at(), now)};
   if (crowd == nullptr) return mark;
-  mark.moves.sent_on = call.stamp_of(crowd->sent_on_at(), now);
-  if (doors_.any_shut_since(crowd->sent_on_at())) mark.moves.sent_past_door = mark.moves.sent_on;
+  add_movers(*crowd, mark);
   crowd->answer(call, mark);
   return mark;
+}
+
+// A shut door that was named to them takes their first turns, and many may take all.
+void Marks::add_movers(const Crowd& crowd, calls::Mark& mark) {
+  const SentVoters& sent = crowd.sent_on();
+  if (sent.empty()) return;
+  const Time lately = node_.now() - deadline::kQuietAfterLoss;
+  const bool many = doors_.many_shut_since(lately);
+  NumberSet numbers = sent.since(many ? node_.now() - deadline::kLossRemembered : lately);
+  if (numbers.words.empty()) return;
+  const auto was_named = [&](NodeId edge) {
+    const Member* member = node_.fleet().find(edge);
+    return member != nullptr && sent.may_dial(member->url, lately);
+  };
+  mark.movers.push_back({crowd.reporter.life(), std::move(numbers),
+                         many || std::ranges::any_of(doors_.shut_since(lately), was_named)});
 }
 
 Duration Marks::extend_streak(const BattleId& battle, bool well) {

@@ -33,6 +33,7 @@ class Marks {
   };
 
   calls::Mark mark_for(const calls::Call& call);
+  void add_movers(const Crowd& crowd, calls::Mark& mark);
   Duration extend_streak(const BattleId& battle, bool well);
 
   Uses uses_;

@@ -126,9 +126,9 @@ void Voter::leave_banned(const BattleId& id) {
   });
 }
 
-void Voter::send_on() {
+void Voter::send_on(std::span<const std::string> named) {
   for (const std::shared_ptr<Attendee>& attendee : attendees_) {
-    if (Crowd* crowd = voters_.find(attendee->battle)) crowd->send_on(*attendee);
+    if (Crowd* crowd = voters_.find(attendee->battle)) crowd->send_on(*attendee, named);
   }
 }
 

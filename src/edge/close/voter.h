@@ -38,7 +38,7 @@ class Voter {
   void leave_if_banned(const Grant& grant);
   void leave_banned(const BattleId& id);
   // See Crowd.
-  void send_on();
+  void send_on(std::span<const std::string> named);
   // The socket has ended. `watched` if it has had a segment. Call it before the line is destroyed.
   void hang_up(Attendee::Parting how, bool watched);
 

@@ -53,20 +53,21 @@ bool Relief::hands_on_with_tap(Time now, const Run& run) {
 // Battles go one after another, so that their renditions go too. The largest have the fewest of those for a
 // viewer, and go first. But each edge draws its own order for those that are on several edges, or the takers
 // would collect the top battle's viewers, and be crushed by its finale. Within a battle the earliest go
-// first, as a newcomer may be behind already from its last move.
+// first, as a newcomer may be behind already from its last move. Battles that are about to close go last.
 void Relief::order_movers() {
   Node& node = audience_.node();
-  std::vector<std::tuple<int64_t, uint64_t, uint32_t>> order;
+  std::vector<std::tuple<bool, int64_t, uint64_t, uint32_t>> order;
   for (const auto& [number, viewer] : audience_.viewers()) {
     const Run* run = viewer->run();
     if (run == nullptr || !run->started() || viewer->leaving()) continue;
     const auto viewers = Directions::viewers_of(audience_.battles, run->battle_id());
     const bool wide = edges_for_audience(viewers.everywhere, viewers.bits_per_s, node.settings()) > 1;
-    order.emplace_back(wide ? INT64_MIN : -int64_t{viewers.everywhere},
+    const Crowd* crowd = audience_.voters.find(run->battle_id());
+    order.emplace_back(crowd != nullptr && crowd->closing(), wide ? INT64_MIN : -int64_t{viewers.everywhere},
                        mix64(run->battle_id().nonce, static_cast<uint64_t>(node.id())), number);
   }
   std::ranges::sort(order, std::greater());
-  const auto numbers = std::views::elements<2>(order);
+  const auto numbers = std::views::elements<3>(order);
   next_movers_.assign(numbers.begin(), numbers.end());
   ordered_at_ = node.now();
 }

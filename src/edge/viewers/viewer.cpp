@@ -283,12 +283,12 @@ void Viewer::close(Code code, const std::string& message) {
   // Otherwise its next edge could not tell which battle it is back in.
   sent_on_ = stay_ == Edge::Stay::to_watch && (run_ || grant_.battle) &&
              (code == Code::draining || code == Code::overloaded);
-  if (sent_on_) voter_.send_on();
-  // One who answers no pings may be cut off, and has not left because this edge gives up.
-  sent_on_ |= audience_.node().now() > last_heard() + 2 * roster::kQuiet;
   protocol::Goodbye goodbye{code, message};
   if (run_ ? is_transient(code) : code == Code::draining)
     goodbye.edges = audience_.other_edges(run_ ? run_->battle_id() : grant_.battle.value_or(BattleId{}));
+  if (sent_on_) voter_.send_on(goodbye.edges);
+  // One who answers no pings may be cut off, and has not left because this edge gives up.
+  sent_on_ |= audience_.node().now() > last_heard() + 2 * roster::kQuiet;
   watched_ |= run_ && run_->started();
   run_.reset();
   spectator_.reset();

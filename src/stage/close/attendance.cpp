@@ -469,7 +469,7 @@ void Attendance::find_vacated(const Roster& roster, const Audience& audience, co
   for (const auto& [id, life] : roster.lives) {
     if (!is_lost(life)) continue;
     const bool all_moved = !just_missed.contains(&life) && !audience.may_be_at(roster, id, spectators);
-    has_stranded_ |= !all_moved && *life.told >= moment.zero - roster::kRecent;
+    has_stranded_ |= !all_moved && moment.now < life.lapses() + deadline::kRoundOfEdges;
     if (all_moved || audience.has_mostly_moved(roster, id, spectators)) vacated_.insert(id);
   }
 }

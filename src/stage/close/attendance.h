@@ -42,7 +42,7 @@ class Attendance {
   const absl::btree_set<NodeId>& sought() const { return sought_; }
   // That life is lost, and most whom it served at the end have left or are heard elsewhere.
   bool is_vacated(uint64_t life) const { return vacated_.contains(life); }
-  // An edge that was lost in the last minute had somebody who has been heard nowhere since.
+  // A lost edge had somebody who has been heard nowhere since, and may have yet to try all its other edges.
   bool has_stranded() const { return has_stranded_; }
   // A lost edge of a region that is awaited, or none.
   NodeId silent_abroad() const { return silent_abroad_; }

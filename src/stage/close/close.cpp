@@ -75,10 +75,10 @@ int64_t entries_to_look_at(const Roster& roster) {
   return std::ssize(roster.entries) + spectators / kSpectatorsPerEntry;
 }
 
-bool has_fewer_open_runs(const Roster& roster, uint64_t than) {
+bool has_few_open_runs(const Roster& roster) {
   uint64_t open = 0;
   return std::ranges::all_of(std::views::values(roster.lives), [&](const Roster::Life& life) {
-    return (open += roster.open_runs(life)) < than;
+    return (open += roster.open_runs(life)) < roster::kFewVoters;
   });
 }
 
@@ -258,7 +258,7 @@ void Close::note_wait(const Schedule& schedule, bool signed_off, bool settled) {
   if (const Member* abroad = fleet.find(attendance_.silent_abroad())) {
     note({"region", abroad->region}, "the region " + abroad->region);
   } else if (attended_ == kNever) {
-    note({"voters"}, at_doors_ ? "voters at shut doors" : "missing voters");
+    note({"voters"}, at_doors_.empty() ? "missing voters" : std::string(at_doors_));
   }
   if (!signed_off) note({"sign_off"}, "the platform's sign-off");
   if (!settled && now - deadline::kCallEvery > std::max(quiet_.deadline, attended_))
@@ -295,8 +295,7 @@ void Close::call(const Schedule& schedule) {
                        [this](NodeId edge) { return term_.node.fleet().find(edge) != nullptr; });
   roll_.call(call, watching, lost(), sought);
   move_deadline(schedule.due);
-  // For movers only their doors matter, and only at the end.
-  if (!quiet_.troubled && (now < hear_from_ || !has_movers())) return;
+  if (!quiet_.troubled) return;
   for (const NodeId edge : witnesses()) {
     if (!roll_.calls(edge) && term_.node.healthy(edge)) calls_.send({edge}, call);
   }
@@ -321,8 +320,10 @@ void Close::hear_voters(Time due) {
                                         .last_fed = age_at(last_fed_),
                                         .cell = staged_.battle.id.shard.cell,
                                         .banned = &banned_names()});
-  at_doors_ = heard && awaits_doors(due);
-  attended_ = heard && !at_doors_ ? std::min(attended_, roll_.called()) : kNever;
+  // The roster can learn of a mover before its votes have come.
+  if (!at_doors_.empty()) let_in_ = now + deadline::kTransit;
+  at_doors_ = heard ? awaited_at_doors(due) : "";
+  attended_ = heard && at_doors_.empty() ? std::min(attended_, std::max(roll_.called(), let_in_)) : kNever;
   all_have_spoken_ = staged_.roster.numbered && now >= due && quiet_.troubled && staged_.battle.signed_off &&
                      lacks_no_voter(due);
 }
@@ -332,21 +333,31 @@ bool Close::lacks_no_voter(Time due) const {
   return count && count->unheard == 0;
 }
 
-bool Close::within(Duration span, calls::Stamp when) const {
-  return term_.node.now() <= time_of(when) + span;
+bool Close::lacks_mover(bool hindered) const {
+  return std::ranges::any_of(roll_.movers(), [&](const calls::Movers& movers) {
+    if (hindered && !movers.hindered) return false;
+    const auto life = staged_.roster.lives.find(movers.life);
+    return life != staged_.roster.lives.end() && life->second.numbers.has_open(movers.numbers);
+  });
 }
 
-bool Close::has_movers() const { return within(deadline::kLossRemembered, roll_.sum().moves.sent_on); }
-
-// A voter who has had to move may be at a door that ignores it, with its vote. A failed edge's may meet only
-// shut ones, however few they are, and one who is sent on in the grace has time for only two. Any other is
-// out only while most doors are shut.
-bool Close::awaits_doors(Time due) const {
+// A voter who has had to move may be at a door that ignores it, with its vote. If the roster knows who that
+// is, any shut door counts. Any other voter is out only while most doors are shut.
+std::string_view Close::awaited_at_doors(Time due) const {
+  const Time now = term_.node.now();
   const calls::Mark sum = roll_.sum();
-  calls::Stamp out = sum.moves.sent_past_door;
-  if (quiet_.troubled && attendance_.has_stranded()) out = std::max(out, sum.moves.shut);
-  if (has_movers() || within(deadline::kLossRemembered, sum.moves.overloaded)) out = std::max(out, sum.full);
-  return within(deadline::kQuietAfterLoss, out) && !lacks_no_voter(due);
+  const auto is_recent = [now](calls::Stamp when) {
+    return now <= time_of(when) + deadline::kQuietAfterLoss;
+  };
+  std::string_view whom;
+  if (is_recent(sum.full) && now <= time_of(sum.overloaded) + deadline::kLossRemembered) {
+    whom = "voters at shut doors";
+  } else if (is_recent(sum.shut) && quiet_.troubled && attendance_.has_stranded()) {
+    whom = "a lost edge's voters at shut doors";
+  } else if (lacks_mover(/*hindered=*/true)) {
+    whom = "voters who were sent on to shut doors";
+  }
+  return whom.empty() || lacks_no_voter(due) ? "" : whom;
 }
 
 // Voters who are about to be cleared would otherwise be counted as unheard.
@@ -359,12 +370,10 @@ bool Close::awaits_clearings() {
     if (life.summary.behind) behind_ = now;
   }
   // One who has just been sent on is at no edge.
-  if (!busy && (!within(deadline::kQuietAfterLoss, roll_.sum().moves.sent_on) ||
-                has_fewer_open_runs(staged_.roster, 1)))
-    return false;
+  if (!busy && !lacks_mover(/*hindered=*/false)) return false;
   const Time latest = std::max(quiet_.deadline, settled_at_) + kMostBehind;
   if (now < std::clamp(behind_, quiet_.deadline, latest) + kLastClearing) return true;
-  return now < quiet_.deadline + kVeryLastClearing && has_fewer_open_runs(staged_.roster, roster::kFewVoters);
+  return now < quiet_.deadline + kVeryLastClearing && has_few_open_runs(staged_.roster);
 }
 
 const absl::flat_hash_set<roster::Name>& Close::banned_names() {

@@ -77,10 +77,10 @@ class Close {
   void note_wait(const Schedule& schedule, bool signed_off, bool settled);
   void hear_voters(Time due);
   bool lacks_no_voter(Time due) const;
-  bool within(Duration span, calls::Stamp when) const;
-  // An edge has sent voters on in the last minute. If it has stopped since, that was a loss.
-  bool has_movers() const;
-  bool awaits_doors(Time due) const;
+  // Of the voters whom edges have sent on: whether one has arrived nowhere.
+  bool lacks_mover(bool hindered) const;
+  // Says whom, for the log, or is empty.
+  std::string_view awaited_at_doors(Time due) const;
   bool awaits_clearings();
   const absl::flat_hash_set<roster::Name>& banned_names();
   bool awaits_lanes() const;
@@ -116,7 +116,9 @@ class Close {
   // Of the call since which the voters count as heard.
   Time attended_ = kNever;
   // Only the doors keep them from that.
-  bool at_doors_ = false;
+  std::string_view at_doors_;
+  // By then the votes of those who were at doors have reached an edge.
+  Time let_in_ = kLongAgo;
   absl::btree_map<NodeId, Streak> streaks_;
   // When an edge last was: see Summary::behind.
   Time behind_ = kLongAgo;

@@ -38,6 +38,12 @@ struct Numbering {
 
   bool counts(roster::Number number) const { return number != 0 && !uncounted.has(number); }
   bool is_open(roster::Number number) const { return staying.has(number) && !heard.has(number); }
+  bool has_open(NumberSet some) const {
+    some.remove(heard);
+    const uint64_t unheard = some.size();
+    some.remove(staying);
+    return some.size() < unheard;
+  }
   uint64_t voters() const { return given - uncounted.size(); }
   uint64_t open() const {
     NumberSet rest = staying;
