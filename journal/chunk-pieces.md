@@ -53,4 +53,11 @@ The five namespaces again, with 500 ms segments, on four busy cores. Each is one
 So small battles send 0.72 as much. Pieces travel with the log's entries, and add no packets. Together with [fewer renditions](even-machines.md), the model gives a healthy fleet at the peak about 0.7. No fleet has shown that yet.
 Packets did not fall, and lone packets cost these machines more than bytes do.
 
+0.10.0 and 2765e713 later took turns in namespaces, with `peak.toml` cut to 21 s and 500 ms segments. All runs passed. These are the mean machine's link, both ways.
+
+| | 0.10.0, Mbit/s | 0.11.0 | Bytes | Packets |
+|---|---|---|---|---|
+| The peak's mix: 12,000 viewers on six machines. The first run was ab1f702e | 18.2, 18.1, 18.2 | 12.4, 12.5, 12.5 | **0.68** | 1.00 |
+| 328 battles and 6,400 viewers on five | 46.9 | 33.7 | **0.72** | 1.04 |
+
 `peak-faults.toml` at 0.0004 with cells of five passed its one run. Taps that a fault hit took 1.04 s, and 0.09% of the segments were bridges. A failover at full bitrates has not been timed.

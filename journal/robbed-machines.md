@@ -101,3 +101,22 @@ Another lost its shard in an election, so it did not rest, and was handed it bac
 
 A member now reads the edges' figure for its machine, and counts as short of CPU while that is robbed. It hands its logs on, is given none, and stands last in elections.
 In the simulator such a member leads nothing after 5 s, where it led for good. If all machines are robbed at once, half the logs move once. No run on many machines has had this rule.
+
+## Viewers who had left, and were still played there
+
+8c331768 played `peak-machines.toml` at 0.15 and 250 ms on 64 machines. One machine lost 5 to 6.5 of its 8 cores for 47 s, and `gapless` broke 35,242 times, mostly on other machines.
+We suspected a mixer or a relay that had kept its work. But bridges rose almost only on its six neighbours, which had its viewers.
+
+- **About three fifths were the collapse itself.** The machine needed 4.1 cores, had 2 within three seconds, and still held 13,800 viewers. Nothing here mends that.
+- **From 18 s on, the rig kept the machine down.** Its edges had a few hundred viewers at most, but its parts played 4,650 of other machines' edges. They took half of the cores that were left, and up to 31,000 packets a second on its link.
+  In the finale that choked the link, and closes waited for its edges.
+
+About 3,100 of those had dialled machines that the scenario will fail, whose parts are on players and had no road. We take the others for viewers who had raced or waited in line, since one with an open connection could not travel.
+Now players have roads, and a viewer whose second connection wins gives it up, travels and dials again. That handshake counts against the system.
+
+On five namespaces we stopped one machine's edges for 2 s, unannounced. Each has three runs.
+
+| | Viewers who travelled, of 2,330 who raced | Segments that crossed a network | `gapless` broken | Stalled |
+|---|---|---|---|---|
+| Before | 18 in the first | 15% | 0, 1, 2 | 0.51 to 0.52% |
+| Now | All in the first | 0 | 1, 1, 0 | 0.51 to 0.53% |

@@ -21,6 +21,7 @@ class FakeTransport : public client::Transport {
   void send(client::Slot /*slot*/, std::string_view message) override { sent.emplace_back(message); }
   void disconnect(client::Slot slot) override { EXPECT_EQ(in_use.erase(slot), 1); }
   std::optional<client::EdgeNumber> edge_at(const std::string& url) override { return std::stoi(url); }
+  bool carries_to(client::EdgeNumber /*edge*/) const override { return carries; }
 
   // The oldest message that the client has sent, which must be of this type.
   template <class Message>
@@ -56,6 +57,7 @@ class FakeTransport : public client::Transport {
   std::deque<std::string> sent;
   std::map<client::Slot, client::EdgeNumber> in_use;
   client::Slot newest = 0;
+  bool carries = false;
 
  private:
   size_t accepted_ = 0;

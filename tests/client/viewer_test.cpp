@@ -111,6 +111,19 @@ TEST_F(ViewerTest, WinsARaceWithOneAttemptAtAnyRoundTrip) {
   }
 }
 
+TEST_F(ViewerTest, DialsTheWinnerOfARaceAgainIfItIsCarriedThere) {
+  carries = true;
+  watch();
+  accept(viewer_);
+  const client::EdgeNumber winner = attempts.back();
+  edge_says(Ready{});
+  EXPECT_FALSE(viewer_.connected());
+  EXPECT_THAT(attempts, ElementsAre(7, winner, winner));
+  ASSERT_EQ(in_use.size(), 1);
+  viewer_.on_open(now, newest);
+  EXPECT_EQ(take<Join>().next_index, 11);
+}
+
 TEST_F(ViewerTest, DialsAboutOnceInOneAndAHalfSecondsOnADarkLink) {
   watch();
   wait(60s);

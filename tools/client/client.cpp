@@ -121,6 +121,10 @@ void Client::change_over(Time now, const Error& why) {
   state_ = State::connecting;
   drop(first_slot_);
   sockets_[first_slot_].step = Step::won;
+  if (const EdgeNumber edge = first().edge; transport_.carries_to(edge)) {
+    drop(first_slot_);
+    connect(now, edge);
+  }
   lost(now, why);
   // The listener may have closed the client.
   if (first().step == Step::won) adopt(now, first_slot_);

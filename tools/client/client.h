@@ -28,6 +28,9 @@ class Transport {
   virtual void disconnect(Slot slot) = 0;
   // Nothing if the address is of no use.
   virtual std::optional<EdgeNumber> edge_at(const std::string& url) = 0;
+  // Whether a second connection that has won must be made anew, as the client will be carried elsewhere
+  // first.
+  virtual bool carries_to(EdgeNumber /*edge*/) const { return false; }
 };
 
 // Looks for an edge of another region that is up, and tells Client::on_way_abroad.

@@ -129,6 +129,7 @@ bool plan_test_fleet(const CLI::App& command, LoadOptions& options, const load::
   }
   size_unless_given(command, options, {.shape = fleet.shape()});
   run.roster.players = fleet.players;
+  for (const FleetMachine& machine : fleet.parsed()) run.roster.addresses[machine.name] = machine.address;
   const FleetFile planned = fleet.plan(scenario, options.sizing.shape, run.folder);
   require_fit(options, load::fit_of(scenario, fleet, planned, run.roster.across));
   if (options.plan_only)

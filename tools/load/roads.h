@@ -11,8 +11,9 @@ namespace duelcast::load {
 
 // The connections by which viewers travel between the parts of different machines.
 //
-// A phone that leaves a slow machine costs that machine nothing more. So a viewer that has no connection, and
-// dials another machine's edge, goes on in that edge's part. journal/whole-peak.md has what happens without.
+// A phone that leaves a slow machine costs that machine nothing more. So a viewer that
+// changes to another machine's edge goes on in that edge's part. journal/whole-peak.md has what happens
+// without.
 //
 // A phone waits out no back-off of TCP either. So a road that stays silent is dialled anew, and its viewers
 // are numbered so that each arrives once.

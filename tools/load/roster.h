@@ -1,6 +1,7 @@
 // Which machine of a fleet run plays which part.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "load/territory.h"
@@ -12,6 +13,8 @@ struct RosterOptions {
   bool across = false;
   // These play the viewers that their own machine does not. They need have no node. Without any, all help.
   std::vector<std::string> players;
+  // By name, of the machines that the command lists. The fleet file has none for a player.
+  std::map<std::string, std::string> addresses{};
 };
 
 // Those that the scenario's faults are expected to take whole.

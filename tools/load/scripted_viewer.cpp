@@ -62,6 +62,11 @@ void ScriptedViewer::connect(client::Slot slot, client::EdgeNumber edge) {
   journey_ = {slot, edge};
 }
 
+// A player has no nodes that the viewer could burden by staying.
+bool ScriptedViewer::carries_to(client::EdgeNumber edge) const {
+  return can_travel() && pool_.has_road_to(edge) && std::ranges::count(context_.far_edges, false) > 0;
+}
+
 void ScriptedViewer::disconnect(client::Slot slot) {
   if (journey_ && journey_->first == slot) return journey_.reset();
   transport().disconnect(slot);

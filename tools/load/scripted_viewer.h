@@ -50,6 +50,7 @@ class ScriptedViewer final : public client::ViewerListener,
   std::optional<client::EdgeNumber> edge_at(const std::string& url) override {
     return transport().edge_at(url);
   }
+  bool carries_to(client::EdgeNumber edge) const override;
   client::Transport& transport() { return socket_; }
 
   void on_segment(Time now, const client::Arrival& segment) override;

@@ -168,7 +168,7 @@ std::vector<std::string> Site::docks() const {
   return urls;
 }
 
-// A player has no address in the fleet file. So nobody goes to its parts, and they listen nowhere.
+// A part whose machine has no known address listens nowhere, and nobody goes to it.
 std::vector<boost::asio::ip::tcp::endpoint> Site::roads(const std::vector<std::string>& roster) const {
   if (options_.local() || options_.roster.across || scenario_.has_hiccups() || scenario_.has_phones())
     return {};
@@ -176,12 +176,14 @@ std::vector<boost::asio::ip::tcp::endpoint> Site::roads(const std::vector<std::s
   std::map<std::string, uint16_t> ports_taken;
   for (const NodeEntry& node : options_.fleet.nodes) {
     if (node.member.role != Role::edge) continue;
-    if (roster[parts.size()] != node.machine) {
+    const std::string& player = roster[parts.size()];
+    const auto known = options_.roster.addresses.find(player);
+    if (player != node.machine && known == options_.roster.addresses.end()) {
       parts.emplace_back();
       continue;
     }
-    parts.emplace_back(boost::asio::ip::make_address(node.address),
-                       options_.port + 2 + ports_taken[node.address]++);
+    const std::string& address = player == node.machine ? node.address : known->second;
+    parts.emplace_back(boost::asio::ip::make_address(address), options_.port + 2 + ports_taken[address]++);
   }
   return parts;
 }

@@ -108,10 +108,14 @@ void ViewerPool::open_roads(Agenda& agenda, const std::vector<Roads::Endpoint>& 
   roads_.emplace(context_.network.io(), parts, own, [this](std::string_view packed) { welcome(packed); });
 }
 
+bool ViewerPool::has_road_to(client::EdgeNumber edge) const {
+  return roads_ && !keeps_viewers_ && roads_->lead_to(edge) && agenda_->can_withdraw() &&
+         context_.elapsed(client::steady_now()) + kLongestJourney <
+             context_.scenario.calm_from() + kLastWatch;
+}
+
 bool ViewerPool::book(std::weak_ptr<ScriptedViewer> viewer, client::EdgeNumber edge) {
-  if (!roads_ || keeps_viewers_ || !roads_->lead_to(edge) || !agenda_->can_withdraw() ||
-      context_.elapsed(client::steady_now()) + kLongestJourney >= context_.scenario.calm_from() + kLastWatch)
-    return false;
+  if (!has_road_to(edge)) return false;
   booked_.push_back(std::move(viewer));
   departure_.set_by(Time());
   return true;

@@ -62,6 +62,7 @@ class ViewerPool {
   // Sends it once more later, if the scenario draws it so.
   void answered(Time now, BulkVoter::Parcel parcel, VoteAnswer answer, std::weak_ptr<ScriptedViewer> voter);
   void send_duplicates(Time now);
+  bool has_road_to(client::EdgeNumber edge) const;
   // False if the viewer must dial that edge from here.
   bool book(std::weak_ptr<ScriptedViewer> viewer, client::EdgeNumber edge);
   void send_off();
