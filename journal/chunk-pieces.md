@@ -50,7 +50,7 @@ The five namespaces again, with 500 ms segments, on four busy cores. Each is one
 | Whole copies | 41.6 | 94.8 | 5,444 | 8.2 s | 1.46 s |
 | Pieces | 28.7 | 68.2 | 5,387 | 9.0 s | 1.50 s |
 
-So small battles send 0.72 as much. Pieces travel with the log's entries, and add no packets. Together with [fewer renditions](even-machines.md), the model gives a healthy fleet at the peak about 0.7. No fleet has shown that yet.
+So small battles send 0.72 as much. Pieces travel with the log's entries, and add no packets. Together with [fewer renditions](even-machines.md), the model gives a healthy fleet at the peak about 0.7.
 Packets did not fall, and lone packets cost these machines more than bytes do.
 
 0.10.0 and 2765e713 later took turns in namespaces, with `peak.toml` cut to 21 s and 500 ms segments. All runs passed. These are the mean machine's link, both ways.
@@ -59,5 +59,8 @@ Packets did not fall, and lone packets cost these machines more than bytes do.
 |---|---|---|---|---|
 | The peak's mix: 12,000 viewers on six machines. The first run was ab1f702e | 18.2, 18.1, 18.2 | 12.4, 12.5, 12.5 | **0.68** | 1.00 |
 | 328 battles and 6,400 viewers on five | 46.9 | 33.7 | **0.72** | 1.04 |
+
+On 64 machines, `peak-machines.toml` at 0.24 gave 223 Mbit/s and 12,633 packets a second with 0.10.0, and 148 and 11,286 with 8c331768. That is 0.66 of the bytes, in one run each on different machines.
+No kind of message has much over a fifth of the 3,500 writes a second: pings have 714, votes 694, logs 489 and lanes 408.
 
 `peak-faults.toml` at 0.0004 with cells of five passed its one run. Taps that a fault hit took 1.04 s, and 0.09% of the segments were bridges. A failover at full bitrates has not been timed.
