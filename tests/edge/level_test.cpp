@@ -54,6 +54,14 @@ TEST(Levels, EndRunsOnlyAsTheLastResort) {
   EXPECT_FALSE(ends_runs_unless([](Signs& signs) { signs.neighbours_have_room = true; }));
 }
 
+TEST(Levels, EndNoRunForTenSecondsIfAllFitInTheWholeLoop) {
+  Signs signs{
+      .lateness = 100ms, .last_lateness = 100ms, .behind_for = 9900ms, .sinking = true, .all_fit = true};
+  EXPECT_EQ(level_of(signs, Level::swamped), Level::swamped);
+  signs.behind_for = 10s;
+  EXPECT_EQ(level_of(signs, Level::swamped), Level::over);
+}
+
 TEST(Levels, EndRunsForAShortLinkOnlyOnceItIsProvenAndNobodyHasRoom) {
   const auto ends_runs = [](const Signs& signs) { return gives_up(from_calm(signs), Comfort::runs); };
   EXPECT_TRUE(ends_runs({.resting = true, .link_is_short = true}));

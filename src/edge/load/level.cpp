@@ -53,6 +53,9 @@ constexpr double kBusyFrom = 1.0 / 3;
 constexpr Duration kCaughtUp = kLateFrom / 3;
 // Runs that need this much leave no time for a finale, and just enough for their own input.
 constexpr double kNeedOfAll = 1.2;
+// A backlog that the whole loop could work off passes with the finale that has caused it, which lasts so
+// long.
+constexpr Duration kLongestPassing = 10s;
 constexpr Duration kHandingOnTakes = 2500ms;
 
 }  // namespace
@@ -68,8 +71,8 @@ Level level_of(const Signs& signs, Level before) {
     if (signs.neighbours_have_room && signs.behind_for < kHandingOnTakes && !signs.pairing &&
         !signs.votes_in_the_way)
       return Level::behind;
-    const bool over = signs.behind_for >= kOverAfter && signs.last_lateness >= kBehindFrom && signs.sinking &&
-                      !signs.neighbours_have_room;
+    const bool over = signs.behind_for >= (signs.all_fit ? kLongestPassing : kOverAfter) &&
+                      signs.last_lateness >= kBehindFrom && signs.sinking && !signs.neighbours_have_room;
     return over ? Level::over : Level::swamped;
   }
   // It has nothing left to give up, and other edges' viewers come faster than lateness shows.

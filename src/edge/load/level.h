@@ -86,6 +86,8 @@ struct Signs {
   Duration behind_for{};
   // Those who are served last are about to lose their pictures.
   bool sinking = false;
+  // Its runs would fit in the whole loop, by what they have cost in this shortage.
+  bool all_fit = false;
   // Its way to the viewers seems too small, so the most junior runs rest. See LinkSeats.
   bool resting = false;
   // It has proved so, and some of those are due to end.

@@ -18,14 +18,16 @@ constexpr Duration kRushTakes = 2s;
 constexpr double kPairedPerS = 4;
 constexpr Duration kPairedFastestFrom = 150ms;
 constexpr double kPartedPerS = 0.5;
+// A run that has parted needs seconds to regain its slack, and is served behind the pairs meanwhile.
+// So pairs outlast the lateness by this span, unless the loop is less busy than the share.
+constexpr Duration kPairsKept = 5s;
+constexpr double kAmpleBelow = 0.3;
 // To the cost of a paired run.
 constexpr double kUnpairingAdds = 0.5;
 // A run that is paired has a write this often.
 constexpr Duration kLongestPair = 500ms;
 // Until the edge has ended runs.
 constexpr double kMostRanked = 0.875;
-// While nearly all fit, more of them share the lack, so that none loses a picture for it.
-constexpr double kRankedInPassing = 0.75;
 // Times what fits in pairs.
 constexpr double kFarTooMany = 1.5;
 // An edge that ends runs keeps as many as take this share of its loop. The rest is for catching up, and for
@@ -45,8 +47,6 @@ constexpr Duration kLongestLook = 500ms;
 constexpr Duration kCostSettled = 1s;
 // The door takes a fifth of a second to shut, and a client races once its segment is 0.3 s late.
 constexpr Duration kStarvesFrom = 70ms;
-// A finale lasts so long.
-constexpr Duration kLongestPassing = 10s;
 constexpr Duration kOverRemembered = 10s;
 constexpr Duration kShortageRemembered = 30s;
 // While trouble lasts. A higher level is logged ten times as soon.
@@ -119,12 +119,12 @@ bool Overload::starves() const {
          (signs_.last_lateness >= kStarvesFrom && too_many && !signs_.rush);
 }
 
-// Runs that are about to be paired will not be late for long.
+// Pairs have no time to wait for single segments. Runs that are about to be paired will not be late for long.
 double Overload::ranked_share() const {
   if (signs_.just_over) return 1;
   const bool far_too_many =
       gives_up(Comfort::single_writes) && static_cast<double>(runs_) > kFarTooMany * meter_.most_now();
-  return far_too_many ? kMostRanked : kRankedInPassing * paired_share_;
+  return far_too_many ? kMostRanked : std::min(paired_share_, kMostRanked);
 }
 
 Duration Overload::own_delay(Duration unread) const {
@@ -268,10 +268,8 @@ void Overload::time_shortage(Duration span) {
   }
   if (signs_.behind_for < kOverAfter || now < sounded_at_ + kSoundEvery) return;
   sounded_at_ = now;
-  // A backlog that the whole loop could work off passes with the finale that has caused it.
-  const bool passing =
-      static_cast<double>(runs_) * share_of_a_run() <= 1 && signs_.behind_for < kLongestPassing;
-  signs_.sinking = !passing && viewers_.sinking();
+  signs_.all_fit = static_cast<double>(runs_) * share_of_a_run() <= 1;
+  signs_.sinking = viewers_.sinking();
 }
 
 void Overload::pace_pairs(Duration span) {
@@ -281,7 +279,8 @@ void Overload::pace_pairs(Duration span) {
     if (signs_.lateness > kBehindFrom && signs_.last_lateness >= kLateFrom)
       per_s = kPairedPerS * to_seconds(signs_.lateness - kBehindFrom) /
               to_seconds(kPairedFastestFrom - kBehindFrom);
-  } else if (signs_.lateness < kLateFrom) {
+  } else if (signs_.lateness < kLateFrom &&
+             (node_.now() >= pressed_at_ + kPairsKept || meter_.busy_share() < kAmpleBelow)) {
     const double spare = std::max(kFullBusyShare - signs_.busy_share, 0.0);
     per_s = -kPartedPerS * spare * (1 + to_seconds(node_.now() - pressed_at_));
   }

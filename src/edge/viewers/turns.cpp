@@ -1,5 +1,6 @@
 #include "edge/viewers/turns.h"
 
+#include <cmath>
 #include <ranges>
 
 #include "edge/viewers/viewer.h"
@@ -11,6 +12,8 @@ namespace {
 constexpr Duration kSlice = 4ms;
 // Taps still get their answers in time, and fewer viewers race away unbidden while they wait.
 constexpr Duration kSliceWhileHandingOn = 100ms;
+// A pair that is 50 ms late stalls its player.
+constexpr Duration kSliceForPairs = 20ms;
 constexpr Duration kRanksKept = 2s;
 // One turn in so many goes to each of these, however late the seated viewers are. Those who do not know that
 // their runs have ended go on to vote, tap and race, which costs more than to tell them.
@@ -33,7 +36,7 @@ void Turns::add(uint32_t number, bool first) {
 }
 
 size_t Turns::last_line() const {
-  return std::min(kLines - 1, static_cast<size_t>(audience_.overload.ranked_share() * kLines));
+  return std::min(kLines - 1, static_cast<size_t>(std::ceil(audience_.overload.ranked_share() * kLines)));
 }
 
 void Turns::line_up(uint32_t number, Time since) {
@@ -112,11 +115,15 @@ bool Turns::has_seat(uint8_t standing) const {
          audience_.overload.link_seats();
 }
 
+bool Turns::pairs_wait() const {
+  return static_cast<double>(front_line_ + 1) < audience_.overload.paired_share() * kLines;
+}
+
 void Turns::serve_slice() {
   // Within a turn of the loop, the server's clock runs and the simulator's busy time does.
   const auto spent = [&node = audience_.node()] { return node.now() + node.busy(); };
   const Duration slice = audience_.overload.level() == Level::behind ? kSliceWhileHandingOn : kSlice;
-  for (const Time end = spent() + slice; spent() < end;) {
+  for (const Time began = spent(); spent() < began + (pairs_wait() ? kSliceForPairs : slice);) {
     Line* const line = next_line();
     if (line == nullptr) return;
     const auto [number, standing, since] = line->front();

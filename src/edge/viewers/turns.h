@@ -47,6 +47,7 @@ class Turns {
   Line* next_line();
   void rank();
   bool has_seat(uint8_t standing) const;
+  bool pairs_wait() const;
   void serve_slice();
 
   Audience& audience_;
