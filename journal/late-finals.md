@@ -89,3 +89,21 @@ Each missed cut holds the countdown, so that close would be about 2.5 s late, as
 
 Missed cuts are not what fails `StolenCoresAtAClose`. In 16 simulated plays with stalls of up to 0.8 s, 15 had a close that was 1.0 to 2.0 s late, and no clock had stood still for over 0.31 s.
 They awaited the last votes of edges that stall, behind relays that stall too. Those votes lie unread in the sockets, so the wait must stay. With stalls of up to 0.5 s and 500 ms segments, none of 16 plays was too late.
+
+## A robbed machine at a wide battle's close
+
+A quarter of the peak then failed by its final alone, at 5.7 s. The report named rank 2, whose close had awaited voters at shut doors for 5 s while one robbed machine handed viewers on.
+Six rehearsed machines with two edges each showed the same in 30 s: 12,000 viewers of six battles, 2% of them slow or stalling, and one machine at 0.6 of its CPU from 4 s before the close.
+
+| [The close waits](shut-doors.md) | Runs that passed | The latest close | `final_p99_s` |
+|---|---|---|---|
+| 4.5 s after a hand-on beside any shut door | 0 of 4 | 4.2 s | 5.2 to 5.9 s |
+| The same, but only until those movers have arrived | 0 of 4 | 3.7 s | 4.9 to 5.3 s |
+| **The same, if an edge that was named to them is shut** | 5 of 5 | 0.8 s | 2.2 to 2.4 s |
+
+The second gains little, probably since some mover is always stalled. With an edge lost 13 s before the close in place of 18 s, and a second one slow, the last rule failed four runs of four. It awaited the lost edge's voters for up to 2.9 s.
+
+## Against 0.10.0
+
+A shortened `peak-faults.toml` at 0.0006 with no timed battle was played on seven seeds, each release in turn. The finals' p99 was 1.11 to 1.49 s with 0.10.0, and 1.08 to 1.39 s with this release but for one run of 2.03 s.
+In that run the first fault's edge had 59% of the viewers, where 0.10.0's had 29%, and votes took 1.47 s. Four longer runs whose edge had over 40% looked alike. We guess that its viewers came back late, and that their players were still behind at the close. That was not traced.

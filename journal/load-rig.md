@@ -156,6 +156,7 @@ Each is one run on 4 cores of a busy host, which stole 0.2 to 1.2 of them. Media
 ## Roads that stay silent
 
 At the whole peak a few dozen viewers took 58 s to leave a robbed machine, and a close waited for them. The rig carries such viewers on one connection, and we guess that it was in TCP's back-off. A phone would have dialled anew.
-So a road is now dialled anew after 2 s without a receipt, and its viewers are numbered so that each arrives once. `Roads.*` shows that. Nothing has confirmed the guess, and a part's log now says when it happens.
+So a road is now dialled anew after 2 s without a receipt, and its viewers are numbered so that each arrives once. `Roads.*` shows that. A part's log says when it happens.
+In the next two runs on 64 machines, no road fell silent in the first, and 1,239 did in the second. 1,058 of those led from a machine that had lost 5.7 of its 8 cores. No viewer was lost, but 32 still took over 10 s to arrive, and one viewer had no picture for 36 s.
 
 That run also seated its last viewers only 0.7 s before time 0. With `--one-setup`, the timed battles now get three times as long as the others took, where they had twice as long.
