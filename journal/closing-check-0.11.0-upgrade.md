@@ -2,7 +2,7 @@
 
 This check is model-made, by a model that had written none of the release. The old program was the real 0.10.0, built from 4d4f7921. Each run had four cores of a busy machine.
 
-**No run lost a vote or gave a wrong final, and old and new mixers never differed.** Writing the fixture showed one bug, which is fixed.
+**No run lost a vote or gave a wrong final, and old and new mixers never differed.** Two bugs showed and are fixed: a shard that saved no snapshots, and a close that came a little early.
 
 ## The upgrade
 
@@ -13,8 +13,9 @@ Every final must be `exact` and equal the acknowledged votes, and every gift lis
 | Run | Commit | Saw |
 |---|---|---|
 | Rolling | d8d98831 | 94 finals, all right. 35,202 votes of old JavaScript clients and 2,451 of the old `watch`. No gap or bridge in 69,264 segments. 146 H.264 and 571 synthetic segments were equal on old and new mixers |
-| The auditor's upgrade by the manual's lines, in H.264 with chains, with the old JavaScript client and the old `host`. Seed 711 | d8d98831 | Passed |
-| The checker's `upgrade` with the old JavaScript client: crashes, empty and old disks, and a killed `finalize`. Seed 711 | d8d98831 | 62 exact finals, 40,580 votes, 18 faults, nothing broken |
+| The auditor's upgrade by the manual's lines, in H.264 with chains, with the old JavaScript client and the old `host`. Seed 711 | Just after it | Passed |
+| The checker's `upgrade` with the old JavaScript client: crashes, empty and old disks, and a killed `finalize`. Seed 711 | Just after it | 62 exact finals, 40,580 votes, 18 faults, nothing broken |
+| All three at once, beside the checks of the formats, the package and `duelcast demo` | 3457609a | All passed. Rolling had 97 finals and 144 equal H.264 segments, and the checker 70 exact finals |
 
 - **0.10.0's `duelcast vote` sends no visit.** So its free votes are refused in battles that are created after `finalize`, with the cause: all 35 were. Its gifts count.
 - **0.10.0's commands refuse the fleet file that `finalize` has raised.** A running `record` that reads that file stops at its next battle.
@@ -67,6 +68,9 @@ The 67 C++ tests or groups that the page named were run on ddc9e4e6. All exist, 
 | `StolenCores.CostNoPictureThoughThreeQuartersAreTaken/500` | It showed in 11 of 12. It now plays up to three times |
 | `Seeds.OneThatScattersViewersLeavesNoMorePackets` | [No seed is known](bugs/links-stay-up-by-chance.md) that still shows it |
 
+Of the twelve marked cases on real processes, ten showed their bugs at the first try, and so did both tests of the pages. `regions/region-returns-late.mjs` showed its own in one run of four.
+`timing/home-dies-in-a-storm.py` held in all of seven. Its first cause [is mended](bugs/home-dies-in-a-storm.md#a-tap-shortens-the-silence), and what is left is rare.
+
 With 250 machines, `Growth.LinksPings*` still fails, at 1.67 times the packets. Seven rows got tests that are expected to fail, and a request for a page's words that hangs is now repeated.
 No test is known for the 2.65 s without a picture after two of six machines lose power.
 
@@ -74,3 +78,5 @@ No test is known for the 2.65 s without a picture after two of six machines lose
 
 Of 4,000 new seeds of the simulator, 80002513 failed. A stage member's VM was paused for 0.86 s in the grace. Its clock made up for that only after it had learnt further cuts, which left its slots 0.3 s early. It then got its log back and closed by them.
 So a grace could be short by up to one segment. A close is now never due before its schedule. `VotingClock.ClosesNoSoonerUnderALeaderWhoseVmWasPaused` was seen to fail, by up to 245 ms.
+
+One run of the tests after that fix failed `OpenSockets.ACloseDoesNotAwaitVotersWhoHaveSignedOut`, whose sockets are real. It had run at idle priority on full cores. It then passed 35 times of 35 at normal priority.
