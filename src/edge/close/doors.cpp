@@ -39,12 +39,13 @@ void Doors::turned_away() {
   }
 }
 
-std::vector<NodeId> Doors::shut_since(Time when) const {
-  std::vector<NodeId> edges;
+std::vector<std::string> Doors::shut_since(Time when) const {
+  std::vector<std::string> urls;
   for (const auto& [edge, said] : shut_) {
-    if (when < said + kShutFor) edges.push_back(edge);
+    const Member* member = node_.fleet().find(edge);
+    if (member != nullptr && when < said + kShutFor) urls.push_back(member->url);
   }
-  return edges;
+  return urls;
 }
 
 std::vector<NodeId> Doors::others() const {

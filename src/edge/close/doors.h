@@ -23,8 +23,8 @@ class Doors {
   // The same, but for the first moment after an outage of this edge.
   Time shut_at() const { return shut_at_; }
   Time kept_out_at() const { return kept_out_; }
-  // Of the other edges on these machines.
-  std::vector<NodeId> shut_since(Time when) const;
+  // The addresses of other edges on these machines.
+  std::vector<std::string> shut_since(Time when) const;
   // With this one, half of them have taken nobody.
   bool many_shut_since(Time when) const;
 

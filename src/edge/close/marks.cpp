@@ -50,15 +50,12 @@ void Marks::add_movers(const Crowd& crowd, calls::Mark& mark) {
   const SentVoters& sent = crowd.sent_on();
   if (sent.empty()) return;
   const Time lately = node_.now() - deadline::kQuietAfterLoss;
-  const bool many = doors_.many_shut_since(lately);
-  NumberSet numbers = sent.since(many ? node_.now() - deadline::kLossRemembered : lately);
-  if (numbers.words.empty()) return;
-  const auto was_named = [&](NodeId edge) {
-    const Member* member = node_.fleet().find(edge);
-    return member != nullptr && sent.may_dial(member->url, lately);
+  const auto add = [&](NumberSet numbers, bool hindered) {
+    if (!numbers.words.empty()) mark.movers.push_back({crowd.reporter.life(), std::move(numbers), hindered});
   };
-  mark.movers.push_back({crowd.reporter.life(), std::move(numbers),
-                         many || std::ranges::any_of(doors_.shut_since(lately), was_named)});
+  if (doors_.many_shut_since(lately)) return add(sent.since(node_.now() - deadline::kLossRemembered), true);
+  add(sent.since(lately), false);
+  add(sent.since(lately, doors_.shut_since(lately)), true);
 }
 
 Duration Marks::extend_streak(const BattleId& battle, bool well) {

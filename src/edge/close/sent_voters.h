@@ -1,9 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <span>
+#include <vector>
 
+#include "base/hash.h"
 #include "contracts/messages/roster.h"
 #include "contracts/model/deadlines.h"
 
@@ -15,31 +15,43 @@ class SentVoters {
  public:
   // Its client tries the `named` addresses first.
   void add(Time now, roster::Number number, std::span<const std::string> named) {
-    const auto is_old = [now](const auto& sent) { return sent.first < now - deadline::kLossRemembered; };
-    numbers_.erase(numbers_.begin(), std::ranges::find_if_not(numbers_, is_old));
-    numbers_.emplace_back(now, number);
-    for (const std::string& url : named) named_[url] = now;
-    if (named.empty()) named_none_ = now;
+    const auto is_old = [now](const Sent& sent) { return sent.at < now - deadline::kLossRemembered; };
+    sent_.erase(sent_.begin(), std::ranges::find_if_not(sent_, is_old));
+    Sent& sent = sent_.emplace_back(Sent{now, number});
+    for (const std::string& url : named) sent.named.push_back(hash64(url));
   }
 
-  bool empty() const { return numbers_.empty(); }
+  bool empty() const { return sent_.empty(); }
   NumberSet since(Time when) const {
-    NumberSet numbers;
-    for (auto sent = numbers_.rbegin(); sent != numbers_.rend() && sent->first >= when; ++sent)
-      numbers.add(sent->second);
-    return numbers;
+    return select(when, [](const Sent& /*sent*/) { return true; });
   }
-  // Whether one who was sent on since then may have dialled that edge first.
-  bool may_dial(const std::string& url, Time since) const {
-    const auto named = named_.find(url);
-    return named_none_ >= since || (named != named_.end() && named->second >= since);
+  // Those who may have dialled one of these addresses first.
+  NumberSet since(Time when, std::span<const std::string> urls) const {
+    std::vector<uint64_t> doors(urls.size());
+    std::ranges::transform(urls, doors.begin(), [](const std::string& url) { return hash64(url); });
+    return select(when, [&](const Sent& sent) {
+      return sent.named.empty() ? !doors.empty()
+                                : std::ranges::find_first_of(sent.named, doors) != sent.named.end();
+    });
   }
 
  private:
+  struct Sent {
+    Time at;
+    roster::Number number;
+    std::vector<uint64_t> named{};
+  };
+
+  NumberSet select(Time since, const auto& wanted) const {
+    NumberSet numbers;
+    for (auto sent = sent_.rbegin(); sent != sent_.rend() && sent->at >= since; ++sent) {
+      if (wanted(*sent)) numbers.add(sent->number);
+    }
+    return numbers;
+  }
+
   // The earliest first.
-  std::vector<std::pair<Time, roster::Number>> numbers_;
-  absl::flat_hash_map<std::string, Time> named_;
-  Time named_none_ = kLongAgo;
+  std::vector<Sent> sent_;
 };
 
 }  // namespace duelcast
