@@ -382,3 +382,5 @@ Since the whole peak, a robbed member leads nothing, [a shut door holds a close 
 16. Does `peak-machines.toml` pass on 16 machines with TLS and full bitrates, with every viewer across the network and links half full? Only real links can tell.
 
 17. Does the quarter pass, now that a close awaits only the very voters who were sent on? And does 0.15 at 250 ms, now that the rig takes viewers off a robbed machine?
+
+18. The quarter now fails only by a few viewers who move off robbed machines. Does the whole peak too?
