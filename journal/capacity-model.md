@@ -57,3 +57,17 @@ An edge took 49 µs a second for a viewer at 500 ms and 86 at 250, so a viewer n
 
 **These are the spans that it was fitted to, so nothing has tested it yet.** No run at 250 ms seated everybody, and half seated is taken as half the battles. The tally's cores are a whole run's mean, or an idle tally's.
 The runs on six edges lost 1.2 cores a machine to other tenants, and had handed half their shards on. The first fit's thin runs have left the test, as their edges took a quarter less.
+
+## Runs that it was not fitted to
+
+The model plans for the finale. So its cores for a machine's nodes stand beside the fleet's busiest second, and its Mbit/s beside the mean of what a machine sent. [The runs](whole-peak.md#before-the-release) came after the fit.
+
+| Run | Stolen from the mean machine | Cores: model, measured | Mbit/s: model, measured |
+|---|---|---|---|
+| 0.24 at 500 ms | 0.34 | 3.1, 2.89 | 69, 72 |
+| 0.24 at 500 ms | 0.95 | 3.1, 3.08 | 69, 109 |
+| The whole peak at 500 ms | 0.51 | 3.2, 3.05 | 72, 84 |
+| 0.15 at 250 ms | 0.30 | 3.1, 2.83 | 44, 48 |
+| 0.15 at 250 ms | 1.02 | 3.1, 2.99 | 44, 74 |
+
+Cores are within 10% in all five. Links are within 15% in three, and carry 1.6 to 1.7 times the estimate where the mean machine lost a core.

@@ -379,8 +379,35 @@ Since the whole peak, a robbed member leads nothing, [a shut door holds a close 
 
 15. Are the quarter's closes now on time, and what breaks `gapless`? Does 0.15 pass at 250 ms?
 
+**The quarter kept every promise, and failed by its final alone.** The table has these runs and the later ones, on the 64 fastest of 68 machines, the 16 of 18, or the 248 of 256. Waits are p99, and every run's votes were exact.
+
+| Question | Build | Run | Stolen from the mean machine | Tap, and if a fault hit it | Join | Vote | Final | `gapless`, `switch`, `bitrate` broken | Viewers a core | Also failed |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 15 | 8c331768 | 0.24 at 500 ms | 0.34 | 0.80, 0.85 | 0.63 | 0.67 | **5.70** | 0, 0, 0 | 12,400 | |
+| 15 | 8c331768 | 0.15 at 250 ms | 0.30 | 0.59, 0.88 | 1.29 | 0.38 | **13.24** | **35,242, 240,** 0 | 7,500 | 12 stale bars, 2 late closes, a viewer away for 36 s |
+| 16 | 8c331768 | 0.0007, TLS, full bitrates | 0.39 | 0.80, 1.12 | 1.48 | 0.39 | 2.54 | 0, 0, 0 | 950 | Nothing: **it passed** |
+| 17 | 0dc4b1f8 | 0.24 at 500 ms | 0.95 | 0.81, 1.07 | 0.71 | 0.62 | 1.89 | **89,** 0, 0 | 11,600 | A viewer away for 2.04 s |
+| 17 | 0dc4b1f8 | 0.15 at 250 ms | 1.02 | 0.74, 1.01 | 0.52 | 0.52 | 1.34 | **1,883,** 0, 0 | 6,900 | A viewer away for 2.6 s |
+| 18 | 0dc4b1f8 | The whole peak at 500 ms | 0.51 | 0.80, 1.07 | 0.64 | 0.46 | 1.45 | **26,194, 21, 1** | 12,200 | 6 late closes, a viewer away for 8.7 s |
+
+The second largest battle closed 5 s late, because one robbed machine handed 490 viewers a second on beside its own shut doors. Some machine does that in nearly every second, so the rule would have held every wide battle.
+At 250 ms one machine lost 5 to 6 cores for 47 s. Its parts went on playing 4,650 viewers who had moved to other machines' edges, which was the rig's fault and made nearly all violations after 18 s. The two runs cost 47 core-hours.
+
 16. Does `peak-machines.toml` pass on 16 machines with TLS and full bitrates, with every viewer across the network and links half full? Only real links can tell.
+
+**Yes,** with `--tls --across --set edge_mbit_per_s=150`, no players and 5,600 viewers. The mean link carried 1.0 Gbit/s, and the busiest 1.8 in one second. Joins passed by only 17 ms. It was played once, for 5.5 core-hours.
 
 17. Does the quarter pass, now that a close awaits only the very voters who were sent on? And does 0.15 at 250 ms, now that the rig takes viewers off a robbed machine?
 
+**Neither passed, but both kept every limit on a p99,** though 27 and 33 machines were at times short of CPU. With as much theft, the quarter had broken `gapless` 32,465 times before.
+Of its 89 bridges, 84 went to viewers who had just left a robbed machine, whose edges stood still for up to 0.7 s. The rig's own journey between machines took over a second 141 times, which may be all of the cause. The records could not join the two.
+At 250 ms, 1,852 of the bridges came from one robbed machine in one second. The two runs cost 47 core-hours.
+
 18. The quarter now fails only by a few viewers who move off robbed machines. Does the whole peak too?
+
+**It kept every limit on a p99, and failed in six seconds on one machine.** All 8 million viewers were seated, no run was ended, and the 35.5 million votes were exact. The run cost 210 core-hours.
+Over 99% of the 26,194 bridges came from 8 to 13 s, on that machine or to viewers who left it. The four late closes that the report names were in its stage cell.
+
+Stolen cores do not explain it, since the machine lost only 0.4 to 0.7. Its edges stalled for 0.4 s at 7.3 s, and we do not know why. Their viewers then raced to edges all over the fleet, and its dials rose from 200 a second to 3,590.
+The rig plays those phones on the same machine, and opens a road to each winner's part. The parts went from 1.0 core to about 2.5, the machine was full for five seconds, and its pictures fell to a tenth.
+Other machines handed on 5,000 viewers a second to their neighbours with 300 dials, and lost next to nothing. So the rig probably made a short stall into a long one, but no run shows that.
