@@ -35,6 +35,8 @@ Its senders had another tone and colour while they were barred. Each hole showed
 | A muted host's sound in the next battle's lobby, for as long as the muting lasted, if she had a spare encoder | Her first encoder sent nothing there, and so seemed silent. The spare took that seat, and had no feed in the first battle from which to learn of the bar | The first encoder repeats its offer in place of each chunk that it keeps back, which counts as sending. A spare learns of the bar from its refused offers |
 | About 45 ms of a muting, 3 s after a stall | A take that skips a backlog begins with the last take's end, but was dated by its new part | It is dated by its first sample |
 
+A review found that the first fix dated every older chunk by the last mark but one. So after an unblanking and then an unmuting, a stall's backlog still showed blanked pictures. A chunk is now dated by the mark that it names, or not at all.
+
 Telling only the spare would have kept her private, but left it with the seat: her other camera would have been on air in the rematch.
 
 ## Options that lost
@@ -56,6 +58,7 @@ A new connection knows nothing of the last one's capture times, so a host who ha
 
 - An encoder that holds frames for over 1 s puts the excess on air. That is [the steady delay](bugs/steady-delay-airs-the-break.md), which no stream shows.
 - An encoder that dials during a bar learns of it from that battle's stage. While that stage gives no answer and the next battle's does, the next one gets her.
+  Waiting for each battle's answer would not mend it, since her desks forget a silent shard's battle within 3 s. The next battle's shard would have to store the bar, or keep every encoder out while the battle before it is silent.
 - Format 10 has no room for the stamps, so the rule holds from `finalize` on.
 
 ## Tests

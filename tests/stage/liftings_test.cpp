@@ -4,6 +4,7 @@
 #include "common/media/sound/test_sound.h"
 #include "common/media/tracks.h"
 #include "stage/studio.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -99,6 +100,22 @@ class Lifting : public Studio, public testing::WithParamInterface<bool> {
     sim.run_for(after);
   }
 
+  void put_newest_first() {
+    std::rotate(unsent.begin(), unsent.end() - 1, unsent.end());
+    const uint32_t first = unsent[1].number;
+    for (uint32_t place = 0; place < unsent.size(); ++place) unsent[place].number = first + place;
+  }
+
+  void expect_backlog_to_stay_off_air() {
+    for (size_t ahead = unsent.size(); ahead > 0; --ahead) {
+      send(1);
+      sim.run_for(kSegment);
+    }
+    stalled = false;
+    ASSERT_TRUE(is_back_within(3s));
+    expect_nothing_barred_on_air();
+  }
+
   const BattleId battle = open_battle(true);
   std::vector<std::pair<Time, Time>> bars;
   TestHost* app = nullptr;
@@ -138,16 +155,18 @@ TEST_P(Lifting, AirsNothingThatAnAppsStallHasKept) {
 TEST_P(Lifting, AirsNothingOldThatFollowsANewChunk) {
   go_live();
   lift_in_a_stall(1s);
-  std::rotate(unsent.begin(), unsent.end() - 1, unsent.end());
-  const uint32_t first = unsent[1].number;
-  for (uint32_t place = 0; place < unsent.size(); ++place) unsent[place].number = first + place;
-  for (size_t ahead = unsent.size(); ahead > 0; --ahead) {
-    send(1);
-    sim.run_for(kSegment);
-  }
-  stalled = false;
-  ASSERT_TRUE(is_back_within(3s));
-  expect_nothing_barred_on_air();
+  put_newest_first();
+  expect_backlog_to_stay_off_air();
+}
+
+TEST_P(Lifting, AirsNothingOldThatFollowsANewChunkAndASecondLifting) {
+  go_live();
+  lift_in_a_stall(1s);
+  put_newest_first();
+  send(1);
+  sim.run_for(kSegment);
+  for (const bool on : {true, false}) must(battle, command::MuteHost{"host0", on});
+  expect_backlog_to_stay_off_air();
 }
 
 TEST_P(Lifting, AirsNothingOfABacklogThatANarrowUplinkGivesOutSlowly) {
@@ -209,6 +228,18 @@ TEST_P(Lifting, KeepsAnEncodersBarredTimeOutOfTheNextBattle) {
   bars.back().second = sim.now();
   ASSERT_TRUE(comes_on(next, "obs", 2s));
   expect_nothing_barred_on_air(next);
+}
+
+// Only the first battle's shard knows of the bar, or that the other battle follows it.
+TEST_P(Lifting, KeepsAnEncoderOutOfTheNextBattleThoughTheFirstOnesShardIsSilent) {
+  BattleId next = open_battle(true);
+  while (leader(next) == leader(battle)) next = open_battle(true, next.shard.log + 1);
+  must(battle, command::NameNext{next});
+  bar();
+  sim.block(ingests[0], leader(battle), true);
+  encoder("obs");
+  sim.run_for(4s);
+  EXPECT_KNOWN_BUG(expect_nothing_barred_on_air(next), "before the lifting");
 }
 
 TEST_P(Lifting, LeavesASpareASpareInTheNextBattle) {

@@ -11,8 +11,7 @@ constexpr Duration kMaking = 400ms;
 }  // namespace
 
 protocol::Mark Freshness::mark(Time now) {
-  proved_before_ = proved_;
-  marked_ = now;
+  marked_before_ = std::exchange(marked_, now);
   doubtful_.reset();
   return {++marks_};
 }
@@ -26,7 +25,8 @@ Time Freshness::take(std::optional<uint64_t> mark, Time now, Duration segment) {
   const bool is_in_step = std::exchange(last_chunk_, now) <= now - segment / 2;
   if (mark ? mark == marks_ : is_in_step && doubtful_ && (*doubtful_)-- == 0) proved_ = marked_;
   // A chunk's mark speaks for that chunk alone: what a stall has kept can follow the silence that filled it.
-  return mark && mark != marks_ ? proved_before_ : proved_;
+  if (!mark || mark == marks_) return proved_;
+  return *mark + 1 == marks_ ? marked_before_ : kLongAgo;
 }
 
 }  // namespace duelcast::stage

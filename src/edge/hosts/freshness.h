@@ -22,9 +22,8 @@ class Freshness {
 
   uint64_t marks_ = 0;
   Time marked_ = kLongAgo;
+  Time marked_before_ = kLongAgo;
   Time proved_ = kLongAgo;
-  // As it was at the last mark.
-  Time proved_before_ = kLongAgo;
   Time last_chunk_ = kLongAgo;
   // From the pong on: the chunks that may still be older than the mark.
   std::optional<int64_t> doubtful_;
