@@ -140,7 +140,7 @@ function drawVotes(show) {
     }),
   );
   element("votes").style.cssText = show?.mayVote ? `--rows: ${rows}; --columns: ${columns}` : "";
-  onTap("votes", (host) => show?.viewer.enrolled && show.leftMs > 0 && show.vote(host));
+  onTap("votes", (host) => show?.vote(host));
 }
 
 /**

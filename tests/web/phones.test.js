@@ -177,6 +177,23 @@ test("a vote counts that is tapped on the picture's last moment of voting time",
   await takeDown(id);
 });
 
+test("a tap between zero and the page's next frame is said not to have counted", async () => {
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, voting_s: 120 });
+  await visit(id);
+  await page.locator("#votes button:enabled").first().waitFor();
+  const said = await page.evaluate(async () => {
+    // The time runs out for the page while it draws nothing.
+    const now = performance.now.bind(performance);
+    const wallNow = Date.now;
+    [performance.now, Date.now] = [() => now() + 200_000, () => wallNow() + 200_000];
+    document.querySelector("#votes button").click();
+    await new Promise(requestAnimationFrame);
+    return ["status", "notice"].map((part) => document.getElementById(part).textContent);
+  });
+  assert.deepEqual(said, ["Time is up", "1 vote did not count."]);
+  await takeDown(id);
+});
+
 test("the first picture needs only the page and one call", async () => {
   const id = await cluster.create(["Ana", "Bo"], LIGHT);
   const token = cluster.token({ role: "viewer", room: "room0" });
@@ -196,14 +213,13 @@ test("the first picture needs only the page and one call", async () => {
   await takeDown(id);
 });
 
-test("a browser that lacks a function says so, and offers HLS if it has that", async () => {
+test("a browser that lacks a function says so, and plays HLS if it can", async () => {
   const id = await cluster.create(["Ana", "Bo"], LIGHT);
   await page.addInitScript(() => delete Array.prototype.findLast);
   await visit(id);
   await page.getByText("This browser cannot run the player").waitFor();
   await page.getByText("Watch without voting").tap();
-  const address = await (await page.waitForFunction(() => document.querySelector("video").src)).jsonValue();
-  await until("its playlist", async () => (await (await fetch(address)).text()).startsWith("#EXTM3U"));
+  await page.waitForFunction(() => document.querySelector("video").videoWidth > 0);
 
   await page.close();
   page = await newPage(browser);
