@@ -40,11 +40,13 @@ TEST_F(Delivery, AnEdgeShedsNobodyToAnIdleOneOnAFullMachine) {
     return cluster->sim().node(edge).metrics().value(R"(joins_total{outcome="joined"})");
   };
   const double before = joins_at(edges[1]);
+  const double others_before = joins_at(edges[2]);
   cluster->sim().hardware(edges[1]).cores.working = 0.92;
   cluster->run_for(2s);
   EXPECT_GT(shed_by_overloaded(std::span(edges).first(1)), 20);
   cluster->run_for(3s);
   EXPECT_EQ(joins_at(edges[1]), before);
+  EXPECT_GT(joins_at(edges[2]), others_before + 20);
   EXPECT_EQ(cluster->total(Role::edge, "viewers"), 900);
 }
 
@@ -69,7 +71,7 @@ class RobbedMachines : public Delivery {
 };
 
 TEST_F(RobbedMachines, OneShedsBeforeAnybodyIsLateAndThenRests) {
-  play({0.35}, 15s);
+  play({0.35}, 10s);
   EXPECT_THAT(viewers_of(0), testing::AllOf(testing::Gt(60), testing::Lt(190)));
   EXPECT_EQ(growth(Role::edge, "viewers_shed_total", [&] { play({0.35}, 20s); }), 0);
   EXPECT_EQ(cluster->total(Role::edge, "viewers"), 1800);

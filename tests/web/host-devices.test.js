@@ -18,6 +18,7 @@ let room;
 const token = (claims) => cluster.token({ role: "host", room, sub: "ana", ...claims });
 const feeding = async (id) => (await cluster.call("GET", `battles/${id}`)).feeding.includes("ana");
 const sees = (text, on = page) => on.getByText(text).waitFor();
+const saysLive = (on = page) => on.locator("#status", { hasText: /^You are live$/ }).waitFor();
 const tap = (name, on = page) => on.getByRole("button", { name, exact: true }).tap();
 const words = (on = page) => Promise.all(["#status", "#battle", "#notice"].map((id) => on.textContent(id)));
 const isHeard = (on) => on.evaluate(() => document.getElementById("mirror").srcObject.getAudioTracks()[0].enabled);
@@ -57,7 +58,7 @@ async function openTab(id, prepare) {
 
 async function goLive(on = page) {
   await tap("Go live", on);
-  await on.locator("#status", { hasText: /^You are live$/ }).waitFor();
+  await saysLive(on);
 }
 
 before(async () => {
@@ -138,7 +139,8 @@ test("an encoder that she has left stays off the air until she taps its button",
   const redial = dial();
   await sees("Go live on my encoder");
   await screenshot("host-encoder");
-  assert.equal((await words())[0], "You are live");
+  // A stall changes these words for a moment. A page that has lost her seat never shows them again.
+  await saysLive();
   await tap("Go live on my encoder");
   await sees("Ana, you are live on your encoder");
   await until("her encoder's picture", () => feeding(id));

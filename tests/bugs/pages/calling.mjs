@@ -2,7 +2,7 @@
 import { execFileSync } from "node:child_process";
 import { admin, valuesIn } from "../lab/node.mjs";
 import { assertIsolated } from "../lab/process.mjs";
-import { sleep } from "./lab.mjs";
+import { sleep, until } from "./lab.mjs";
 
 /** A browser gathers no address on loopback. */
 export function addNetworkCard() {
@@ -43,6 +43,7 @@ const totals = (page) =>
       energy: sum("audio", "totalAudioEnergy"),
       frames: sum("video", "framesDecoded"),
       path: rows.find(({ id }) => id === pair?.localCandidateId),
+      node: rows.find(({ id }) => id === pair?.remoteCandidateId)?.address,
     };
   });
 
@@ -76,3 +77,13 @@ export function ingestNodes(fleet) {
   };
   return Promise.all(fleet.node.filter(({ role }) => role === "ingest").map(look));
 }
+
+/** Each page's ingest node, once no node has a caller or a process but theirs. */
+export const nodesOf = (fleet, pages) =>
+  until("one process for each page", async () => {
+    const [nodes, seen] = await Promise.all([ingestNodes(fleet), Promise.all(pages.map(totals))]);
+    const theirs = seen.map(({ node }) => nodes.find(({ address }) => address === node));
+    const count = (node) => theirs.filter((each) => each === node).length;
+    const isTidy = nodes.every((node) => node.callers === count(node) && node.children.length === count(node));
+    return isTidy && theirs.every(Boolean) && theirs;
+  });

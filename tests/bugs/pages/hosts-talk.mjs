@@ -3,7 +3,7 @@
 // crashes, a moderator bars her, her node freezes, and she goes on from the call's own page where UDP is blocked.
 import assert from "node:assert/strict";
 import { firewall } from "../lab/firewall.mjs";
-import { addNetworkCard, getting, ingestNodes, longestSilenceMs, pathOf, recordCall } from "./calling.mjs";
+import { addNetworkCard, getting, longestSilenceMs, nodesOf, pathOf, recordCall } from "./calling.mjs";
 import { main, sleep, until } from "./lab.mjs";
 
 const BATTLE = { media: { codec: "h264", fps: 4 }, sizes: ["portrait0"], result_s: 1 };
@@ -27,12 +27,21 @@ main(
     const bo = await goLive("bo", 1);
     await Promise.all([comesTo(ana, ALL), comesTo(bo, ALL)]);
 
-    // She dials another node, and Bo keeps his connection.
-    const shared = (await ingestNodes(lab.fleet)).find(({ callers }) => callers === 2);
-    process.kill(shared.children[0], "SIGKILL");
-    await until("a caller on each node", async () =>
-      (await ingestNodes(lab.fleet)).every((node) => node.callers === 1),
-    );
+    const nodes = () => nodesOf(lab.fleet, [ana, bo]);
+    const bosDials = () => bo.evaluate(() => window.connections.length);
+    /** The oldest process of that node crashes, and its caller alone dials the other. Gives their nodes. */
+    const crashAt = (node, endTogether) => {
+      process.kill(node.children[0], "SIGKILL");
+      return until("a caller to move", async () => {
+        const now = await nodes();
+        return (now[0] === now[1]) === endTogether && now;
+      });
+    };
+    // They begin on one node, but a caller who hears nothing for half a second moves, as when a browser starts beside her.
+    const began = await nodes();
+    const [shared] = began[0] === began[1] ? began : await crashAt(began[0], true);
+    const dialsBefore = await bosDials();
+    const [hers, his] = await crashAt(shared, false);
     await Promise.all([comesTo(ana, ALL), comesTo(bo, ALL)]);
 
     await lab.call("POST", `battles/${first}/start`);
@@ -55,9 +64,8 @@ main(
     await lab.call("POST", `battles/${rematch}/start`);
     await Promise.all([comesTo(ana, ALL), comesTo(bo, ALL)]);
     const gapMs = await longestSilenceMs(bo, endedAt);
-    assert.equal(await bo.evaluate(() => window.connections.length), 1);
+    assert.equal(await bosDials(), dialsBefore + (his.name === shared.name ? 0 : 1));
 
-    const hers = (await ingestNodes(lab.fleet)).find(({ name }) => name !== shared.name);
     const frozenAt = Date.now();
     process.kill(hers.pid, "SIGSTOP");
     await sleep(1000);
@@ -66,7 +74,7 @@ main(
     process.kill(hers.pid, "SIGCONT");
 
     const bosPort = (await pathOf(bo)).port;
-    await firewall([`udp dport ${shared.call_port} udp sport != ${bosPort} drop`]);
+    await firewall([`udp dport ${his.call_port} udp sport != ${bosPort} drop`]);
     const alone = await lab.open(ana.context().browser(), "host", rematch, tokenOf("ana", 0), record);
     await alone.goto(alone.url().replace("/host/", "/host/call"));
     await alone.tap("#join");
