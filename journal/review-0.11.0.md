@@ -104,3 +104,33 @@ Three edges gave the same bytes and lengths for every bundle, with segments of 2
 
 Each removed assertion in the simulator's, the stage's, the tally's, the edge's and the client's tests since 0.10.0 was read beside its replacement. All but two are as strict, or follow a rule that the manual states.
 `BehindAProxy.ClosedTabsWithoutVisits*` had held, and were deleted with the rule that made them hold. Their close is now 64 s late. The changelog said so, but no test did, so they are back as known bugs.
+
+## The last changes to tests
+
+Another model read each altered line of the tests and checks from d4b5438a on, commit by commit, and played the old form where the new one looked easier.
+
+| Change | Finding |
+|---|---|
+| `RobbedMachines.OneShedsBeforeAnybodyIsLateAndThenRests` had 15 s for 10 s | **Eased.** It holds with 10 s, which is back |
+| The old browser's test fetched a playlist, where it had waited for a picture | **Eased.** It waits for the picture again |
+| `Stalls.LeaveNoVoterUnheardAtAnEdgeThatIsSecondsBehind` | It held for one commit, and is now marked as a known bug |
+| `AFullDoor.*` fills three doors of five, and not one | It follows [a new rule](../docs/close.md#what-the-close-waits-for). With one door, five of its six cases fail: the close no longer waits for a voter whose own link is down, or for one who may yet come. `ShutDoors.*` checks that no vote on a working link is lost |
+| `ASlowEdge.OnACrowdedMachineBearsASecond*` crowds all machines to 75%, and not one to 85% | It follows [a new rule](robbed-machines.md#the-run-with-those-rules). In the old form the edge passes 24 viewers to lighter neighbours |
+| `AnEdgeShedsNobodyToAnIdleOneOnAFullMachine` counts joins, and not viewers | As strict about arrivals, and it lets that edge shed. It now also checks that the count sees those who move |
+| `Backlog.*` slows the lane, and not the stage | As strict: the limits are the same, and it still checks that the window stays small |
+| Two HLS cases wait 1 s and 1.25 s longer, and hls.js stays 2 s behind, not 1 s | Bundles put players that much further back. What they must see and hear is the same |
+| `whip-feeds-and-talks.mjs` | Stricter, as a rematch now waits |
+| The auditor keeps no playlist's ETag | Right. It was sent as the battle's in `If-Match`, and judged nothing |
+| `--one-setup` gives three times as long, not twice | That is before time 0, and in no limit |
+
+No promise in the guarantees is weaker than in 4d4f7921, and one condition has gone. The limits grew. Four were known issues, and one was in the text.
+These are new: overloaded edges end some runs, a restored tally forgets withdrawals, and a restored stage can forget voters. The last gives a count of null, or a count that is too low after a snapshot of file systems.
+
+## Two cases that could fail by chance
+
+| Case | Cause | Now |
+|---|---|---|
+| `pages/hosts-talk.mjs` found no node with both callers | A caller who hears nothing for 450 ms rightly dials the other node. Stopping her process for 0.7 s showed that state. The original failure was not seen again | It asks the pages where they are, and brings them together first. `HostsCall.EachGetsTheOthers*` checks that they begin on one node |
+| `host-devices.test.js` read "You are live" once | By the code, the page says otherwise while its view or its chunks stall | It waits for those words, which a page that has lost the seat never shows again |
+
+In 2 of 11 plays with a forced move, and two or three plays on four busy cores, a caller's picture stayed away after a bar: for 6 s, and for over 20 s. The cause was not traced. Our guess is that the starved listener's path passed for narrow.
