@@ -165,7 +165,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Checking faults from outside](fault-checks.md)
 - [The checker with matches, regions and 250 ms segments](checker-at-250-ms.md)
 - The closing checks of [0.9.0](closing-check.md) and [0.10.0](closing-check-0.10.0.md)
-- The closing check of 0.11.0: [the upgrade, the formats and the package](closing-check-0.11.0-upgrade.md), and [the features in combination](closing-check-0.11.0-features.md)
+- The closing check of 0.11.0: [promises under faults](closing-check-0.11.0.md), [the upgrade, the formats and the package](closing-check-0.11.0-upgrade.md), and [the features in combination](closing-check-0.11.0-features.md)
 - [The load generator](load-generator.md)
 - [The rig is neither the fault nor the excuse](load-rig.md)
 - [Each machine judges its own battles](verdict.md)
