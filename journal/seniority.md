@@ -130,10 +130,45 @@ An edge now ends no run for 10 s if all fit in its whole loop, and the last quar
 
 **So the scenario still does not hold every time.** Closes were up to 14 s late. That was not traced. We suspect that both edges shut their doors while some runs starve, which lasts longer when none is ended.
 
+## Why paired viewers stall
+
+We logged each stall with its run's rank, at the capacity of 4,800. Nearly all were of paired runs, and the median one was 5 to 20 ms too late. The throttle's stop of 42 ms leaves 8 of a pair's 50.
+Most were in the last quarter of the pairs, which shared a line with the single segments, though those can wait 300 ms. So the pairs now go before them, and a slice goes on while pairs wait.
+
+The host was busy, and the same build's figure varied fourfold from one minute to the next. So each column is one batch, played side by side on six cores. It has one edge with 2,400 viewers, since two start unevenly.
+
+| Live viewers | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|
+| Before | 1,574 | 1,109 | 374 | 1,700 | 642 | 578 | 1,039 |
+| Pairs first, with the longer slice (kept) | 2,130 | 1,608 | 350 | | | | |
+| That, and no run parts for 5 s after any lateness | 1,672 | 2,045 | 1,066 | 1,807 | 558 | 1,046 | 2,170 |
+| The same, without the longer slice | 1,779 | 1,120 | 618 | | | | |
+| As row 3, and pairing from 25 ms | 1,665 | 677 | 420 | | | | |
+| As row 3, and taps wait for pairs for up to 0.1 s | | | | 1,315 | 669 | 1,128 | 2,160 |
+| As row 3, and slower pairing | | | | 1,779 | 321 | 407 | 2,173 |
+
+Row 3 was the best, but an edge that pairs admits nobody, so its recovery at twice the capacity took 13 s. Without the 5 s it took 4.
+**With two edges the gain of row 2 is not shown:** 3,394, 3,122 and 3,038 against 1,398, 3,688 and 3,400, and under a crowd 1,925 and 1,442 against 2,491 and 841.
+
+Ending runs down to what fits unpaired gained nothing. With 85, 72 and 60% of the loop kept, three runs each left 477 to 1,491, 1,338 to 1,499 and 1,051 to 1,213 live. Nor may an edge end runs at its capacity, which it reaches only by pairs.
+
+The whole benchmark ran once with row 3, two or three runs at a time on six cores of that host. The capacities were not searched for again. No vote was lost.
+
+| Offered | 1.25 | 1.5 | 2 | 4 |
+|---|---|---|---|---|
+| Thin `live_share`, by a crowd | 0.31 | 0.42 | 0.17 | 0.19 |
+| Its dials | 0.02 | 0.11 | 0.33 | 0.37 |
+| By lost cores | 0.88 | 0.63 | 0.47 | 0.65 |
+| Its `recovery_s` | 2 | 3 | 13 | Over 20 |
+| TLS `live_share`, by a crowd | 1.08 | 1.08 | 1.09 | 1.09 |
+| Its dials | 0 | 0.02 | 0.11 | 0.27 |
+
+Two more runs at four times took 12 s with row 3 and over 20 s with row 2, where the pictures stayed at 90%. We suspect that the busy host could not carry all 19,200.
+With row 3 the cliff's scenario held in three plays of three at 0.7, and two of two at 0.8. That build also had the close's new rule for shut doors. Before that rule, one play of two at 0.7 closed 6 s late.
+
 ## What is left
 
 - **Near the capacity, paired viewers stall.** A throttle hands out its time every 50 ms, which is all the slack that they have.
 - **A throttled edge looks half idle until it is late.** At 98% of its share one posted a load of 0.6, parted its pairs and took 470 of its neighbour's viewers. It should remember the CPU that it got when it was last short, and go by that.
 - A large crowd costs more live viewers than a loss of cores does. That was not traced.
 - In the simulator, edges with under half their CPU still keep too few, since its handshakes do not wait for spare time.
-- Only lateness ends runs, so [a shortage of packets or bytes](shortage-bench.md#too-few-packets-or-bytes) ends none.

@@ -41,3 +41,27 @@ Each row is one run of `bench/run shortage`'s scenario, with 3,000 viewers on tw
 ## What it costs
 
 A trial that fails takes the pictures of most viewers for 3 s. That happens after 10, 20, 40 s and so on while a provider drops over a quarter of the packets, when hardly anybody is live anyway.
+
+## The benchmark
+
+`bench/run shortage packets` passes with 1,200 viewers and fails with 1,440, and `bytes` with 2,400 and 2,880. Each cell is one run, three to five at a time on six cores of a busy host. No vote was lost.
+
+| Offered | 1.25 | 1.5 | 2 | 4 |
+|---|---|---|---|---|
+| Packets: `live_share`, by a crowd | 0.37 | 0.83 | 0.78 | 0.58 |
+| By a loss | 0.39 | 0.51 | 0.78 | **0** |
+| `recovery_s` | 0 | 3 | 3 | 12 |
+| Dials, the worse of both | 0.76 | 0.08 | 0.10 | 0.70 |
+| Bytes: `live_share`, by a crowd | 0.18 | 0.43 | 0.55 | 0.61 |
+| By a loss | 0.19 | 0.42 | 0.49 | **0.06** |
+| `recovery_s` | 3 | 8 | 8 | 14 |
+| Dials, the worse of both | 0.15 | 0.02 | 0.01 | 0.20 |
+
+**So there is a floor up to twice the capacity, but the aim of 0.85 is missed everywhere.**
+
+## What is left
+
+- At 1.25 times, the link is short only in the finale. A policer gives no warning, so most viewers stall once before any run rests.
+- At four times, the Holds of those who rest fill the link by themselves.
+- Behind a queue of 1 s, or when the links between nodes lose packets too, the edge gets few segments and has too few to judge by. It then still collapses, and the bitrate cap can break by a few bytes, as before.
+- Three edges behind one limit of 7,000 packets kept 465 and 585 of 3,000 live. Full bitrates were not played.

@@ -54,7 +54,7 @@ Two of the crowds of four times closed 8 and 10 s late.
 
 ## Too few packets or bytes
 
-The benchmark does not play these. We played its scenario once each with 3,000 thin viewers and whole cores, beside other work. For 25 s, an nftables limit dropped what each edge sent to clients beyond two thirds of its calm rate.
+[A floor for short links](short-links.md) has since been built, and the benchmark plays them. Before that we played its scenario once each with 3,000 thin viewers and whole cores, beside other work. For 25 s, an nftables limit dropped what each edge sent to clients beyond two thirds of its calm rate.
 
 | Short of | `live_share` | Stalls | Bridges | `switch` broken | A vote's answer, p99 | Votes lost | Back after |
 |---|---|---|---|---|---|---|---|
@@ -63,7 +63,7 @@ The benchmark does not play these. We played its scenario once each with 3,000 t
 
 **There is no floor.** With bytes, an edge's pictures fell to a third where two thirds fitted. TCP resent up to 22,000 packets a second, and a third of the viewers raced to the other edge each second. The generator was 0.18 s late in both runs.
 
-We did not build one. It would end runs once most connections have lost packets and got bridges for 3 s, and needs two things that a shortage of CPU does not:
+Such a floor would end runs once most connections have lost packets and got bridges for 3 s, and needs two things that a shortage of CPU does not:
 
 - **Proof that ending helps.** A provider that drops a share of all packets looks the same, and each round would end further runs for nothing.
 - **A way back without a relapse.** A limit that drops packets gives no warning, so the waiting line would overshoot it every 10 s, and each time everybody would stall.

@@ -166,8 +166,8 @@ Report offer(const Profile& profile, int capacity, double load, bool by_loss) {
 Report measure(std::span<char* const> words) {
   Report worst;
   for (const Profile& profile : {Profile{"thin", "thin", 4000}, Profile{"tls", "full", 300},
-                                 Profile{"packets", "thin", 1400, "4000/second burst 400 packets"},
-                                 Profile{"bytes", "thin", 1400, "2500 kbytes/second"}}) {
+                                 Profile{"packets", "thin", 1200, "4000/second burst 400 packets"},
+                                 Profile{"bytes", "thin", 2400, "2500 kbytes/second"}}) {
     if (!words.empty() && words[0] != profile.name) continue;
     const int capacity = words.size() > 1 ? std::stoi(words[1]) : find_capacity(profile);
     if (capacity < kFewestViewers)

@@ -18,10 +18,6 @@ constexpr Duration kRushTakes = 2s;
 constexpr double kPairedPerS = 4;
 constexpr Duration kPairedFastestFrom = 150ms;
 constexpr double kPartedPerS = 0.5;
-// A run that has parted needs seconds to regain its slack, and is served behind the pairs meanwhile.
-// So pairs outlast the lateness by this span, unless the loop is less busy than the share.
-constexpr Duration kPairsKept = 5s;
-constexpr double kAmpleBelow = 0.3;
 // To the cost of a paired run.
 constexpr double kUnpairingAdds = 0.5;
 // A run that is paired has a write this often.
@@ -279,8 +275,7 @@ void Overload::pace_pairs(Duration span) {
     if (signs_.lateness > kBehindFrom && signs_.last_lateness >= kLateFrom)
       per_s = kPairedPerS * to_seconds(signs_.lateness - kBehindFrom) /
               to_seconds(kPairedFastestFrom - kBehindFrom);
-  } else if (signs_.lateness < kLateFrom &&
-             (node_.now() >= pressed_at_ + kPairsKept || meter_.busy_share() < kAmpleBelow)) {
+  } else if (signs_.lateness < kLateFrom) {
     const double spare = std::max(kFullBusyShare - signs_.busy_share, 0.0);
     per_s = -kPartedPerS * spare * (1 + to_seconds(node_.now() - pressed_at_));
   }
