@@ -120,3 +120,19 @@ On five namespaces we stopped one machine's edges for 2 s, unannounced. Each has
 |---|---|---|---|---|
 | Before | 18 in the first | 15% | 0, 1, 2 | 0.51 to 0.52% |
 | Now | All in the first | 0 | 1, 1, 0 | 0.51 to 0.53% |
+
+## Movers who took two seconds
+
+0dc4b1f8 played the quarter at 500 ms while the mean machine lost 0.95 cores. Edges handed on 770,000 viewers, and `gapless` broke 89 times, 84 of them for viewers who had just moved.
+
+- One machine had lost up to 4.8 cores until 17 s. In a lull from 31 s it took 20,000 viewers, and from 48 s it lost 3.5 to 5.6 cores again.
+- The examples left two of its edges that had stood still for about 0.5 to 0.7 s, so they began their moves a period behind. The takers that we read were on time, and no link dropped a packet.
+- The rig adds its own stalls to that, which no phone has. The robbed part reads the Goodbye late, and the road crosses the robbed link. 141 journeys took over a second, which is enough to explain the 84.
+
+The records do not say whether those were the same viewers, so that is a guess. The report now counts bridged movers by how long the generator held them up, and excuses none.
+
+| Not built | Why |
+|---|---|
+| Pictures up to 2 s old where segments are 500 ms, which the fresh bar allows | It changes a promise, and the way back to live |
+| No hand-on of a run that is behind | After a stall all are, and stalls add up for those who stay |
+| Roads that are open beforehand, and a write in the same turn | They save a round trip once, and about 50 ms by our estimate |

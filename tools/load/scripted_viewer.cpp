@@ -12,6 +12,7 @@ constexpr uint32_t kSmallBattle = 50;
 // A viewer that has reached none of its own edges for this long tries them all.
 constexpr Duration kWidenAfter = 1500ms;
 constexpr Duration kRejoinAfter = 250ms;
+constexpr Duration kMoveShowsFor = 5s;
 // Taps in an outage are never logged, so their places are dropped in the end.
 constexpr size_t kTapsKept = 256;
 
@@ -84,7 +85,7 @@ std::optional<client::EdgeNumber> ScriptedViewer::set_out() {
 void ScriptedViewer::carry(client::Luggage& luggage) {
   bool has_link = link_ != nullptr;
   luggage(random_, wish_, move_on_at_, widen_at_, battle_, layout_, state_, served_, index_, had_picture_,
-          liveness_, held_, tapped_, lost_, has_link, witness_);
+          liveness_, held_, tapped_, lost_, moved_at_, held_up_, has_link, witness_);
   if (has_link) luggage(link());
   unpacking_ = luggage.unpacks();
   luggage(viewer_);
@@ -276,6 +277,7 @@ void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
   if (witness_.sides().abroad()) note_watched_abroad(segment);
   if (state_ == State::moving) return;
   wish_.reset();
+  if (segment.layout.is_bridge() && !link_) note_bridge(now);
   segment.layout.is_bridge()
       ? liveness_.take_bridge()
       : liveness_.take_picture(now, context_.scenario.media.segment(), context_.live_span());
@@ -286,6 +288,16 @@ void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
   if (segment.phase >= Phase::result) return move_on(now, check::kAfterEnd);
   if (held_.empty() || segment.layout.is_bridge()) return;
   for (const Action& action : std::exchange(held_, {})) pool_.perform(now, action);
+}
+
+// It explains a mover's bridges, and excuses none.
+void ScriptedViewer::note_bridge(Time now) {
+  if (now > std::exchange(moved_at_, kLongAgo) + kMoveShowsFor) return;
+  context_.note(
+      fmt::format("bridged movers whom the generator held up for {}", held_up_ < 250ms   ? "under 0.25 s"
+                                                                      : held_up_ < 500ms ? "0.25 to 0.5 s"
+                                                                      : held_up_ < 1s    ? "0.5 to 1 s"
+                                                                                         : "1 s or more"));
 }
 
 void ScriptedViewer::note_watched_abroad(const client::Arrival& segment) {
@@ -351,7 +363,11 @@ void ScriptedViewer::on_bytes(Time /*now*/, size_t /*bytes*/) {
 void ScriptedViewer::on_silence(Time now) { alarm_.set_by(widen_at_ = now + kWidenAfter); }
 
 void ScriptedViewer::on_connection_lost(Time now, const Error& error) {
-  if (outlet_) lost_ = {outlet_->edge, context_.elapsed(now).count()};
+  if (outlet_) {
+    lost_ = {outlet_->edge, context_.elapsed(now).count()};
+    moved_at_ = now;
+    held_up_ = context_.network.input_age(now);
+  }
   receive_from(now, {});
   context_.note(fmt::format("viewer {}lost its connection: {}", link_ ? "on a bad link " : "",
                             error.message.empty() ? name_of(error.code) : error.message));

@@ -40,6 +40,7 @@ class ScriptedViewer final : public client::ViewerListener,
   // After it has booked: the edge to whose part it goes, unless it stays after all.
   std::optional<client::EdgeNumber> set_out();
   void carry(client::Luggage& luggage);
+  void note_journey(Duration span) { held_up_ += span; }
 
  private:
   enum class State : uint8_t { arriving, voting, awaiting_final, moving, finished };
@@ -79,6 +80,7 @@ class ScriptedViewer final : public client::ViewerListener,
   void move_on(Time now, uint8_t marks);
   void on_alarm(Time now);
   void receive_from(Time now, std::optional<Outlet> outlet, bool chained = false);
+  void note_bridge(Time now);
   void note_watched_abroad(const client::Arrival& segment);
   void log_tap(const check::TimedTap& timed);
   BulkVoter::Parcel parcel_of(const client::Cast& cast) const;
@@ -115,6 +117,9 @@ class ScriptedViewer final : public client::ViewerListener,
   // The edge in use at each recent tap, by the tap's scheduled time.
   std::vector<std::pair<Time, Outlet>> tapped_;
   std::optional<std::pair<uint16_t, uint64_t>> lost_;
+  // When it lost its last picture's connection, and how much of the move since then was the generator's own.
+  Time moved_at_ = kLongAgo;
+  Duration held_up_{};
   Action arrival_;
   bool is_guest_ = false;
   // An older attempt that it has brought must not send it back.

@@ -146,12 +146,15 @@ void ViewerPool::welcome(std::string_view packed) {
   std::vector<Action> actions;
   Time set_out;
   luggage(set_out, arrival, actions);
-  if (const Duration journey = client::steady_now() - set_out; journey > kLongestJourney) {
+  const Duration journey = client::steady_now() - set_out;
+  if (journey > kLongestJourney) {
     ++context_.record.notes.incidents[journey > 10s ? "viewers who took over 10 s to reach another part"
                                                     : "viewers who took 1 to 10 s to reach another part"];
   }
   arrival.slot = agenda_->adopt(actions);
-  luggage(*(viewers_[arrival.slot] = std::make_shared<ScriptedViewer>(*this, arrival)));
+  ScriptedViewer& viewer = *(viewers_[arrival.slot] = std::make_shared<ScriptedViewer>(*this, arrival));
+  luggage(viewer);
+  viewer.note_journey(journey);
   travelled_.insert(context_.plan[arrival.battle].rank);
   context_.record.notes.incidents[kWelcomes] = ++welcomes_;
 }
