@@ -121,6 +121,9 @@ On five namespaces we stopped one machine's edges for 2 s, unannounced. Each has
 | Before | 18 in the first | 15% | 0, 1, 2 | 0.51 to 0.52% |
 | Now | All in the first | 0 | 1, 1, 0 | 0.51 to 0.53% |
 
+**That went too far.** In the whole peak one machine stood still for about 0.4 s, and its viewers raced to edges all over the fleet. Its parts found the roads to 668 others silent, went from 1.0 to 2.5 cores, and kept it full for 5 s.
+Viewers with no connection take such roads too, so we do not know the winners' share. A winner now travels only by a road that is open, as those to a robbed machine's takers are. The table is of the wider rule, and no run on many machines had the narrow one when this was written.
+
 ## Movers who took two seconds
 
 0dc4b1f8 played the quarter at 500 ms while the mean machine lost 0.95 cores. Edges handed on 770,000 viewers, and `gapless` broke 89 times, 84 of them for viewers who had just moved.

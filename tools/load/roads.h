@@ -30,6 +30,11 @@ class Roads {
   bool lead_to(client::EdgeNumber edge) const {
     return edge < parts_.size() && parts_[edge].port() != 0 && parts_[edge].address() != address_;
   }
+  // A viewer has arrived by it.
+  bool is_open(client::EdgeNumber edge) const {
+    const auto road = outgoing_.find(edge);
+    return lead_to(edge) && road != outgoing_.end() && road->second.arrived > 0;
+  }
   void send(client::EdgeNumber edge, std::string_view viewer);
 
  private:

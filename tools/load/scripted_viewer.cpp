@@ -63,9 +63,11 @@ void ScriptedViewer::connect(client::Slot slot, client::EdgeNumber edge) {
   journey_ = {slot, edge};
 }
 
-// A player has no nodes that the viewer could burden by staying.
+// A player has no nodes that the viewer could burden by staying. Racers go all over the fleet, and a new road
+// for each would cost a sick machine more than they do.
 bool ScriptedViewer::carries_to(client::EdgeNumber edge) const {
-  return can_travel() && pool_.has_road_to(edge) && std::ranges::count(context_.far_edges, false) > 0;
+  return can_travel() && pool_.has_road_to(edge) && pool_.roads_->is_open(edge) &&
+         std::ranges::count(context_.far_edges, false) > 0;
 }
 
 void ScriptedViewer::disconnect(client::Slot slot) {
@@ -85,7 +87,7 @@ std::optional<client::EdgeNumber> ScriptedViewer::set_out() {
 void ScriptedViewer::carry(client::Luggage& luggage) {
   bool has_link = link_ != nullptr;
   luggage(random_, wish_, move_on_at_, widen_at_, battle_, layout_, state_, served_, index_, had_picture_,
-          liveness_, held_, tapped_, lost_, moved_at_, held_up_, has_link, witness_);
+          liveness_, held_, tapped_, lost_, moved_at_, held_up_, has_set_out_, has_link, witness_);
   if (has_link) luggage(link());
   unpacking_ = luggage.unpacks();
   luggage(viewer_);
@@ -290,6 +292,11 @@ void ScriptedViewer::on_segment(Time now, const client::Arrival& segment) {
   for (const Action& action : std::exchange(held_, {})) pool_.perform(now, action);
 }
 
+// The first also counts the wait for setting out.
+void ScriptedViewer::note_journey(Time now, Duration span) {
+  held_up_ += std::exchange(has_set_out_, true) ? span : now - moved_at_;
+}
+
 // It explains a mover's bridges, and excuses none.
 void ScriptedViewer::note_bridge(Time now) {
   if (now > std::exchange(moved_at_, kLongAgo) + kMoveShowsFor) return;
@@ -365,8 +372,10 @@ void ScriptedViewer::on_silence(Time now) { alarm_.set_by(widen_at_ = now + kWid
 void ScriptedViewer::on_connection_lost(Time now, const Error& error) {
   if (outlet_) {
     lost_ = {outlet_->edge, context_.elapsed(now).count()};
-    moved_at_ = now;
+    // A race may have been put off by a stall that left no bytes unread.
+    moved_at_ = error.code == Code::timeout ? kLongAgo : now;
     held_up_ = context_.network.input_age(now);
+    has_set_out_ = false;
   }
   receive_from(now, {});
   context_.note(fmt::format("viewer {}lost its connection: {}", link_ ? "on a bad link " : "",

@@ -40,7 +40,7 @@ class ScriptedViewer final : public client::ViewerListener,
   // After it has booked: the edge to whose part it goes, unless it stays after all.
   std::optional<client::EdgeNumber> set_out();
   void carry(client::Luggage& luggage);
-  void note_journey(Duration span) { held_up_ += span; }
+  void note_journey(Time now, Duration span);
 
  private:
   enum class State : uint8_t { arriving, voting, awaiting_final, moving, finished };
@@ -117,9 +117,10 @@ class ScriptedViewer final : public client::ViewerListener,
   // The edge in use at each recent tap, by the tap's scheduled time.
   std::vector<std::pair<Time, Outlet>> tapped_;
   std::optional<std::pair<uint16_t, uint64_t>> lost_;
-  // When it lost its last picture's connection, and how much of the move since then was the generator's own.
+  // When an edge last sent it away, and how much of the move since then was the generator's own.
   Time moved_at_ = kLongAgo;
   Duration held_up_{};
+  bool has_set_out_ = false;
   Action arrival_;
   bool is_guest_ = false;
   // An older attempt that it has brought must not send it back.

@@ -154,7 +154,7 @@ void ViewerPool::welcome(std::string_view packed) {
   arrival.slot = agenda_->adopt(actions);
   ScriptedViewer& viewer = *(viewers_[arrival.slot] = std::make_shared<ScriptedViewer>(*this, arrival));
   luggage(viewer);
-  viewer.note_journey(journey);
+  viewer.note_journey(set_out + journey, journey);
   travelled_.insert(context_.plan[arrival.battle].rank);
   context_.record.notes.incidents[kWelcomes] = ++welcomes_;
 }
