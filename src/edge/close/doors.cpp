@@ -29,11 +29,16 @@ void Doors::turned_away() {
   const Time now = node_.now();
   if (std::exchange(turned_away_, now) == now || !node_.hearing().heard_again(now - kComingBack)) return;
   shut_at_ = now;
-  const std::vector<NodeId> edges = others();
+  std::vector<NodeId> edges = others();
   const bool all_tell = node_.format() >= DoorShut::kSince;
   if (!all_tell || share_shut(edges, now) >= kMost) kept_out_ = now;
   if (!all_tell || now < told_ + kTellEvery) return;
   told_ = now;
+  // One that drains is nobody's neighbour any more, but is sending its voters here.
+  const Fleet& fleet = node_.fleet();
+  std::ranges::copy_if(fleet.with_role(Role::edge), std::back_inserter(edges), [&](NodeId edge) {
+    return fleet.find(edge)->draining && edge != node_.id() && !fleet.homes().is_abroad(edge, node_.id());
+  });
   for (const NodeId edge : edges) {
     if (node_.healthy(edge)) node_.send(edge, DoorShut{});
   }

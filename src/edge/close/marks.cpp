@@ -47,15 +47,17 @@ calls::Mark Marks::mark_for(const calls::Call& call) {
 
 // A shut door that was named to them takes their first turns, and many may take all.
 void Marks::add_movers(const Crowd& crowd, calls::Mark& mark) {
+  using enum calls::Movers::State;
   const SentVoters& sent = crowd.sent_on();
   if (sent.empty()) return;
   const Time lately = node_.now() - deadline::kQuietAfterLoss;
-  const auto add = [&](NumberSet numbers, bool hindered) {
-    if (!numbers.words.empty()) mark.movers.push_back({crowd.reporter.life(), std::move(numbers), hindered});
+  const auto add = [&](NumberSet numbers, calls::Movers::State state) {
+    if (!numbers.words.empty()) mark.movers.push_back({crowd.reporter.life(), std::move(numbers), state});
   };
-  if (doors_.many_shut_since(lately)) return add(sent.since(node_.now() - deadline::kLossRemembered), true);
-  add(sent.since(lately), false);
-  add(sent.since(lately, doors_.shut_since(lately)), true);
+  if (doors_.many_shut_since(lately))
+    return add(sent.since(node_.now() - deadline::kLossRemembered), hindered);
+  add(sent.since(lately), just_left);
+  add(sent.since(lately, doors_.shut_since(lately)), hindered);
 }
 
 Duration Marks::extend_streak(const BattleId& battle, bool well) {

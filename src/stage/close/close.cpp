@@ -38,6 +38,7 @@ constexpr int64_t kSpectatorsPerEntry = 4;
 
 using calls::stamp_of;
 using Cause = calls::Blame::Cause;
+using Mover = calls::Movers::State;
 
 std::string describe(const calls::Blame& blame, const Fleet& fleet) {
   constexpr std::array kCauses{"",
@@ -167,7 +168,12 @@ Time Close::lost() {
   return lost_;
 }
 
-Time Close::unsettled() { return std::max<Time>({lost(), missed_, created_ + attendance_.stirred()}); }
+// The movers' edge may stop together with this leader, and the next would never hear of them.
+Time Close::unsettled() {
+  const Time now = term_.node.now();
+  if (lacks_mover(Mover::hindered) || lacks_mover(Mover::orphaned, now - deadline::kRoundOfEdges)) return now;
+  return std::max<Time>({lost(), missed_, created_ + attendance_.stirred()});
+}
 
 void Close::inherit(std::vector<NodeId> watchers, Time unsettled) {
   inherited_ = std::move(watchers);
@@ -295,7 +301,8 @@ void Close::call(const Schedule& schedule) {
                        [this](NodeId edge) { return term_.node.fleet().find(edge) != nullptr; });
   roll_.call(call, watching, lost(), sought);
   move_deadline(schedule.due);
-  if (!quiet_.troubled) return;
+  // Their doors matter to the movers of an edge that has stopped, too.
+  if (!quiet_.troubled && !lacks_mover(Mover::orphaned)) return;
   for (const NodeId edge : witnesses()) {
     if (!roll_.calls(edge) && term_.node.healthy(edge)) calls_.send({edge}, call);
   }
@@ -333,11 +340,12 @@ bool Close::lacks_no_voter(Time due) const {
   return count && count->unheard == 0;
 }
 
-bool Close::lacks_mover(bool hindered) const {
+bool Close::lacks_mover(Mover state, Time since) const {
   return std::ranges::any_of(roll_.movers(), [&](const calls::Movers& movers) {
-    if (hindered && !movers.hindered) return false;
+    if (movers.state != state) return false;
     const auto life = staged_.roster.lives.find(movers.life);
-    return life != staged_.roster.lives.end() && life->second.numbers.has_open(movers.numbers);
+    return life != staged_.roster.lives.end() && *life->second.told >= age_at(since) &&
+           life->second.numbers.has_open(movers.numbers);
   });
 }
 
@@ -350,11 +358,13 @@ std::string_view Close::awaited_at_doors(Time due) const {
     return now <= time_of(when) + deadline::kQuietAfterLoss;
   };
   std::string_view whom;
-  if (is_recent(sum.full) && now <= time_of(sum.overloaded) + deadline::kLossRemembered) {
+  if (is_recent(sum.full) &&
+      (now <= time_of(sum.overloaded) + deadline::kLossRemembered || lacks_mover(Mover::orphaned))) {
     whom = "voters at shut doors";
   } else if (is_recent(sum.shut) && quiet_.troubled && attendance_.has_stranded()) {
     whom = "a lost edge's voters at shut doors";
-  } else if (lacks_mover(/*hindered=*/true)) {
+  } else if (lacks_mover(Mover::hindered) ||
+             (is_recent(sum.shut) && lacks_mover(Mover::orphaned, now - deadline::kRoundOfEdges))) {
     whom = "voters who were sent on to shut doors";
   }
   return whom.empty() || lacks_no_voter(due) ? "" : whom;
@@ -370,7 +380,7 @@ bool Close::awaits_clearings() {
     if (life.summary.behind) behind_ = now;
   }
   // One who has just been sent on is at no edge.
-  if (!busy && !lacks_mover(/*hindered=*/false)) return false;
+  if (!busy && !lacks_mover(Mover::just_left) && !lacks_mover(Mover::hindered)) return false;
   const Time latest = std::max(quiet_.deadline, settled_at_) + kMostBehind;
   if (now < std::clamp(behind_, quiet_.deadline, latest) + kLastClearing) return true;
   return now < quiet_.deadline + kVeryLastClearing && has_few_open_runs(staged_.roster);

@@ -77,8 +77,9 @@ class Close {
   void note_wait(const Schedule& schedule, bool signed_off, bool settled);
   void hear_voters(Time due);
   bool lacks_no_voter(Time due) const;
-  // Of the voters whom edges have sent on: whether one has arrived nowhere.
-  bool lacks_mover(bool hindered) const;
+  // Whether a voter who was sent on, and is in that state, has arrived nowhere. Only those count whose edge
+  // has reported since then.
+  bool lacks_mover(calls::Movers::State state, Time since = kLongAgo) const;
   // Says whom, for the log, or is empty.
   std::string_view awaited_at_doors(Time due) const;
   bool awaits_clearings();
