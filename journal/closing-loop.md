@@ -57,6 +57,21 @@ Five members still used 0.7 to 0.9 cores, while over a hundred closes each waite
 One battle without a fault stated an unheard voter, while its edge's cores were stolen. In the simulator, edges that stalled for up to 0.25 to 0.4 s at a time did that in 2 of 12 runs, with 5 and 6 of 120 voters. The close gave up on them after 0.4 s.
 It now waits 0.75 s if fewer than four voters are open, which left 4 and 0. Wide battles always have more open, so their finals come no later.
 
+## Voters of an edge that stalls
+
+Stalls of a quarter of a second alone left nobody unheard in 432 simulated closes. It takes an edge that also needs a good part of the time that is left. There were two causes:
+
+- An edge said that it was behind only with four voters open, so a small battle never got the 2.4 s. It also called a voter silent whose answer it had yet to read.
+- It handed voters on just as it probed them, and the close did not wait for one who was at no edge.
+
+| Plays of 100 with an unheard voter | Before | After |
+|---|---|---|
+| 2 voters, at a lone edge that needs 35% of a core and gets a third | 46 | 2 |
+| 60 voters, of whom it hands some on, at 10% and at 20% | 9 and 16 | 0 and 1 |
+| 100 voters at the lone edge | 5 | 5 |
+
+The 2.4 s now count from when the marks have come, which did nothing for the last row. There under a quarter are open, and waiting for those would make every wide battle late.
+
 ## Voters who are unheard after a shortage
 
 Load runs had counted up to a third of the voters as unheard after a long shortage, with no vote missing. In the simulator, two edges with 900 voters kept 50, 30 or 20% of their CPU for 70 s, until 3 s before zero. Then 0, 11 and 191 were unheard.

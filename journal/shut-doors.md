@@ -62,7 +62,7 @@ A model-made test then found that an edge that drains lost votes beside shut doo
 | Any door, for one round of a client's 13 edges | Still chance, if less of it |
 | **Any door, while the very voters who had to move are unheard** | Chosen |
 
-The roster already knows whom a lost edge had, and the passes say who has arrived. So the close now waits, while any voter is unheard:
+The roster already knows whom a lost edge had, and the passes say who has arrived. So the close first waited like this, while any voter was unheard:
 
 | Who has moved | Doors that count | For |
 |---|---|---|
@@ -78,11 +78,29 @@ Voters are heard to the end a second before the close is due, so later hand-ons 
 | Another battle's viewers are handed on beside a shut door | The close is 3.9 s late | Under 1 s |
 | An edge drains amid shut doors, in 200 random plays | 17 lost votes | None did |
 
+## The very movers
+
+That rule alone failed a run on 64 machines: a wide battle closed 5 s late. Some robbed machine always hands on, its own doors are shut, and some voter is always unheard.
+
+| Rule | A rehearsal of that run on one machine |
+|---|---|
+| Any unheard voter, after a hand-on beside a shut door | Failed 4 of 4, with finals of 5.2 to 5.9 s |
+| Marks carry the movers' numbers, and the wait ends when their passes have closed them | Failed 4 of 4. A few movers always have bad links |
+| **The same, and only if an edge that their Goodbye named is shut** | Passed 5 of 5, with 2.2 to 2.4 s |
+
+Each mover is now judged by its own named edges. If half the doors around are shut, all of the last minute are awaited. Closing battles are handed on last.
+A lost edge's voters are awaited at any door for one round of a client's edges, about 15 s. A real edge always has one who never returns, and a whole minute would have made such a result `forced`.
+
+Our mistakes, which tests in the simulator found:
+
+- The roster learns of a mover before its votes are decided, so a close that followed at once lost them. It now goes on 0.3 s later, by new marks.
+- The numbers went with an edge that exited after its drain, which lost votes in 23 of 593 plays. Its parent now keeps them, and a leader that has any tells the next of a loss.
+- An edge that its fleet file drains was nobody's neighbour, so no door told it that it was shut.
+
 ## What is left
 
-A real edge always has a voter who never returns. So after an edge's loss, one door that stays shut holds the close as it did in 0.10.0, up to `forced`. We chose the vote over the wait.
-An overloaded edge that hands on beside a shut door in the grace can make a close about 3.5 s late with no spell, if any voter is unheard.
-A sender who is in no roster, and a mover whose edge did not fail, still rest on the two thirds.
+A mover who meets only shut doors while most are open still rests on chance: after 15 s if its edge was lost, and otherwise if its named edges were open. So does a sender who is in no roster.
+One who is sent to a shut door and never returns makes a close up to 4.5 s late with no spell.
 
 On 64 machines the rule did not save the next run's closes. About 20 neighbouring machines were overloaded together, their doors were mostly shut, and the cells there closed up to 34 s late. Nearly all others were on time.
 A client's spares lie beyond such a stretch, so the wait could also ask that far doors be shut. That was not built: a back end may have no spares, and such a stretch fails a run by its joins anyway.

@@ -8,3 +8,4 @@
 - **Cost:** clients of 0.9.0 are not awaited if only one of an edge's proxies stops, or one ends its sockets slowly.
 - **Second fix:** where nobody stayed, all were gone before the next ping. A small crowd is now pinged half a second after such a close, so the later pages vouch for the earlier (`BehindAProxy.ClosedTabsWithoutVisitsAreNotAwaitedIfNobodyStays`).
 - **What stays:** if the last four or more close within half a second, the edge gets the same frames as from a proxy that stops, and the close waits.
+- **Lost and restored:** the rule went with the code for programs before 0.10.0, though clients without a visit remain. It is back as `ClosedTabs`.

@@ -4,13 +4,13 @@
 namespace duelcast::test {
 namespace {
 
-class ADrainAmidShutDoors : public testing::Test {
+class AmidShutDoors : public testing::Test {
  protected:
-  // For 10 s, the next edges ignore a crowd and the battle's voters with it.
-  void shut(size_t doors) {
+  // The next edges ignore a crowd and the battle's voters with it.
+  void shut(size_t doors, Duration span = 10s) {
     for (const NodeId edge : std::span(edges).subspan(1, doors)) {
-      cluster.edge(edge)->shut_until = cluster.now() + 10s;
-      for (Duration after = 0s; after < 10s; after += 100ms)
+      cluster.edge(edge)->shut_until = cluster.now() + span;
+      for (Duration after = 0s; after < span; after += 100ms)
         cluster.sim().after(after, edge, [this, edge] { cluster.edge(edge)->edge.turned_away(); });
     }
   }
@@ -20,7 +20,7 @@ class ADrainAmidShutDoors : public testing::Test {
   const std::vector<NodeId> edges = cluster.with_role(Role::edge);
 };
 
-TEST_F(ADrainAmidShutDoors, LosesNoTimelyVoteIfTheEdgeThenExits) {
+TEST_F(AmidShutDoors, ADrainLosesNoTimelyVoteIfTheEdgeThenExits) {
   contest.run_to(kVoting - 1s);
   shut(5);
   cluster.drain(edges[0]);
@@ -29,13 +29,21 @@ TEST_F(ADrainAmidShutDoors, LosesNoTimelyVoteIfTheEdgeThenExits) {
   contest.judge();
 }
 
-TEST_F(ADrainAmidShutDoors, LosesNoTimelyVoteIfTheFleetFileOrdersIt) {
+TEST_F(AmidShutDoors, ADrainLosesNoTimelyVoteIfTheFleetFileOrdersIt) {
   contest.run_to(kVoting - 1s);
   shut(5);
   change_edges(cluster, [this](std::vector<Member>& members) {
     for (Member& member : members) member.draining = member.id() == edges[0];
   });
   contest.judge();
+}
+
+TEST_F(AmidShutDoors, ALostEdgesVoterLosesNoVoteThoughItKnowsNoOpenOne) {
+  contest.run_to(kVoting - 1s);
+  shut(2, 20s);
+  contest.viewers[0]->use_edges({cluster.member(edges[1]).url, cluster.member(edges[2]).url});
+  cluster.crash(edges[0]);
+  contest.judge(/*short_voters=*/1);
 }
 
 }  // namespace

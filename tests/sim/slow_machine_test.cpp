@@ -210,6 +210,25 @@ TEST_P(StolenCoresAtAClose, DelayItByNoMoreThanASecond) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(late, ""), "where its spells allow");
 }
 
+// These viewers know no edge elsewhere.
+TEST_P(StolenCoresAtAClose, LeaveNoStaleBarInALinksQueue) {
+  skip_plays(4);
+  start(2);
+  const BattleId battle =
+      create_at(cluster->sim().fleet().homes().machine_of(node_id("relay5")), 200'000, 6s);
+  for (int i = 0; i < 60; ++i, cluster->run_for(3ms)) {
+    SimViewer& viewer = add_viewer(6 + i % 3);
+    viewer.use_edges({cluster->member(node_id("edge6")).url, cluster->member(node_id("edge7")).url});
+    viewer.join(battle, {kGridFocus, 3});
+  }
+  for (Duration after = 0s; after < 6s; after += 50ms)
+    cluster->sim().after(after, [this, battle] { cluster->gift(battle, 0, 1); });
+  cluster->run_for(1s);
+  steal({.share = 0.1, .longest = 10ms, .link = 0.3}, 6s);
+  const auto stale = check::judge(cluster->recorder().record()).scores[check::Promise::bar_fresh].violations;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(stale, 0), "stale");
+}
+
 INSTANTIATE_TEST_SUITE_P(SegmentMs, StolenCoresAtAClose, testing::Values(250),
                          testing::PrintToStringParamName());
 
