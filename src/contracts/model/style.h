@@ -1,4 +1,4 @@
-// How a platform wants its battle's picture to look. docs/style.md shows each part.
+// How a platform wants its battle's picture to look. docs/appearance.md shows each part.
 #pragma once
 
 #include <array>
