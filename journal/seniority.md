@@ -164,6 +164,7 @@ The whole benchmark ran once with row 3, two or three runs at a time on six core
 | Its dials | 0 | 0.02 | 0.11 | 0.27 |
 
 Two more runs at four times took 12 s with row 3 and over 20 s with row 2, where the pictures stayed at 90%. We suspect that the busy host could not carry all 19,200.
+Row 2 then ran on a quieter host, with no vote lost. Crowds of 1.25, 2 and 4 times kept 0.73, 0.52 and 0.32, with 0.04, 0.35 and 0.38 dials. Losses at 1.5, 2 and 4 times kept 0.82, 0.75 and 0.75, and were back in 3, 4 and 7 s. The cliff's scenario held in two plays of two at 0.7.
 With row 3 the cliff's scenario held in three plays of three at 0.7, and two of two at 0.8. That build also had the close's new rule for shut doors. Before that rule, one play of two at 0.7 closed 6 s late.
 
 ## What is left
