@@ -3,7 +3,7 @@
 This check is model-made, by a model that wrote none of the product. [The upgrade](closing-check-0.11.0-upgrade.md) and [the features in combination](closing-check-0.11.0-features.md) have checks of their own.
 Every seed was fresh. Before the final commit, two runs at a time shared five cores of a busy machine.
 
-**No record of real processes shows a lost vote, one that counted twice, or a wrong final.** The simulator showed one loss of timely votes, when an edge drains beside shut doors.
+**No record of real processes shows a lost vote, one that counted twice, or a wrong final.** The simulator showed one loss of timely votes, when an edge drains beside shut doors, which is now fixed. A player that lags by nearly 4 s can still lose one uncounted.
 
 ## The promises
 
@@ -14,7 +14,7 @@ Every seed was fresh. Before the final commit, two runs at a time shared five co
 | An acknowledged vote counts exactly once, for its first host, through retries | Brief | All three. The checker sends every vote again after the final | Held |
 | The final has every acknowledged vote, and it and its winners never change | Brief | All three. The checker also compares webhooks and lists of gifts | Held |
 | A vote has one verdict. `closed` never comes before the close, and no vote that is first sent after it counts | Guarantees | Checker, auditor | Held |
-| A timely vote is in an `exact` final | Guarantees | All three, with screens up to 4 s behind, and the simulator | Held on real processes. [Broken in the simulator](#an-edge-that-drains-beside-shut-doors) |
+| A timely vote is in an `exact` final | Guarantees | All three, with screens up to 4 s behind, and the simulator | Held on real processes. [Broken in the simulator](#an-edge-that-drains-beside-shut-doors), and fixed |
 | `unheard_voters` is never too low | Guarantees | Checker, load, simulator | Held, but for [one play](#a-screen-at-the-very-limit) |
 | A close is never early, and late only by its spells | Guarantees | All three | Held |
 | The bar never falls, and exceeds neither the votes sent nor the final | Brief | All three | Held |
@@ -26,7 +26,7 @@ Every seed was fresh. Before the final commit, two runs at a time shared five co
 | At most a bitrate and 10% | Brief | All three | Held, but on that link |
 | A picture comes within 2 s of an interruption's end | Guarantees | All three | Held for runs. [Refused joins wait longer](#checks-that-failed) |
 | A passed stream shows nothing private or out of order, and passes again after a fault | Hosts | `hosts/passed-streams-outlast-faults.py`, which decodes the frames | Held |
-| A barred host is heard in the call for 3 s at most, and callers move when their node fails | The call | `tests/checker/call.mjs` | Held. She was heard for 22 ms at most, and another missed for 0.86 s |
+| A barred host is heard in the call for 3 s at most, and callers move when their node fails | The call | `tests/checker/call.mjs` | Held. She was heard for 1.3 s at most, and another missed for 0.86 s |
 | Machines join, leave and vanish without breaking a promise | Joining | The checker's load in `bench/elastic` with 14 machines, and the auditor's `changes` | Held |
 | A region's isolation or loss costs only time | Regions | Checker, load | Held |
 
@@ -51,6 +51,7 @@ An edge that drains round zero sends its voters away. If half or more of the oth
 | ab1f702e | 17 of 200 with a drain, and 13 of 200 in format 10. None of 750 with a crash, a loss of power or a pause |
 | 8c331768, which waits 4.5 s for those who were sent on | 6 of about 1,200 with a drain, with one or two voters each |
 | 0dc4b1f8, which waits until they have arrived | None of over 2,000 while the edge keeps running. 23 of 593 if it then exits, as after SIGTERM. One fixed play with a drain by the fleet file lost a vote too |
+| 28533bbe, which also awaits those | None of 1,400 fresh plays, 1,150 of them with an exit. `AmidShutDoors.*` keeps the fixed plays |
 
 ### A screen at the very limit
 
@@ -79,6 +80,7 @@ Plain names are the checker's cases. `audit-` and `drills-` are the auditor's, `
 | 8c331768 | `load-stolen` 850756, `robbed-doors` 856806, `load-shortage` 808174, `region-nodes` 869475, `nginx` 859999, `churn` 854731, `growing` 885676, `full-link` 815467 | `closes` 832826, `no-tally` 836662 | 474; 792,638; 116 |
 | 3457609a | `hand-overs` 843129, `stalls` 846130, `load-faults:lost-disks` 874628, `load-faults:all-die` 870570, `audit-all` 814335, `load-regions:isolation` 844677 |  | 261; 57,147; 77 |
 | 0dc4b1f8 | `load-stolen` 878778, `robbed-doors` 856198, `audit-zero` 846603 |  | 73; 52,780; 8 |
+| 14ce6886 | `load-shortage` 870181, `robbed-faults` 868546, `call` 891933, `passed` 897184 |  | 90; 66,043; 21 |
 
 ## Checks that failed
 
