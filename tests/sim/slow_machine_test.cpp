@@ -226,7 +226,7 @@ TEST_P(StolenCoresAtAClose, LeaveNoStaleBarInALinksQueue) {
   cluster->run_for(1s);
   steal({.share = 0.1, .longest = 10ms, .link = 0.3}, 6s);
   const auto stale = check::judge(cluster->recorder().record()).scores[check::Promise::bar_fresh].violations;
-  EXPECT_KNOWN_BUG(EXPECT_EQ(stale, 0), "stale");
+  EXPECT_EQ(stale, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(SegmentMs, StolenCoresAtAClose, testing::Values(250),
