@@ -411,3 +411,7 @@ Over 99% of the 26,194 bridges came from 8 to 13 s, on that machine or to viewer
 Stolen cores do not explain it, since the machine lost only 0.4 to 0.7. Its edges stalled for 0.4 s at 7.3 s, and we do not know why. Their viewers then raced to edges all over the fleet, and its dials rose from 200 a second to 3,590.
 The rig plays those phones on the same machine, and opens a road to each winner's part. The parts went from 1.0 core to about 2.5, the machine was full for five seconds, and its pictures fell to a tenth.
 Other machines handed on 5,000 viewers a second to their neighbours with 300 dials, and lost next to nothing. So the rig probably made a short stall into a long one, but no run shows that.
+
+Since then a close awaits the movers of an edge that has stopped, an edge keeps a floor on a short link, a client drops a picture that has fallen behind, and the rig opens no road for a race's winner:
+
+19. What do the quarter, the top battle and the whole peak show on the release's code?
