@@ -1,9 +1,12 @@
 # The closing check of 0.11.0: promises under faults
 
 This check is model-made, by a model that wrote none of the product. [The upgrade](closing-check-0.11.0-upgrade.md) and [the features in combination](closing-check-0.11.0-features.md) have checks of their own.
-Every seed was fresh. Before the final commit, two runs at a time shared five cores of a busy machine.
+Every seed was fresh. Each run had about two cores of a busy machine.
 
 **No record of real processes shows a lost vote, one that counted twice, or a wrong final.** The simulator showed one loss of timely votes, when an edge drains beside shut doors, which is now fixed. A player that lags by nearly 4 s can still lose one uncounted.
+
+**On the final commit, 93eb64f1, only six runs were repeated,** and the checker's three had 45 s of load. No promise broke, and one run missed the service bar by a known issue.
+All 17 runs of the repeat were played on 051a58ae, which has the same server and differs in when the clients drop an overdue picture. Two of those [failed a limit of time](#checks-that-failed).
 
 ## The promises
 
@@ -81,6 +84,8 @@ Plain names are the checker's cases. `audit-` and `drills-` are the auditor's, `
 | 3457609a | `hand-overs` 843129, `stalls` 846130, `load-faults:lost-disks` 874628, `load-faults:all-die` 870570, `audit-all` 814335, `load-regions:isolation` 844677 |  | 261; 57,147; 77 |
 | 0dc4b1f8 | `load-stolen` 878778, `robbed-doors` 856198, `audit-zero` 846603 |  | 73; 52,780; 8 |
 | 14ce6886 | `load-shortage` 870181, `robbed-faults` 868546, `call` 891933, `passed` 897184 |  | 90; 66,043; 21 |
+| 051a58ae | `robbed-faults` 888531, `robbed-doors` 870309, `spill` 825359, `closes` 812691, `storm` 846429, `matches` 804134, `passed` 876128, `minority` 828893, `call` 851068, `region-isolated` 838833, `audit-h264` 862163, `load-stolen` 828666, `load-shortage` 828964, `load-peak-faults` 849126, `passed-frames` 885106 | `all-robbed` 820948, `elastic-vanish` 875205 | 505; 1,035,495; 173 |
+| 93eb64f1 | `audit-h264` 826450, `all-robbed` 873498, `minority` 801661, `storm` 802605, `load-shortage` 851514 | `load-peak-faults` 834706 | 90; 495,394; 44 |
 
 ## Checks that failed
 
@@ -91,6 +96,9 @@ No check was changed, and no failed seed was played again.
 | `doors`, twice | 8 and 4 viewers had their picture up to 5.8 s after an edge was back | The product. Full edges had refused their joins, and they waited in line or rested as the protocol says. It is now a [known limit](../docs/known-issues.md#other-limits) |
 | `closes` | Two viewers heard nothing for 0.52 s, where 0.5 s are allowed | Probably our cores. Two edges were late at the same moment, with no fault on |
 | `no-tally` | A battle that was created 0.6 s into the outage still had its clock running 0.9 s later | The check. The manual allows a second in which the battle takes no votes, and the clock stopped at the next cut |
+| `all-robbed` on 051a58ae | Six silences of over 0.5 s, in 67,852 | Probably our cores. The four that were printed ended at one moment, on two edges, and the checker itself paused 44 times in that run |
+| `elastic-vanish` on 051a58ae | A join was slow 37 s after the loss, where 30 s are allowed. No promise broke | Not traced. It ran beside that run, and 0.2 s more count as slow. On 56015be3 the figure was 5 s |
+| `load-peak-faults` on 93eb64f1 | The top battle's final took 6.4 s, where 3 s are allowed. No promise broke | The product. Its close awaited quiet after an edge was cut off 0.2 s before it, which is a [known issue](../docs/known-issues.md#late-closes-and-vote-answers) |
 
 ## Not checked
 
@@ -98,4 +106,5 @@ No check was changed, and no failed seed was played again.
 - Lost unsynced writes, failing disks and wrong clocks, which only the simulator and the cases in `tests/bugs` play.
 - TLS to clients, HLS under faults, WHIP, and a call of more than two hosts or beside a crowd.
 - The platform's way past a rationed door on real processes. Their shut doors were edges at their limit of connections.
+- The clients' new rule for overdue pictures, on a narrowed link. The simulator's plays were not repeated after 28533bbe.
 - No battle on real processes ended `forced` or `lost`.
