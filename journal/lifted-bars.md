@@ -37,6 +37,9 @@ Its senders had another tone and colour while they were barred. Each hole showed
 
 A review found that the first fix dated every older chunk by the last mark but one. So after an unblanking and then an unmuting, a stall's backlog still showed blanked pictures. A chunk is now dated by the mark that it names, or not at all.
 
+The check's repeat found a fourth hole, in one play of five: about 0.1 s of a blanked browser's sound was in the rematch. By the code, the chunk that was being captured as the battle ended went to the next one, which knows of no bar.
+The JavaScript client now drops it, and `tests/web/feed.test.js` failed before that. Other apps must do the same, since no edge does.
+
 Telling only the spare would have kept her private, but left it with the seat: her other camera would have been on air in the rematch.
 
 ## Options that lost

@@ -415,3 +415,36 @@ Other machines handed on 5,000 viewers a second to their neighbours with 300 dia
 Since then a close awaits the movers of an edge that has stopped, an edge keeps a floor on a short link, a client drops a picture that has fallen behind, and the rig opens no road for a race's winner:
 
 19. What do the quarter, the top battle and the whole peak show on the release's code?
+
+**None passed, and the whole peak collapsed.** The build was 93eb64f1. The three runs on 64 machines cost 58 core-hours, and their votes were exact.
+
+| Run | Stolen from the mean machine | Tap, and if a fault hit it | Join | Vote | Final | `gapless`, `switch`, `bitrate` broken | Viewers a core | Also failed |
+|---|---|---|---|---|---|---|---|---|
+| 0.24 at 500 ms | 0.99 | 0.82, 1.07 | 0.71 | 0.91 | **3.33** | **9,778,** 0, 0 | 11,000 | 7 late closes, a viewer away for 4.8 s |
+| The top battle | 0.83 | 0.81, 0.80 | 0.59 | 0.61 | **11.01** | 0, 0, 0 | 13,200 | |
+| 0.15 at 250 ms | 0.87 | 0.59, 1.15 | 0.75 | 0.41 | 2.02 | 0, 0, 0 | 6,900 | A viewer away for 2.18 s |
+
+In the quarter, 7,086 of the bridges were on one machine that had lost 4.6 cores. The top battle's final took 7 s before. Its close now awaited the lost edge's voters at shut doors, and then 4.5 s of quiet after that edge handed votes back.
+
+## The collapse
+
+The whole peak ran into its time limit, and cost 312 core-hours. The rig had logged each silent road, which made the records of 204 machines too large to fetch, the first one's among them. That line is now a debug line.
+These are the means of the other 44, by seconds from their start. The play began at about 95 s.
+
+| | 56 s | 77 s | 98 s | 119 s | 140 s | 168 s |
+|---|---|---|---|---|---|---|
+| Stolen cores | 1.0 | 0.9 | 1.3 | 1.0 | 1.0 | 0.8 |
+| Pictures a second | 53,300 | 54,600 | 53,600 | 30,800 | 2,800 | 26 |
+| Its edges' links | 394 | 456 | 676 | 1,351 | 1,748 | 2,150 |
+| Packets sent a second | 6,400 | 8,500 | 15,900 | 26,300 | 32,500 | 35,300 |
+
+It began before any tap or fault. By 77 s nearly half of those machines had an edge that took its network for jammed, though most had lost no core and TCP resent only 18 packets a second. Links were then called silent, more were opened, and packets grew fivefold.
+An edge sees a standing queue once a fixed number of machines are behind, however many it talks to. So our guess is that a large fleet's few sick machines pass for a jam, which breaks the design's rule that trouble stays where it is.
+A slow network between the hosts would look the same, and the rig's new dials for silent roads added to the packets. The code that finds jams was that of question 18's run, whose logs have 24 such lines where these 44 machines have 1,883.
+Nothing was changed, since no local run shows it. The next thing to try is a simulated fleet with a tenth of its machines robbed, and a share of an edge's peers in place of that number.
+
+20. Does the same build collapse on other machines too?
+
+**Not within its minute of play, but it gave no verdict either.** The mean machine lost 0.8 to 1.8 cores, and 16 to 58 machines at a time lost over 3. All 8 million viewers were seated, and got about 98% of their pictures through the finale.
+Machines with a jammed edge rose from 1 to 59 during the play, and links from 383 to 550, so it may have been on the same way. Over 800,000 viewers were still waiting for a final 28 s after the last closes were due.
+The setup took 113 s, and our limit of 215 s, chosen to fit the budget, ended the run there. It cost 274 core-hours.

@@ -152,8 +152,8 @@ void Roads::await_receipt(client::EdgeNumber edge) {
   if (road.under_way.empty()) return;
   road.silence.async_wait([this, edge, &road](error_code cancelled) {
     if (cancelled || !lead_to(edge) || road.silence.expiry() > std::chrono::steady_clock::now()) return;
-    spdlog::warn("the road to part {} is silent, and {} viewers take a new one", edge + 1,
-                 road.under_way.size());
+    spdlog::debug("the road to part {} is silent, and {} viewers take a new one", edge + 1,
+                  road.under_way.size());
     road.line->close();
     dial(edge);
   });

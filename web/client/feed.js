@@ -48,6 +48,8 @@ export class Feed {
   #waiting;
   /** This connection's last, and when it came. */
   #mark = { number: 0, at: 0 };
+  /** When a battle last ended under a moderator's bar. The next battle knows nothing of that bar. */
+  #barredUntil = -Infinity;
   /**
    * Connections given up before FeedStarted, by time. Each may yet start, and so displace a later one.
    * @type {number[]}
@@ -120,12 +122,15 @@ export class Feed {
   /**
    * @param {Uint8Array} tracks An encoded list. Unless it is feeding, only the newest chunk waits.
    * @param {number} [capturedAt] Nothing in it is older, by `performance.now()`. With it, she is back sooner after a
-   * moderator's bar.
+   * moderator's bar, and nothing from under a bar reaches the next battle.
+   * @returns {boolean} False if it was dropped for that.
    */
   send(tracks, capturedAt) {
+    if (capturedAt !== undefined && capturedAt <= this.#barredUntil) return false;
     this.#waiting = { tracks, capturedAt };
     this.#number++;
     this.#sendWaiting();
+    return true;
   }
 
   dropWaiting() {
@@ -218,6 +223,7 @@ export class Feed {
     // An open feed is told `unauthorized` when its token's key is removed.
     if (givenUpAt !== undefined || (code === "unauthorized" && this.#hasAnotherToken()))
       return this.#connection.moveOn(code);
+    if (this.moderation?.blanked || this.moderation?.muted) this.#barredUntil = performance.now();
     this.close();
     this.#listener.stopped(code);
   }

@@ -249,7 +249,7 @@ export class Host {
     if (!this.#feed.feeding || this.#feed.heldUp >= MOST_HELD_UP - 1 || this.moderation?.blanked)
       this.#camera?.keyframes.ask();
     if (fullness > 1) this.#listener.answered?.("too_large", "it has too much detail, and is being made smaller");
-    if (fullness <= 1 && this.#feed.heldUp < MOST_HELD_UP) this.#feed.send(tracks, capturedAt);
-    else this.#camera?.keyframes.noteLoss();
+    const isSent = fullness <= 1 && this.#feed.heldUp < MOST_HELD_UP && this.#feed.send(tracks, capturedAt);
+    if (!isSent) this.#camera?.keyframes.noteLoss();
   }
 }
