@@ -46,3 +46,8 @@ Each of the first four has a test that failed before it.
 
 OBS, real phones, TLS, regions, and a fleet that is not finalized. Usage was only read for plausibility.
 `pages/hosts-talk.mjs` once found no node with both callers, while four cases shared four cores. It then held three times before the fixes and three times after them.
+
+## On the release's code
+
+Ten of the repeat's eleven cases held on 93eb64f1. In the other, about 0.1 s of a blanked browser's sound reached the rematch, and four more plays of it held.
+That [was fixed](lifted-bars.md#three-holes-that-the-closing-check-found) afterwards, and nobody else has checked the fix.

@@ -80,3 +80,8 @@ Of 4,000 new seeds of the simulator, 80002513 failed. A stage member's VM was pa
 So a grace could be short by up to one segment. A close is now never due before its schedule. `VotingClock.ClosesNoSoonerUnderALeaderWhoseVmWasPaused` was seen to fail, by up to 245 ms.
 
 One run of the tests after that fix failed `OpenSockets.ACloseDoesNotAwaitVotersWhoHaveSignedOut`, whose sockets are real. It had run at idle priority on full cores. It then passed 35 times of 35 at normal priority.
+
+## On the release's code
+
+All eight cases of the repeat held on 93eb64f1. The rolling upgrade had 93 finals, 36,319 votes of old clients, and 147 H.264 segments that were equal on old and new mixers.
+After that commit, only the JavaScript client's feed and a log line of the load rig changed.

@@ -7,3 +7,4 @@
 - **Test:** `tests/bugs/clients/dead-proxy-holds-commands.mjs`.
 - **Cost:** none seen.
 - **Not taken:** one order for all, moved on by any failure. If a zone takes a proxy and an edge with it, the client could then alternate between the dead edge and the dead proxy for ever.
+- **Still open:** on 93eb64f1 the host was off the air for 2.4 to 2.7 s in one run of CI and in 3 of about 130 further plays, where it otherwise never is. That was not traced. The case now marks just that outcome as a known bug.
