@@ -1,5 +1,21 @@
 # The releases' figures
 
+## Release 0.11.0
+
+c8e41730 played thin `peak.toml` in turn with 0.10.0 and with the baseline, three times each, on 32-core EPYC VMs with no other work. All twelve runs passed. Waits are p99, in seconds.
+
+| Figure | 0.10.0 at 0.01 and 250 ms | 0.11.0 | e8eccf0 at 0.002 and 500 ms | 0.11.0 |
+|---|---|---|---|---|
+| Tap to display | 0.553 in all | 0.553 in all | 0.799, 0.795, 0.799 | 0.799 in all |
+| Camera to screen | 1.04, 1.02, 1.04 | 1.02, 1.04, 1.02 | 1.87, 1.76, 1.93 | 1.51, 1.46, 1.48 |
+| Join | 0.28, 0.29, 0.28 | 0.29, 0.28, 0.28 | 0.49, 0.49, 0.50 | 0.53, 0.54, 0.53 |
+| A vote's answer | 0.19 in all | 0.19 in all | 0.029, 0.029, 0.054 | 0.085, 0.093, 0.084 |
+| Close to final | 1.04, 1.07, 0.86 | 1.31, 1.04, 0.83 | 1.28, 1.23, 1.32 | 1.70, 1.72, 1.70 |
+| Viewers a core | 7,875, 7,752, 7,850 | 7,584, 7,932, 8,245 | 7,629, 7,297, 5,666 | 9,375, 8,168, 8,271 |
+
+So the main job is as fast as 0.10.0's, and no cheaper. Against the baseline the final comes 0.4 s later, which was not traced. The host held up that series' last three runs by 81 to 363 CPU seconds.
+On `rough-phones.toml`, ca748d0f's taps took 1.11, 1.21 and 1.14 s, and 0.10.0's in turn 1.08, 1.04 and 1.01 s.
+
 ## On the way to 0.11.0
 
 4d4f7921 (0.10.0) and 029d9e4b each played `duelcast load scenarios/peak.toml --local --scale 0.01` with its own generator, in turn and three times each, on two 32-core EPYC VMs with no other work. Waits are p99, in seconds.

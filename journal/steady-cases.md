@@ -87,3 +87,8 @@ None of those 293 jobs failed by it. Two failed with 170 ms, which pointed at th
 Four rigs in JavaScript each had their own namespaces, node processes, fleet files, admin calls and firewall. Those are now in `tests/bugs/lab` once, and the checker's fleet and the record's share one plan.
 What stays apart is on purpose: the auditor plans with `duelcast fleet`, the pages' tests run `duelcast up`, and the record's cases keep the nginx settings that they were written for.
 The move broke three files of the pages' tests for half an hour, as they imported from the auditor, and the lint does not resolve imports in plain JavaScript.
+
+## Open at the release of 0.11.0
+
+Two full runs of CI took 19:04 and 18:11, and each failed one job of about 9,600. The first was [a rare wait of the commands](bugs/dead-proxy-holds-commands.md).
+In the second, `FleetRun.ViewersOnLoopbackAreBlackedOutAndStayOnTheirMachine` saw 0.6% of the segments cross the network. That was not traced, and the test is unchanged.
