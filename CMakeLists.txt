@@ -3,7 +3,7 @@ cmake_minimum_required(VERSION 3.25)
 if(DUELCAST_SANITIZE)
   set(CMAKE_CXX_COMPILER clang++-22)
 endif()
-project(duelcast VERSION 0.11.0 LANGUAGES CXX)
+project(duelcast VERSION 0.12.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

@@ -1,5 +1,5 @@
 apiVersion: v2
 name: duelcast
 description: Mixes and delivers live host battles
-version: 0.11.0
+version: 0.12.0
 kubeVersion: ">=1.27.0-0"

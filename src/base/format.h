@@ -9,7 +9,7 @@ namespace duelcast {
 using Format = uint8_t;
 
 // The newest that this program has. Up to 0.8.0 each of those had a number of its own, and none was above 8.
-inline constexpr Format kFormat = 11;
+inline constexpr Format kFormat = 12;
 // The first in which two releases can run together. Data of earlier ones is only read.
 inline constexpr Format kFirstSharedFormat = 9;
 // What this program writes until the fleet is finalized. See Node::format.
