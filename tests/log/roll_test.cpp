@@ -537,6 +537,22 @@ TEST_F(Reverted, PulsesThatWereHeldUpAreNoAbsence) {
   EXPECT_EQ(absences(), 0);
 }
 
+// It sends no pulse before its first write, so the others still state the last pulse of its former process.
+TEST_F(Reverted, AMemberThatRestartsOnAFullDiskTakesNobodysVoteAway) {
+  rig_.sim.run_for(5s);
+  rig_.sim.crash(c_);
+  rig_.disks[c_].append_error = ENOSPC;
+  rig_.start(c_);
+  rig_.sim.run_for(2s);
+  rig_.sim.pause(c_, true);
+  rig_.sim.run_for(1500ms);
+  rig_.sim.pause(c_, false);
+  rig_.sim.run_for(1s);
+  rig_.disks[c_].append_error = 0;
+  EXPECT_TRUE(rig_.converges());
+  EXPECT_EQ(absences(), 0);
+}
+
 TEST_F(Reverted, ANewGenerationCostsAHealthyCellNothing) {
   for (const NodeId id : order_) {
     ++rig_.disks[id].vm_generation;

@@ -19,8 +19,8 @@ Absence::Verdict Absence::hear(const Observer& own, Nonce nonce, const Uptime& t
     const Duration missing = passed - passed / kDriftOneIn - between(last_->theirs.ran_ms, theirs.ran_ms);
     if (missing > kShortest) {
       question_ = question_.value_or(own.last_pulse + 1);
-      if (theirs.heard < *question_) return Verdict::unsure;
-      if (missing - own.round_trip > kShortest) return Verdict::absent;
+      if (!own.round_trip || theirs.heard < *question_) return Verdict::unsure;
+      if (missing - *own.round_trip > kShortest) return Verdict::absent;
     }
   }
   last_ = {nonce, theirs, own.clock_ms};

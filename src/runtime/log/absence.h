@@ -22,7 +22,8 @@ class Absence {
   struct Observer {
     uint64_t clock_ms = 0;
     uint64_t last_pulse = 0;
-    Duration round_trip{};
+    // Empty if the other has heard no pulse of this session. What it has heard may then be another process's.
+    std::optional<Duration> round_trip;
   };
 
   Verdict hear(const Observer& own, Nonce nonce, const Uptime& theirs);
