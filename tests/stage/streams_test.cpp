@@ -145,7 +145,7 @@ TEST(StreamTimeline, LosesWithAChunkAllThatNeedIt) {
   };
   for (uint64_t chunk = 1; chunk <= 4; ++chunk) ASSERT_EQ(add(chunk, chunk == 1 ? kKey : kFollows), Code::ok);
   timeline.cut(battle, {.index = 0}, 0);
-  timeline.lose(2);
+  timeline.lose(timeline.loss_of(0, 2));
   timeline.cut(battle, {.index = 1}, 0);
   EXPECT_EQ(timeline.cuts.at(1).states[0], TileState::placeholder);
   EXPECT_EQ(add(5, kFollows), Code::needs_key);

@@ -132,16 +132,19 @@ void Cutter::propose_cut(const Staged& staged, Clock& clock) {
 bool Cutter::secure_chunks(const Staged& staged) {
   using enum ChunkStore::Whereabouts;
   bool secure = true;
-  const auto check = [&](ChunkNumber chunk) {
-    const auto whereabouts = uses_.chunks.seek(term_.shard.log, staged, chunk);
-    if (whereabouts == lost) term_.propose(step::LoseChunk{staged.serial(), chunk});
-    secure &= whereabouts != sought;
-  };
-  const auto check_with_earlier = [&](ChunkNumber chunk) {
-    std::ranges::for_each(staged.timeline.earlier(chunk), check);
-    check(chunk);
-  };
-  for (const SeatQueue& queue : staged.timeline.seats) {
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    const auto check = [&](ChunkNumber chunk) {
+      const auto whereabouts = uses_.chunks.seek(term_.shard.log, staged, chunk);
+      if (whereabouts == lost)
+        term_.propose(
+            step::LoseChunk{staged.serial(), chunk, {}, seat, staged.timeline.loss_of(seat, chunk).sound});
+      secure &= whereabouts != sought;
+    };
+    const auto check_with_earlier = [&](ChunkNumber chunk) {
+      std::ranges::for_each(staged.timeline.earlier(chunk), check);
+      check(chunk);
+    };
+    const SeatQueue& queue = staged.timeline.seats[seat];
     std::ranges::for_each(queue.waiting, check_with_earlier);
     if (queue.shown != 0) check_with_earlier(queue.shown);
   }

@@ -49,7 +49,7 @@ bool BattleState::may_stop() const {
 
 bool BattleState::lobby_expired() const { return battle.in_lobby() && age() >= kLongestLobby; }
 
-void BattleState::cut(WallMs now, const step::MakeCut& step) {
+void BattleState::cut(WallMs now, const step::MakeCut& step, const EntryRules& rules) {
   // From format 10, the shard has closed it already.
   if (lobby_expired()) {
     note_contenders();
@@ -57,7 +57,7 @@ void BattleState::cut(WallMs now, const step::MakeCut& step) {
   }
   CutHeader header = begin_cut(now);
   if (battle.phase == Phase::voting) run_clock(header, step);
-  finish_cut(std::move(header), step.stale);
+  finish_cut(std::move(header), step.stale, rules);
 }
 
 // Once the time for waiting is used up, the countdown makes up for further missed cuts.
@@ -112,7 +112,7 @@ void BattleState::cut_in_format1(WallMs now, bool stale) {
   if (index > 0 && index * period() - head_start() >= voting) amend(battle, command::Close{}, now);
   if (battle.phase == Phase::voting)
     header.countdown = std::max<int64_t>(0, (voting - 2s) / period() - index);
-  finish_cut(std::move(header), stale);
+  finish_cut(std::move(header), stale, {1});
 }
 
 CutHeader BattleState::begin_cut(WallMs now) {
@@ -120,7 +120,7 @@ CutHeader BattleState::begin_cut(WallMs now) {
   return {.index = *battle.newest, .cut_ms = now};
 }
 
-void BattleState::finish_cut(CutHeader header, bool stale) {
+void BattleState::finish_cut(CutHeader header, bool stale, const EntryRules& rules) {
   header.phase = battle.phase;
   if (battle.phase == Phase::result &&
       (++result_cuts * period() >= std::chrono::milliseconds(battle.spec.result_ms) || ending)) {
@@ -138,7 +138,7 @@ void BattleState::finish_cut(CutHeader header, bool stale) {
   battle.on_air = {.countdown = header.countdown,
                    .clock_stopped = header.has(CutHeader::kClockStopped) && battle.started()};
   move_bars(header);
-  timeline.cut(battle, std::move(header), cannot_win());
+  timeline.cut(battle, std::move(header), cannot_win(), rules);
   timeline.cuts.rbegin()->second.bars = bars;
   for (Seat seat = 0; seat < kSeats; ++seat) {
     if (timeline.seats[seat].shown != 0 && battle.phase != Phase::ended) battle.on_air.feeding |= 1U << seat;

@@ -99,7 +99,7 @@ struct BattleState {
   // Whether what that tally cell knows under this battle's serial is of no other battle.
   bool owns_serial_in(CellNumber cell) const { return !told || std::ranges::count(*told, cell) > 0; }
 
-  void cut(WallMs now, const step::MakeCut& step);
+  void cut(WallMs now, const step::MakeCut& step, const EntryRules& rules = {});
   // What a step of format 2 meant as the next cut.
   step::MakeCut as_in_format2(step::MakeCut step) const;
   void cut_in_format1(WallMs now, bool stale);
@@ -152,7 +152,7 @@ struct BattleState {
   void move_bars(const CutHeader& header);
   void run_clock(CutHeader& header, const step::MakeCut& step);
   CutHeader begin_cut(WallMs now);
-  void finish_cut(CutHeader header, bool stale);
+  void finish_cut(CutHeader header, bool stale, const EntryRules& rules);
   std::vector<Points> sum() const;
 };
 

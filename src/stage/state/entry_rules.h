@@ -42,6 +42,9 @@ struct EntryRules {
   bool notices_lost_voters = format >= 11;
   bool knows_devices = format >= 11;
   bool counts_liftings = format >= 11;
+
+  // What becomes of a chunk depends on its seat's queue alone, and on nothing that an outline leaves out.
+  bool goes_by_queues = format >= 12;
 };
 
 }  // namespace duelcast::stage

@@ -103,7 +103,10 @@ class ShardState::Applier {
   }
 
   void operator()(const step::LoseChunk& step) {
-    if (Staged* staged = find(step.serial)) staged->timeline.lose(step.chunk);
+    Staged* staged = find(step.serial);
+    if (staged == nullptr) return;
+    rules_.goes_by_queues ? staged->timeline.lose({step.seat, step.chunk, step.sound})
+                          : staged->timeline.lose_in_format11(step.chunk);
   }
 
   void operator()(const step::SetEfforts& step) {
@@ -397,6 +400,8 @@ class ShardState::Applier {
     const Duration age = staged->age();
     const bool showed_time = staged->battle.on_air.countdown > 0;
     cut(*staged, step, cut_ms);
+    // Right after a cut the fewest chunks are waiting.
+    if (rules_.goes_by_queues && staged->battle.created_in == 11) staged->timeline.reunite();
     if (rules_.has_chronicle)
       staged->chronicle.note_cut(rules_.format, staged->battle, staged->timeline.cuts.rbegin()->second.header,
                                  staged->age() - age);
@@ -412,7 +417,7 @@ class ShardState::Applier {
     if (rules_.format == 1) {
       state.cut_in_format1(cut_ms, step.stale);
     } else {
-      state.cut(cut_ms, rules_.format == 2 ? state.as_in_format2(step) : step);
+      state.cut(cut_ms, rules_.format == 2 ? state.as_in_format2(step) : step, rules_);
     }
     if (!rules_.dates_cuts) state.timeline.cuts.rbegin()->second.date_back(state.battle.spec.media);
   }

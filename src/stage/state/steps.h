@@ -81,6 +81,10 @@ struct TakeChunk {
 struct LoseChunk {
   uint64_t serial = 0;
   ChunkNumber chunk = 0;
+  wire::Since<12> since12{};
+  // See Loss.
+  Seat seat = 0;
+  ChunkNumber sound = UINT64_MAX;
 };
 struct MakeCut {
   uint64_t serial = 0;

@@ -6,6 +6,8 @@ namespace duelcast::stage {
 namespace {
 
 constexpr Duration kHold = 2s;
+// Above the number of any chunk that a battle had in format 11.
+constexpr ChunkNumber kReunited = 1ULL << 32U;
 
 ChunkNumber take_oldest(SeatQueue& queue) {
   const ChunkNumber oldest = queue.waiting.front();
@@ -74,7 +76,35 @@ void Timeline::note_lifting(Battle& battle, const command::Command& command) {
   if (blank != nullptr) drop_waiting(queue);
 }
 
-void Timeline::lose(ChunkNumber chunk) {
+Loss Timeline::loss_of(Seat seat, ChunkNumber chunk) const {
+  if (!streamed.contains(chunk)) return {seat, chunk, chunk + 1};
+  const auto is_sound = [&](ChunkNumber each) {
+    return each > chunk && std::ranges::count(earlier(each), chunk) == 0;
+  };
+  const std::vector<ChunkNumber>& waiting = seats[seat].waiting;
+  const auto sound = std::ranges::find_if(waiting, is_sound);
+  return {seat, chunk, sound != waiting.end() ? *sound : UINT64_MAX};
+}
+
+void Timeline::lose(const Loss& loss) {
+  SeatQueue& queue = seats[loss.seat];
+  const auto is_lost = [&](ChunkNumber each) { return each >= loss.chunk && each < loss.sound; };
+  for (const ChunkNumber each : std::exchange(queue.waiting, {}))
+    is_lost(each) ? release(each) : queue.waiting.push_back(each);
+  if (is_lost(queue.shown)) queue.shown = 0;
+  if (queue.anchor <= loss.chunk) queue.anchor = 0;
+}
+
+void Timeline::reunite() {
+  if (last_chunk >= kReunited) return;
+  last_chunk = kReunited;
+  for (SeatQueue& queue : seats) {
+    drop_waiting(queue);
+    queue = {.feed = queue.feed, .sequence = queue.sequence, .shown = queue.shown, .held = queue.held};
+  }
+}
+
+void Timeline::lose_in_format11(ChunkNumber chunk) {
   const auto is_lost = [&](ChunkNumber each) {
     return each == chunk || std::ranges::count(earlier(each), chunk) > 0;
   };
@@ -98,7 +128,7 @@ void Timeline::vacate(Seat seat) {
   seats[seat] = {};
 }
 
-void Timeline::cut(const Battle& battle, CutHeader header, HostSet removed) {
+void Timeline::cut(const Battle& battle, CutHeader header, HostSet removed, const EntryRules& rules) {
   KeptCut& kept = cuts[header.index];
   kept.header = std::move(header);
   kept.removed = removed;
@@ -112,10 +142,11 @@ void Timeline::cut(const Battle& battle, CutHeader header, HostSet removed) {
     kept.header.seating[seat] = number;
     kept.states[seat] = advance(seats[seat], host, battle.spec.media);
     const ChunkNumber shown = kept.chunks[seat] = seats[seat].shown;
+    if (rules.goes_by_queues && shown == 0) seats[seat].anchor = seats[seat].held = 0;
     if (host.muted || (shown != 0 && shown <= seats[seat].last_silent)) kept.muted |= 1U << seat;
   }
   if (cuts.size() > window) drop_oldest_cut();
-  drop_needless_streams();
+  drop_needless_streams(rules);
 }
 
 bool Timeline::keeps_any_up_to(Index index, ChunkNumber chunk) const {
@@ -193,15 +224,18 @@ ChunkNumber Timeline::oldest_needed(Seat seat) const {
   return last_chunk + 1;
 }
 
-void Timeline::drop_needless_streams() {
+void Timeline::drop_needless_streams(const EntryRules& rules) {
   std::array<ChunkNumber, kSeats> needed{};
   std::vector<ChunkNumber> needless;
   for (const auto& [chunk, place] : streamed) {
     if (needed[place.seat] == 0) needed[place.seat] = oldest_needed(place.seat);
-    if (chunk < needed[place.seat]) needless.push_back(chunk);
+    const ChunkNumber anchor = seats[place.seat].anchor;
+    const bool may_be_followed = rules.goes_by_queues && anchor != 0 && chunk >= anchor;
+    if (chunk < needed[place.seat] && !may_be_followed) needless.push_back(chunk);
   }
   for (const ChunkNumber chunk : needless) {
     ChunkNumber& anchor = seats[streamed.extract(chunk).mapped().seat].anchor;
+    // Only before format 12.
     if (anchor == chunk) anchor = 0;
     chunks.erase(chunk);
   }

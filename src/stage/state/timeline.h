@@ -10,6 +10,7 @@
 #include "contracts/model/cut.h"
 #include "contracts/placement/fleet.h"
 #include "stage/state/digest.h"
+#include "stage/state/entry_rules.h"
 
 namespace duelcast::stage {
 
@@ -68,6 +69,15 @@ struct KeptCut {
   void date_back(const Media& media);
 };
 
+// No member has `chunk` any more. It takes the seat's waiting and shown chunks with it, up to `sound`.
+struct Loss {
+  Seat seat = 0;
+  ChunkNumber chunk = 0;
+  // The first that is known not to need it.
+  ChunkNumber sound = UINT64_MAX;
+};
+
+// An outline leaves out `cuts`, `chunks` and `streamed`. So nothing else may ever depend on those.
 struct Timeline {
   // How many cuts are kept.
   uint32_t window = 1;
@@ -99,13 +109,18 @@ struct Timeline {
                  ChunkLink link, Liftings after = {});
   // Counts the lifting if that command, which has just changed the battle, is one.
   void note_lifting(Battle& battle, const command::Command& command);
-  // Keeps it out of further cuts, and those that need it.
-  void lose(ChunkNumber chunk);
+  // For the leader, which has the whole window.
+  Loss loss_of(Seat seat, ChunkNumber chunk) const;
+  void lose(const Loss& loss);
+  void lose_in_format11(ChunkNumber chunk);
+  // Members that format 11 has parted have equal queues within 2 s of this, and equal cuts from then on. Each
+  // stream has to start anew. It does nothing the second time.
+  void reunite();
   // Drops the older of two waiting chunks.
   void skip(Seat seat);
   void vacate(Seat seat);
   // Completes the header's seating and takes a chunk for each seated host. See Cut::removed.
-  void cut(const Battle& battle, CutHeader header, HostSet removed);
+  void cut(const Battle& battle, CutHeader header, HostSet removed, const EntryRules& rules = {});
   bool keeps_any_up_to(Index index, ChunkNumber chunk) const;
   // The cut as mixers get it, with its chunks left out.
   static Cut expand(const Battle& battle, const KeptCut& kept);
@@ -118,7 +133,7 @@ struct Timeline {
   void release(ChunkNumber chunk);
   // Of the seat's streams. Beyond the last chunk if none is needed.
   ChunkNumber oldest_needed(Seat seat) const;
-  void drop_needless_streams();
+  void drop_needless_streams(const EntryRules& rules);
 };
 
 }  // namespace duelcast::stage
