@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "app/certificates.h"
+#include "fleet/certificates.h"
 #include "runtime/http/http_server.h"
 #include "runtime/node/node.h"
 

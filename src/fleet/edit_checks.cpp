@@ -1,9 +1,11 @@
 #include "fleet/edit_checks.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "fleet/admin_client.h"
 #include "fleet/fleet_edits.h"
+#include "fleet/joining/post.h"
+#include "fleet/machine_list.h"
 
 namespace duelcast {
 namespace {
@@ -50,7 +52,76 @@ bool is_last_resort(const FleetFile& file, const Cell& cell) {
   return cell.role == Role::tally && serves(Role::stage) && !serves(Role::tally);
 }
 
+// A file that had such nodes already can still be edited.
+void check_links(const FleetFile& before, const FleetFile& after) {
+  const std::string nodes = unlinkable_nodes(after);
+  if (nodes.empty() || !unlinkable_nodes(before).empty()) return;
+  throw Refusal(Code::malformed,
+                fmt::format("{} could not reach each other. Give all machines addresses of one family, and "
+                            "loopback for all or none, as in NAME=ADDRESS",
+                            nodes));
+}
+
+void check_ports(const FleetFile& file) {
+  for (const NodeEntry& node : file.join ? std::span(file.nodes) : std::span<const NodeEntry>()) {
+    for (const uint16_t port : node.ports()) {
+      if (port != joining::kCourierPort && port != joining::kMachinePort) continue;
+      throw Refusal(Code::malformed, fmt::format("{} cannot have port {}, which is its machine's own",
+                                                 node.member.name, port));
+    }
+  }
+}
+
+std::string settle_moves(const FleetFile& before, FleetFile& after, bool carry) {
+  if (moved_members(before, after).empty()) return "";
+  const std::vector<CellNumber> cells = cells_moved_away(before, after);
+  if (cells.empty())
+    return "Keep the old folders, and move no other member of those cells, until `duelcast status` exits "
+           "0.\n";
+  if (!carry) {
+    throw Refusal(
+        Code::malformed,
+        fmt::format(
+            "that moves most members of cell {}, whose data would be LOST, as too few stay to copy it "
+            "from. Replace one machine at a time, or give --carry-folders and move their folders yourself",
+            fmt::join(cells, " and of cell ")));
+  }
+  mark_carried(before, after);
+  return fmt::format(
+      "Before you copy the file, carry their folders to the new machines for the members that "
+      "move, in place of any that are there. Cell {} waits for them, and starts only on this file.\n",
+      fmt::join(cells, " and cell "));
+}
+
+std::string settle_removals(const FleetFile& before, FleetFile& after) {
+  std::string notes;
+  RemovedCells& removed = after.removed;
+  removed.highest = std::max(removed.highest, before.removed.highest);
+  for (const Cell& cell : before.cells) {
+    if (std::ranges::count(after.cells, cell.number, &Cell::number) > 0) continue;
+    removed.highest = std::max(removed.highest, cell.number);
+    for (const NodeEntry& node : before.nodes) {
+      if (node.member.cell == cell.number && std::ranges::count(removed.members, node.member.name) == 0)
+        removed.members.push_back(node.member.name);
+    }
+    notes += fmt::format("Once the file is in force, cell {} is gone, with {}.\n", cell.number,
+                         cell.role == Role::stage ? "its battles, results, gift lists and unposted webhooks"
+                                                  : "the votes of any battle that still uses it");
+  }
+  return notes;
+}
+
 }  // namespace
+
+std::string settle_edit(const FleetFile& before, FleetFile& after, bool carry) {
+  const std::string moves = settle_moves(before, after, carry);
+  const std::string removals = settle_removals(before, after);
+  const FleetPtr next = after.fleet();
+  if (!before.nodes.empty()) check_change(*before.fleet(), *next);
+  check_links(before, after);
+  check_ports(after);
+  return moves + removals;
+}
 
 // A stage that lacks the file can still give the cell a battle.
 std::string why_not_remove(const FleetFile& file, const boost::json::array& reports, const CellView& cell) {

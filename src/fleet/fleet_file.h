@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/time.h"
 #include "contracts/placement/fleet.h"
 #include "contracts/protocol/tokens.h"
 
@@ -46,6 +47,10 @@ struct NodeEntry {
   std::string place_hash() const;
   // How the comment that keeps `carry` in a file of version 1 begins.
   std::string carry_comment() const;
+  // Those that it lacks are 0.
+  std::array<uint16_t, 7> ports() const {
+    return {link_port, admin_port, client_port, rtmp_port, rtmps_port, srt_port, call_port};
+  }
   // Such as "http://127.0.0.1:7002".
   std::string admin_url() const;
   std::string default_client_url(bool tls) const;
@@ -116,12 +121,17 @@ void check_change(const Fleet& before, const Fleet& after);
 
 struct FleetFile {
   static constexpr int kVersion = 2;
+  // A comment keeps `edit`, so that 0.11.0 reads the file too.
+  static constexpr const char* kEditComment = "# Edit ";
   // Keeps a cell in `retiring`, in a file of version 1.
   static constexpr std::string_view kRetiringComment = "# Cell {} drains on if its region is undrained.";
 
   // 0.10.0 reads only version 1, which has comments in place of the keys `carry` and `retiring`. So a file
   // keeps that version until the upgrade is finalized.
   int version = kVersion;
+  // Only with `join`: when the operator's last edit in this copy was made, or 0 if it does not say. It is in
+  // tenths of a second since 1970, and rises with each edit whatever the clock says.
+  uint64_t edit = 0;
   std::vector<NodeEntry> nodes;
   std::vector<Cell> cells;
   Settings settings;
@@ -149,7 +159,10 @@ struct FleetFile {
   static FleetFile load(const std::filesystem::path& path);
   // Reads what a file at `path` might hold. It checks each table, but not that they make a fleet.
   static FleetFile parse(const std::string& text, const std::filesystem::path& path);
-  // The text of a file in that folder which has `join`: what comes first, and then each machine's part.
+  // For an edit after that one.
+  static uint64_t next_edit(uint64_t edit, WallMs now) { return std::max(edit + 1, now / 100); }
+  // The text of a file in that folder which has `join`: its edit, its head, and then each machine's part.
+  static std::string edit_line(uint64_t edit);
   std::string head_text(const std::filesystem::path& folder) const;
   std::map<std::string, std::string> machine_texts() const;
   // Replaces the file atomically and durably. A new file is readable by its owner only.

@@ -331,8 +331,7 @@ void place_on_machines(FleetFile& file, const std::vector<FleetMachine>& machine
     ++use.nodes;
     if (!node.member.draining) ++use.serving[node.member.role];
     if (node.member.cell != 0) use.cells.insert(node.member.cell);
-    use.ports.insert({node.link_port, node.admin_port, node.client_port, node.rtmp_port, node.rtmps_port,
-                      node.srt_port, node.call_port});
+    for (const uint16_t port : node.ports()) use.ports.insert(port);
   };
   for (const NodeEntry& node : file.nodes) {
     if (placed(node) && !machines.empty() && node.member.region == machines.front().region) note(node);

@@ -1,7 +1,10 @@
 #include "joining/machines.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+
+#include <numeric>
 
 #include "fleet/fleet_plan.h"
 #include "fleet/joining/post.h"
@@ -46,13 +49,25 @@ FleetFile planned_file(size_t machines, size_t cell_size, size_t cells_of_a_role
   return file;
 }
 
+std::vector<uint64_t> wanted_seeds(uint64_t first, uint64_t last) {
+  if (const char* wanted = std::getenv("DUELCAST_SEEDS")) {
+    const std::vector<std::string> range = absl::StrSplit(wanted, '-');
+    first = std::stoul(range.front());
+    last = std::stoul(range.back());
+  }
+  std::vector<uint64_t> seeds(last + 1 - first);
+  std::iota(seeds.begin(), seeds.end(), first);
+  return seeds;
+}
+
 // One run of a machine. What it has asked for is dropped once it has ended.
 class Machines::Process : public joining::Surroundings, public std::enable_shared_from_this<Process> {
  public:
   Process(Machines& sim, Machine& machine)
       : sim_(sim),
         machine(machine),
-        courier(*this, machine.self, sim.random_() | 1U, machine.disk.edition, machine.disk.vote) {}
+        courier(*this, machine.self, sim.random_() | 1U,
+                joining::edition_at_start(machine.disk.edition, machine.given), machine.disk.vote) {}
 
   void tick() {
     courier.tick();
@@ -104,9 +119,10 @@ class Machines::Process : public joining::Surroundings, public std::enable_share
     const bool is_kept = now() - std::exchange(called_[address], now()) < kKeptConnection;
     machine.traffic.packets += is_kept ? 0 : kHandshakePackets;
     send(address, std::move(call),
-         [=, caller = weak_from_this()](Process& callee, const joining::Call& arrived) {
+         [=, caller = weak_from_this(), from = machine.self.address](Process& callee,
+                                                                     const joining::Call& arrived) {
            callee.machine.traffic.packets += is_kept ? 0 : kHandshakePackets;
-           callee.send(arrived.from.peer.address, callee.courier.answer(arrived),
+           callee.send(from, callee.courier.answer(arrived),
                        [=](Process& back, const joining::Answer& answer) {
                          if (&back == caller.lock().get()) once(answer);
                        });
@@ -144,6 +160,30 @@ class Machines::Process : public joining::Surroundings, public std::enable_share
   joining::Courier courier;
 };
 
+class Machines::Command : public joining::Visitor {
+ public:
+  explicit Command(Machines& sim) : sim_(sim), process_(std::make_shared<Process>(sim, sim.operators_)) {
+    sim_.processes_[sim_.operators_.self.address] = process_;
+  }
+  ~Command() override { sim_.processes_.erase(sim_.operators_.self.address); }
+
+ private:
+  joining::Surroundings& world() override { return *process_; }
+  void run_until(const std::function<bool()>& done) override {
+    while (!done()) sim_.run_for(1ms);
+  }
+  void rest(Duration span) override { sim_.run_for(span); }
+  WallMs wall_ms() override { return sim_.wall_ms(); }
+  uint64_t random() override { return sim_.random_(); }
+
+  Machines& sim_;
+  std::shared_ptr<Process> process_;
+};
+
+joining::Visit Machines::visit(const FleetFile& copy) {
+  return {std::make_unique<Command>(*this), copy, "fleet.toml"};
+}
+
 Machines::Machines(const FleetFile& file, uint64_t seed)
     : is_cut([](const std::string&, const std::string&) { return false; }),
       seeds([this] {
@@ -155,7 +195,7 @@ Machines::Machines(const FleetFile& file, uint64_t seed)
       }),
       on_edition([](const joining::Edition&, const joining::Edition&) {}),
       random_(seed),
-      first_(joining::Edition::first(file, "fleet.toml")),
+      first_(joining::Edition::given(file, "fleet.toml")),
       addresses_(first_.pages.size()) {
   spdlog::set_level(spdlog::level::err);
   for (const NodeEntry& node : file.nodes) seated_[node.member.name] = {node.machine, kLongAgo};

@@ -5,12 +5,16 @@
 #include <random>
 
 #include "fleet/joining/courier.h"
+#include "fleet/joining/visit.h"
 
 namespace duelcast::test {
 
 // A joinable file for that many machines, m0 and up, in three zones. Each machine has an edge, and the first
 // ones have the cells.
 FleetFile planned_file(size_t machines, size_t cell_size, size_t cells_of_a_role = 1);
+
+// Those, unless DUELCAST_SEEDS names others, as in 1-5000.
+std::vector<uint64_t> wanted_seeds(uint64_t first, uint64_t last);
 
 class Machines {
  public:
@@ -31,6 +35,8 @@ class Machines {
   struct Machine {
     joining::Wish self;
     Disk disk;
+    // From the operator's file, if it has one.
+    joining::Edition given;
     bool disk_fails = false;
     double load = 0;
     Time paused_until;
@@ -52,6 +58,9 @@ class Machines {
   // It stops once its courier says so.
   void leave(Machine& machine);
   std::string new_address();
+  // A command's, from a machine that is none of these. One runs at a time.
+  joining::Visit visit(const FleetFile& copy);
+  WallMs wall_ms() const { return 1'800'000'000'000 + now_.time_since_epoch() / 1ms; }
 
   Machine& operator[](const std::string& name);
   std::deque<Machine>& all() { return machines_; }
@@ -83,6 +92,7 @@ class Machines {
 
  private:
   class Process;
+  class Command;
 
   void note(const joining::Edition& edition);
   joining::CellHealth inspect(const FleetFile& file, CellNumber cell);
@@ -91,6 +101,7 @@ class Machines {
   std::mt19937_64 random_;
   std::multimap<Time, std::function<void()>> events_;
   std::deque<Machine> machines_;
+  Machine operators_{{.address = "10.255.0.1"}};
   // By address.
   std::map<std::string, std::shared_ptr<Process>> processes_;
   joining::Edition first_;

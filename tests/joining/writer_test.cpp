@@ -1,5 +1,4 @@
 // The keepers under partitions, pauses, restarts and old disks. DUELCAST_SEEDS=1-5000 picks the seeds.
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -230,10 +229,8 @@ class Storm {
 };
 
 TEST(Writer, ThereIsOneHistoryUnderRandomFaultsAndAllEndUpServing) {
-  const char* wanted = std::getenv("DUELCAST_SEEDS");
-  const std::vector<std::string> range = absl::StrSplit(wanted != nullptr ? wanted : "1-30", '-');
   uint64_t editions = 0;
-  for (uint64_t seed = std::stoul(range.front()); seed <= std::stoul(range.back()); ++seed) {
+  for (const uint64_t seed : wanted_seeds(1, 30)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Storm storm(seed);
     Machines& sim = storm.sim;

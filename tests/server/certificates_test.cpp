@@ -1,4 +1,4 @@
-#include "app/certificates.h"
+#include "fleet/certificates.h"
 
 #include <gmock/gmock.h>
 

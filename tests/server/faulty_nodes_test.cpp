@@ -1,5 +1,5 @@
-#include "app/certificates.h"
 #include "base/files.h"
+#include "fleet/certificates.h"
 #include "server/cluster.h"
 
 namespace duelcast::test {

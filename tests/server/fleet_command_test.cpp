@@ -513,5 +513,29 @@ TEST_F(FleetCommand, ARegionHasZonesOfItsOwnAndCanBeRetired) {
   EXPECT_THAT(write("--remove region:us").regions(), testing::ElementsAre("eu"));
 }
 
+TEST_F(FleetCommand, AnEditByHandIsJudgedLikeAnyOther) {
+  write(machines(1, 3) + "--joinable --cell-size 3 --tally-cells 2");
+  const auto by_hand = [](const std::string& script) {
+    setenv("EDITOR", ("sed -i '" + script + "'").c_str(), 1);
+  };
+  by_hand(R"(s/"m1"/"m8"/;s/"m2"/"m9"/)");
+  expect_refusal("--edit", "give --carry-folders");
+  EXPECT_NE(write("--edit --carry-folders").node("stage0").carry, "");
+  by_hand("s/^link_port = 7001/link_port = 6990/");
+  expect_refusal("--edit", "which is its machine's own");
+  by_hand("s/^logs = .*/logs = 2/");
+  expect_refusal("--edit", "cannot change its role, logs or members");
+  unsetenv("EDITOR");
+}
+
+TEST_F(FleetCommand, ACopyThatIsEditedWithoutItsFleetBecomesTheLaterOne) {
+  EXPECT_EQ(write(machines(1, 3) + "--cell-size 3").edit, 0U);
+  const uint64_t first = write("--joinable").edit;
+  EXPECT_GT(first, 0U);
+  EXPECT_EQ(write("").edit, first);
+  EXPECT_THAT(run("--drain m1").output, HasSubstr("DROPS any edit that the file lacks"));
+  EXPECT_GT(write("").edit, first);
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -46,7 +46,7 @@ TEST(MachinesDisks, AnEditionThatIsDamagedOrOfAnotherFleetCountsAsLost) {
   FleetFile file{.secrets = Secrets::generate(), .join = Joining()};
   grow(file, {.cell_size = 1});
   place_on_machines(file, {{"m1", "127.0.0.1"}});
-  const joining::Edition edition = joining::Edition::first(file, "fleet.toml");
+  const joining::Edition edition = joining::Edition::given(file, "fleet.toml");
   const TempFolder data;
   const MachineDisk disk(data.path());
   disk.save(edition);

@@ -2,7 +2,7 @@
 
 #include "commands/options.h"
 #include "fleet/admin_client.h"
-#include "fleet/joining/visit.h"
+#include "fleet/joining/live_visit.h"
 
 namespace duelcast {
 namespace {

@@ -15,7 +15,9 @@
 #include "fleet/edit_checks.h"
 #include "fleet/fleet_edits.h"
 #include "fleet/handshake_cost.h"
-#include "fleet/joining/visit.h"
+#include "fleet/joining/later_copy.h"
+#include "fleet/joining/live_visit.h"
+#include "fleet/joining/travelling_files.h"
 #include "fleet/machine_list.h"
 #include "fleet/zone_loss.h"
 
@@ -213,36 +215,6 @@ void print_zones(const Fleet& fleet, const WantedLoad& load, const std::string& 
              room < load.viewers ? "Warning: that is too few. After" : "After", room, load.viewer_kbit);
 }
 
-// Gives what the operator must know before the file is copied.
-std::string replace_machines(FleetFile& file, const FleetOptions& options) {
-  const FleetFile before = file;
-  std::string notes;
-  for (const auto& [old, fresh] : options.replace)
-    notes += replace_machine(file, old, parse_machine(fresh, file));
-  const std::vector<CellNumber> cells = cells_moved_away(before, file);
-  if (cells.empty()) {
-    return options.replace.empty()
-               ? ""
-               : notes +
-                     "Keep the old folders, and move no other member of those cells, until "
-                     "`duelcast status` exits 0.\n";
-  }
-  if (!options.carry_folders) {
-    throw Refusal(
-        Code::malformed,
-        fmt::format(
-            "that moves most members of cell {}, whose data would be LOST, as too few stay to copy it "
-            "from. Replace one machine at a time, or give --carry-folders and move their folders yourself",
-            fmt::join(cells, " and of cell ")));
-  }
-  mark_carried(before, file);
-  return notes +
-         fmt::format(
-             "Before you copy the file, carry their folders to the new machines for the members that "
-             "move, in place of any that are there. Cell {} waits for them, and starts only on this file.\n",
-             fmt::join(cells, " and cell "));
-}
-
 // Gives what is left for the operator to do.
 std::string steps_for_unreleased(const std::vector<std::string>& failures, bool unchecked) {
   if (failures.empty()) return "";
@@ -254,17 +226,6 @@ std::string steps_for_unreleased(const std::vector<std::string>& failures, bool 
       fmt::join(failures, "\n"));
   if (!unchecked) throw std::runtime_error("the file is written, but " + steps);
   return steps + "\n";
-}
-
-std::string notes_on_removals(const FleetFile& before, const FleetFile& after) {
-  std::string notes;
-  for (const Cell& cell : before.cells) {
-    if (std::ranges::count(after.cells, cell.number, &Cell::number) > 0) continue;
-    notes += fmt::format("Once the file is in force, cell {} is gone, with {}.\n", cell.number,
-                         cell.role == Role::stage ? "its battles, results, gift lists and unposted webhooks"
-                                                  : "the votes of any battle that still uses it");
-  }
-  return notes;
 }
 
 // Gives what the operator must do for it.
@@ -299,16 +260,6 @@ void check_cores(const FleetFile& file, const std::vector<FleetMachine>& machine
   if (needed > cores)
     throw Refusal(Code::malformed,
                   fmt::format("that load needs {} cores, and the machines have {}", needed, cores));
-}
-
-// A file that had such nodes already can still be edited.
-void check_links(const FleetFile& before, const FleetFile& after) {
-  const std::string nodes = unlinkable_nodes(after);
-  if (nodes.empty() || !unlinkable_nodes(before).empty()) return;
-  throw Refusal(Code::malformed,
-                fmt::format("{} could not reach each other. Give all machines addresses of one family, and "
-                            "loopback for all or none, as in NAME=ADDRESS",
-                            nodes));
 }
 
 void save_if_readable(const FleetFile& file, const std::filesystem::path& path) {
@@ -348,20 +299,75 @@ FleetFile edited_by_hand(const FleetFile& file, const std::filesystem::path& pat
   // git.
   if (std::system(R"(eval "${EDITOR:-vi}" '"$DUELCAST_DRAFT"')") != 0)
     throw std::runtime_error("the editor has failed, so nothing was done");
-  FleetFile edited = FleetFile::load(draft);
-  file.check_change(edited);
-  return edited;
+  return FleetFile::load(draft);
 }
 
-// None for a plain file, and for one that the operator says has never run.
+// None for a plain file, and for one whose machines the operator says do not run.
 std::unique_ptr<joining::Visit> visit_fleet(const FleetFile& copy, const FleetOptions& options) {
   try {
-    return copy.join ? std::make_unique<joining::Visit>(copy, options.path) : nullptr;
+    return copy.join ? joining::visit_fleet(copy, options.path) : nullptr;
   } catch (const Refusal& refusal) {
     if (options.unchecked) return nullptr;
     throw std::runtime_error(fmt::format(
-        "{}. For a fleet that has never run, give --unchecked, which edits only this copy", refusal.what()));
+        "{}. For a fleet that has never run or is lost, give --unchecked, which edits only this copy",
+        refusal.what()));
   }
+}
+
+// With the files that are to travel. Throws Refusal if machines could not pass the edit on, or use those.
+joining::Head checked_head(const joining::Visit& visit, const FleetFile& before, const FleetFile& after,
+                           const FleetOptions& options) {
+  if (!after.join || after.secrets.node != before.secrets.node) {
+    throw Refusal(
+        Code::malformed,
+        "machines need [join] and the node secret to pass an edit on, so a change of either needs a "
+        "restart of all on the new file");
+  }
+  if (after.version != before.version)
+    throw Refusal(Code::malformed, "only `duelcast finalize` changes the version of a running fleet's file");
+  const auto checked = [&](const joining::Head& known, bool unchecked) {
+    joining::Head head = joining::head_of(after, options.path, known);
+    joining::check_new_files(visit.fetched(), after, head, joining::wall_clock_ms(), unchecked);
+    return head;
+  };
+  if (options.renew) return checked({}, options.unchecked);
+  try {
+    // The edit that the fleet has lost may have been a renewal.
+    if (visit.is_behind_copy()) return checked({}, /*unchecked=*/false);
+  } catch (const Refusal& refusal) {
+    fmt::print("The fleet keeps its own certificates: {}.\n", refusal.what());
+  }
+  return checked(*visit.fetched().head, options.unchecked);
+}
+
+// Gives what the operator must know of it.
+std::string put_in_force(joining::Visit& visit, const FleetFile& before, const FleetFile& after,
+                         const FleetOptions& options) {
+  joining::Head head = checked_head(visit, before, after, options);
+  if (!options.without_writer && !cells_moved_away(before, after).empty()) visit.expect_writer();
+  // Members that have the edit are no longer there to release their folders.
+  const std::vector<std::string> unreleased = stop_for_carrying(before, after);
+  const joining::Edition& outcome = visit.submit(after, std::move(head), options.without_writer);
+  outcome.file(options.path).save(options.path);
+  return joining::fetch_files(outcome, absolute(options.path).parent_path()) +
+         (visit.is_behind_copy() ? "This copy had a later edit than the fleet, and the fleet now has that.\n"
+                                 : "") +
+         steps_for_unreleased(unreleased, options.unchecked);
+}
+
+// The same where no fleet is in reach.
+std::string write_copy(const FleetFile& before, FleetFile after, const FleetOptions& options) {
+  const auto parts = [&](const FleetFile& file) {
+    return std::pair(file.head_text(absolute(options.path).parent_path()), file.machine_texts());
+  };
+  const bool is_edit = after.join && parts(after) != parts(before);
+  after.edit = is_edit ? FleetFile::next_edit(before.edit, joining::wall_clock_ms()) : before.edit;
+  save_if_readable(after, options.path);
+  return steps_for_unreleased(stop_for_carrying(before, after), options.unchecked) +
+         (is_edit && before.join ? "No machine has this edit. Once one starts on this file, or this command "
+                                   "reaches one, the fleet "
+                                   "DROPS any edit that the file lacks.\n"
+                                 : "");
 }
 
 std::string next_steps(const FleetFile& file, bool is_live, const std::string& new_cells) {
@@ -378,20 +384,21 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
   FleetFile file =
       exists(options.path) ? FleetFile::load(options.path) : FleetFile{.secrets = Secrets::generate()};
   const std::unique_ptr<joining::Visit> visit = visit_fleet(file, options);
-  if (visit) file = visit->file();
   if (!visit && (options.renew || options.without_writer))
     throw Refusal(Code::malformed, "--renew and --without-writer are for a running fleet that has [join]");
-  const FleetFile before = file;
+  const FleetFile before = visit ? visit->file() : file;
+  if (visit) file = visit->is_behind_copy() ? joining::with_edits_of(file, before) : before;
   if (options.edit) file = edited_by_hand(file, options.path);
   if (options.joinable && !file.join) file.join.emplace();
   options.region = agree_on_region(command, options, file);
   if (options.no_battles && file.cells.empty())
     throw Refusal(Code::malformed, "the first region needs battles of its own");
-  const std::string notes = replace_machines(file, options);
+  std::string notes;
+  for (const auto& [old, fresh] : options.replace)
+    notes += replace_machine(file, old, parse_machine(fresh, file));
   for (const std::string& name : options.drain) set_draining(file, name, true);
   for (const std::string& name : options.undrain) set_draining(file, name, false);
   const size_t edges_before = file.edge_urls().size();
-  const size_t cells_before = file.cells.size();
   const std::vector<FleetMachine> named = named_machines(options, file);
   std::vector<FleetMachine> machines = named.empty() ? machines_in(file, options.region) : named;
   for (FleetMachine& machine : machines) machine.cores = std::max(machine.cores, 1U);
@@ -414,24 +421,23 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
   }
   grow(file, wanted_shape(command, options, file, machines), machines, options.region);
   std::string new_cells;
-  for (size_t i = cells_before; i < file.cells.size(); ++i)
-    new_cells += fmt::format(" {}", file.cells[i].number);
+  for (const Cell& cell : file.cells) {
+    if (std::ranges::count(before.cells, cell.number, &Cell::number) == 0)
+      new_cells += fmt::format(" {}", cell.number);
+  }
   place_on_machines(file, machines);
   if (file.edge_urls().size() > edges_before && command.count("--relays") == 0)
     add_missing_relays(file, machines);
   for (const std::string& name : options.remove) remove_drained(file, name);
   if (!options.proxy.empty()) put_behind_proxy(file, options.proxy, options.region);
+  notes += settle_edit(before, file, options.carry_folders);
   const FleetPtr fleet = file.fleet();
   const double ingest_cores =
       options.load.senders * cores_of_a_sender + options.load.callers / kCallersPerCore;
   if (options.load.is_given()) check_cores(file, named, threads + std::ceil(ingest_cores), options.region);
-  check_links(before, file);
   if (!options.unchecked) check_with_nodes(before, file);
-  if (!visit) save_if_readable(file, options.path);
-  // Members that have the edit are no longer there to release their folders.
-  const std::vector<std::string> unreleased = stop_for_carrying(before, file);
-  if (visit) visit->submit(file, options.renew, options.without_writer).save(options.path);
-  const std::string stops = steps_for_unreleased(unreleased, options.unchecked);
+  const std::string outcome =
+      visit ? put_in_force(*visit, before, file, options) : write_copy(before, file, options);
 
   print_summary(file, options.path);
   print_needs(file, load_on(file, options), options.region);
@@ -443,8 +449,7 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
     if (std::ranges::count(file.nodes, machine.address, &NodeEntry::address) > 0) continue;
     fmt::print("No node is needed on {}\n", machine.name);
   }
-  fmt::print("{}{}{}{}\n", tls_note, stops + notes, notes_on_removals(before, file),
-             next_steps(file, visit != nullptr, new_cells));
+  fmt::print("{}{}{}{}\n", tls_note, outcome, notes, next_steps(file, visit != nullptr, new_cells));
 }
 
 }  // namespace
@@ -516,7 +521,7 @@ void add_fleet(CLI::App& app) {
       ->group("Changes");
   command
       .add_flag("--unchecked", options->unchecked,
-                "Makes a --remove or --replace even if it could lose data, as for a cell that is dead")
+                "Makes an edit even if it could lose data or turn clients away, as for a cell that is dead")
       ->group("Changes");
   const auto add_switch = [&](const std::string& name, bool& value, const std::string& help) {
     command.add_flag(name, value, help)->group("Changes");

@@ -65,7 +65,7 @@ void start_machine(const CLI::App& command, MachineOptions options) {
       throw Refusal(Code::malformed,
                     fmt::format("{} has another node secret than the given one", options.fleet.string()));
     join.secret = file.secrets.node;
-    join.first = joining::Edition::first(file, options.fleet);
+    join.given = joining::Edition::given(file, options.fleet);
   }
   if (join.secret.empty())
     throw Refusal(Code::malformed,

@@ -3,13 +3,15 @@
 #include <boost/json.hpp>
 #include <thread>
 
+#include "base/files.h"
 #include "base/json_text.h"
 #include "commands/options.h"
 #include "fleet/admin_client.h"
 #include "fleet/cell_view.h"
 #include "fleet/edit_checks.h"
 #include "fleet/fleet_edits.h"
-#include "fleet/joining/visit.h"
+#include "fleet/joining/later_copy.h"
+#include "fleet/joining/live_visit.h"
 #include "fleet/upgrade_view.h"
 
 namespace duelcast {
@@ -217,8 +219,10 @@ void status(const StatusOptions& options) {
       options.battle.empty() ? "" : "?battle=" + to_string(parse_battle_id(options.battle));
   const json::array reports = ask_statuses(file, query);
   const std::vector<std::string> idle_roles = roles_out_of_service(file);
-  const bool well =
-      all_nodes_are_well(file, reports) && idle_roles.empty() && !a_link_stays_broken(file, reports);
+  const FleetFile copy = FleetFile::parse(read_whole_file(options.fleet), options.fleet);
+  const bool is_behind = copy.edit > file.edit && joining::lacks_edits_of(copy, file);
+  const bool well = all_nodes_are_well(file, reports) && idle_roles.empty() && !is_behind &&
+                    !a_link_stays_broken(file, reports);
   if (options.as_json) {
     fmt::print("{}\n", json_text(reports));
   } else {
@@ -235,6 +239,12 @@ void status(const StatusOptions& options) {
     fmt::print("{}", UpgradeView(file, reports).text(well, needed));
     print_short_machines(file, reports);
     for (const std::string& role : idle_roles) fmt::print("NO {} takes new work\n", role);
+    if (is_behind) {
+      fmt::print(
+          "the fleet LACKS an edit that this copy has, as after a restore: `duelcast fleet {}` gives it "
+          "that\n",
+          options.fleet.string());
+    }
   }
   if (!well) throw CLI::RuntimeError(1);
 }

@@ -55,6 +55,11 @@ void MachineDisk::save(const joining::Edition& edition) const {
 
 void MachineDisk::save(const joining::Vote& vote) const { write_checked(folder_ / kVoteName, vote); }
 
+void MachineDisk::forget_edition() const {
+  std::error_code stays;
+  for (const char* name : {kEditionName, kVoteName}) remove(folder_ / name, stays);
+}
+
 void MachineDisk::publish(const joining::Edition& edition, const joining::Page& own) const {
   for (const auto& [name, contents] : edition.head->files) write_if_other(folder_ / name, contents);
   write_if_other(fleet_file(), edition.text(&own));

@@ -23,6 +23,8 @@ class MachineDisk {
 
   void save(const joining::Edition& edition) const;
   void save(const joining::Vote& vote) const;
+  // The fleet runs on a plain file, whose edits no edition has.
+  void forget_edition() const;
   // It leaves a file alone that is the same, since nodes would read it again.
   void publish(const joining::Edition& edition, const joining::Page& own) const;
 

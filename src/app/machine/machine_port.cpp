@@ -5,6 +5,7 @@
 
 #include <boost/json.hpp>
 
+#include "fleet/joining/post.h"
 #include "fleet/joining/wanted.h"
 #include "runtime/node/metrics.h"
 
@@ -40,7 +41,7 @@ boost::json::array targets_of(const FleetFile& file) {
       targets.push_back(
           {{"targets", boost::json::array{endpoint_of(node.address, port)}}, {"labels", labels}});
     };
-    if (machines.insert(node.machine).second) add(node.machine, "machine", kMachinePort);
+    if (machines.insert(node.machine).second) add(node.machine, "machine", joining::kMachinePort);
     add(node.member.name, name_of(node.member.role), node.admin_port);
   }
   return targets;
@@ -98,7 +99,7 @@ MachinePort::MachinePort(boost::asio::io_context& io, const std::string& address
       world_(world),
       waiting_for_(std::move(waiting_for)),
       server_(io,
-              {.listen = {boost::asio::ip::make_address(address), kMachinePort},
+              {.listen = {boost::asio::ip::make_address(address), joining::kMachinePort},
                .max_connections = kMostConnections},
               [this](const HttpRequest& request, const Respond& respond) { handle(request, respond); }) {}
 

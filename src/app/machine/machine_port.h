@@ -5,9 +5,6 @@
 
 namespace duelcast {
 
-// Plain HTTP, and the same on every machine.
-inline constexpr uint16_t kMachinePort = 6991;
-
 // A joined machine's port for probes, autoscalers, Prometheus and proxies: /healthz, /readyz, /metrics,
 // /targets and /edges. No answer needs the fleet's writer.
 class MachinePort {

@@ -44,12 +44,12 @@ Membership::Membership(boost::asio::io_context& io, JoinOptions options, const s
     : LiveWorld(io, options.secret), disk_(data), seed_(std::move(options.seed)) {
   joining::Edition edition = disk_.edition(options.secret);
   joining::Wish& self = options.self;
-  // A file that lacks the machine has only old addresses to offer, which would be tried before the seed's.
-  const bool takes_first =
-      options.first.exists() && (seed_.empty() || options.first.find(self.name) != nullptr);
-  if (edition.stamp.count <= joining::Stamp::kFirst && takes_first) edition = options.first;
-  if (options.first.exists() && edition.stamp.count > joining::Stamp::kFirst)
-    spdlog::info("goes by the fleet's edition, and not by the given file: edit it with `duelcast fleet`");
+  // A file that lacks a new machine has only old addresses to offer, which would be tried before the seed's.
+  if (edition.exists() || seed_.empty() || options.given.find(self.name) != nullptr)
+    edition = joining::edition_at_start(std::move(edition), options.given);
+  if (options.given.exists() && edition.exists() && edition.stamp != options.given.stamp)
+    spdlog::info(
+        "goes by the fleet's edition, which is later than the given file: edit it with `duelcast fleet`");
   if (self.address.empty()) self.address = own_address(edition, self.name, seed_);
   post.listen(self.address, [this](const joining::Call& call) { return courier_->answer(call); });
   spdlog::info("running as machine {} at {}", self.name, self.address);

@@ -16,11 +16,11 @@ struct JoinOptions {
   // With no address, it takes the listed one if the machine has that, or else the one that leads to the
   // fleet.
   joining::Wish self;
-  // A host name or address of any machines of the fleet. It may be empty if there is a `first`.
+  // A host name or address of any machines of the fleet. It may be empty if a file is given.
   std::string seed;
   std::string secret;
-  // From the operator's file. The edition on the machine's disk wins over it.
-  joining::Edition first;
+  // From the operator's file, if there is one.
+  joining::Edition given;
 };
 
 // Runs a machine's courier on a thread of its own, and keeps the fleet file of its nodes current.

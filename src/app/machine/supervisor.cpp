@@ -29,6 +29,7 @@ class Supervisor {
       throw Refusal(Code::malformed,
                     fmt::format("no node in {} has machine = \"{}\"", path_.string(), machine_));
     }
+    MachineDisk(data_).forget_edition();
     const StopSignals stop([this] { hang_up(); });
     keep_nodes();
     while (!stop.wait(kPeriod)) keep_nodes();

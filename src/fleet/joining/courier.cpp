@@ -30,8 +30,7 @@ Courier::Courier(Surroundings& world, Wish self, Life life, Edition edition, Vot
   exchange_.on_edition = [this](const Edition& before) { take_edition(before); };
   if (const Page* page = own_page()) {
     known_at_ = kLongAgo;
-    if (page->has_members && this->edition().stamp.count > Stamp::kFirst)
-      asks_until_ = world_.now() + kLongestAsking;
+    if (page->has_members) asks_until_ = world_.now() + kLongestAsking;
   }
   // Newcomers fetch whole editions, so each begins at another seed.
   parent_ = static_cast<uint32_t>(life >> 1U);

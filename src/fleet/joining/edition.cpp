@@ -57,8 +57,14 @@ Head head_of(const FleetFile& file, const std::filesystem::path& path, const Hea
   return head;
 }
 
-Edition Edition::first(const FleetFile& file, const std::filesystem::path& path) {
-  return Diff::to(file, {}, head_of(file, path)).applied_to({});
+Edition edition_at_start(Edition on_disk, Edition given) {
+  return given.stamp.count >= on_disk.stamp.count ? std::move(given) : std::move(on_disk);
+}
+
+Edition Edition::given(const FleetFile& file, const std::filesystem::path& path) {
+  Diff diff = Diff::to(file, {}, head_of(file, path));
+  diff.follow({}, Stamp::count_of_given(file.edit));
+  return diff.applied_to({});
 }
 
 const Page* Edition::find(std::string_view name) const {
@@ -72,7 +78,7 @@ const Seat* Edition::seat_of(std::string_view name) const {
 }
 
 std::string Edition::text(const Page* own) const {
-  std::string all = head->text;
+  std::string all = FleetFile::edit_line(stamp.edit()) + head->text;
   for (const Shared<Page>& page : pages)
     all += own != nullptr && page->name == own->name ? own->text : page->text;
   return all;
@@ -133,6 +139,11 @@ void Diff::follow(Stamp before, uint64_t step) {
   base = before;
   stamp = {before.count + step};
   stamp.hash = hash64(wire::encode(*this));
+}
+
+void Diff::follow_as_edit(Stamp before, uint64_t edit) {
+  invariant(edit > before.edit(), "an edit is later than the one before it");
+  follow(before, Stamp::count_of_given(edit) + 1 - before.count);
 }
 
 }  // namespace duelcast::joining

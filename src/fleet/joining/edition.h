@@ -24,9 +24,16 @@ class Shared {
 };
 
 // Names an edition. The higher one is the later. A machine that has none has count 0.
+//
+// The count has the operator's last edit before the editions since. So of two histories, which a restore can
+// leave, the one with the latest edit wins, however long the other has grown.
 struct Stamp {
-  // That of a file which the operator has handed to a machine, and no writer has decided on.
-  static constexpr uint64_t kFirst = 1;
+  static constexpr uint64_t kEditionsPerEdit = 100'000;
+
+  // That of a file which the operator hands to a machine. It is below every edition that has the same edit.
+  static uint64_t count_of_given(uint64_t edit) { return std::max<uint64_t>(1, edit * kEditionsPerEdit); }
+  // See FleetFile::edit.
+  uint64_t edit() const { return count / kEditionsPerEdit; }
 
   uint64_t count = 0;
   uint64_t hash = 0;
@@ -66,8 +73,8 @@ struct Seat {
 };
 
 struct Edition {
-  // The files that it names lie in the folder of `path`.
-  static Edition first(const FleetFile& file, const std::filesystem::path& path);
+  // Of a file that the operator hands to a machine. The files that it names lie in the folder of `path`.
+  static Edition given(const FleetFile& file, const std::filesystem::path& path);
 
   bool exists() const { return stamp.count != 0; }
   // Null for a machine that is not listed.
@@ -104,6 +111,8 @@ struct Diff {
   void name_lives(std::span<const Seat> lives);
   // Gives it that base, and a stamp that is `step` later and tells it from any other.
   void follow(Stamp before, uint64_t step = 1);
+  // The same for an operator's edit, which must be later than that of `before`.
+  void follow_as_edit(Stamp before, uint64_t edit);
 
   Stamp base;
   Stamp stamp;
@@ -113,6 +122,9 @@ struct Diff {
   // Both are in the order of their names.
   std::vector<std::string> gone;
 };
+
+// What a machine starts on: the later of the two. A given file also replaces one that was given before.
+Edition edition_at_start(Edition on_disk, Edition given);
 
 // Of a file that was read from `path`. A file that it names is read too, unless `known` has it.
 Head head_of(const FleetFile& file, const std::filesystem::path& path, const Head& known = {});

@@ -11,8 +11,9 @@
 
 namespace duelcast::joining {
 
-// The same on every machine, and below those of its nodes.
+// The same on every machine, and below those of its nodes. The second has plain HTTP.
 inline constexpr uint16_t kCourierPort = 6990;
+inline constexpr uint16_t kMachinePort = 6991;
 
 struct Release {
   Format newest = kFormat;

@@ -1,12 +1,8 @@
 #include "fleet/joining/visit.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
-
-#include <thread>
 
 #include "fleet/fleet_edits.h"
-#include "fleet/machine_list.h"
 
 namespace duelcast::joining {
 namespace {
@@ -15,8 +11,9 @@ namespace {
 constexpr size_t kAskedAtOnce = 5;
 constexpr size_t kMostAsked = 30;
 constexpr Duration kEditLimit = 15s;
-// More editions than keepers that are cut off could write before they are found.
-constexpr uint64_t kForcedStep = 1'000'000;
+constexpr std::string_view kNoWriter =
+    "the fleet has no writer, since too few machines of its first stage cell answer. {} If they are gone for "
+    "good, give --without-writer";
 
 std::string text_of(const Page* page) { return page != nullptr ? page->text : ""; }
 
@@ -35,12 +32,13 @@ std::vector<Peer> keepers_in(const Edition& edition) {
 
 }  // namespace
 
-Visit::Visit(const FleetFile& copy, std::filesystem::path path)
-    : path_(std::move(path)), world_(io_, copy.secrets.node), exchange_(world_, {}, new_life(), {}) {
+Visit::Visit(std::unique_ptr<Visitor> visitor, const FleetFile& copy, std::filesystem::path path)
+    : visitor_(std::move(visitor)),
+      path_(std::move(path)),
+      copys_edit_(copy.edit),
+      exchange_(visitor_->world(), {}, visitor_->random() | 1U, {}) {
   std::vector<Peer> listed;
-  const char* seed = std::getenv("DUELCAST_JOIN");
-  for (std::string& address : addresses_of(seed != nullptr ? seed : ""))
-    listed.push_back({"", std::move(address)});
+  for (std::string& address : visitor_->world().seeds()) listed.push_back({"", std::move(address)});
   for (const bool of_cells : {true, false}) {
     for (const NodeEntry& node : copy.nodes) {
       const Peer peer{"", node.address};
@@ -75,66 +73,57 @@ std::vector<Card> Visit::ask(const std::vector<Peer>& peers, bool until_one) {
       if (answer && answer->from.has.count != 0) asked->cards.push_back(answer->from);
     });
   }
-  run_until([&] { return asked->left == 0 || (until_one && !asked->cards.empty()); });
+  visitor_->run_until([&] { return asked->left == 0 || (until_one && !asked->cards.empty()); });
   return asked->cards;
 }
 
-void Visit::run_until(const std::function<bool()>& done) {
-  io_.restart();
-  while (!done()) io_.run_one();
+std::vector<Seat> Visit::lives_in(const Edition& edition) {
+  std::vector<Seat> lives;
+  for (const Card& card : ask(keepers_in(edition))) lives.push_back({card.peer.name, card.life});
+  return lives;
 }
 
-FleetFile Visit::submit(const FleetFile& edited, bool renew, bool force) {
-  if (!edited.join || edited.secrets.node != file().secrets.node) {
-    throw Refusal(
-        Code::malformed,
-        "machines need [join] and the node secret to pass an edit on, so a change of either needs a "
-        "restart of all on the new file");
+void Visit::expect_writer() {
+  const std::vector<Seat> lives = lives_in(exchange_.edition());
+  if (!is_quorum(exchange_.edition(), lives))
+    throw std::runtime_error(fmt::format(kNoWriter, "Nothing was done."));
+}
+
+const Edition& Visit::submit(const FleetFile& edited, Head head, bool force) {
+  const Diff edit = Diff::to(edited, fetched_, std::move(head));
+  const Time limit = visitor_->world().now() + kEditLimit;
+  if (force) {
+    const std::vector<Seat> lives = lives_in(edit.applied_to(fetched_));
+    const Diff diff = rebased(edit, lives);
+    exchange_.take({&diff, 1});
   }
-  const Diff edit = Diff::to(edited, fetched_, head_of(edited, path_, renew ? Head() : *fetched_.head));
-  const Time limit = world_.now() + kEditLimit;
-  if (force) impose(edit);
   while (!has(edit)) {
-    if (world_.now() > limit) {
-      throw std::runtime_error(
-          "the fleet has no writer, since too few machines of its first stage cell answer. The edit may "
-          "still "
-          "take effect when they return. If they are gone for good, give --without-writer");
-    }
+    if (visitor_->world().now() > limit)
+      throw std::runtime_error(fmt::format(kNoWriter, "The edit may still take effect when they return."));
     std::optional<bool> decided;
     proposer_.propose(rebased(edit), keepers_in(exchange_.edition()),
                       [&](bool outcome) { decided = outcome; });
-    run_until([&] { return decided.has_value(); });
-    if (!*decided) std::this_thread::sleep_for(new_life() % 200 * 1ms);
+    visitor_->run_until([&] { return decided.has_value(); });
+    if (!*decided) visitor_->rest(visitor_->random() % 200 * 1ms);
   }
   // The old keepers too, in case no new one runs yet.
   std::vector<Peer> told = keepers_in(exchange_.edition());
   std::ranges::copy(keepers_in(fetched_), std::back_inserter(told));
   told.push_back(reached_);
   if (ask(told).empty()) throw std::runtime_error("no machine has confirmed the edit, so run this again");
-  return exchange_.edition().file(path_);
-}
-
-void Visit::impose(const Diff& edit) {
-  std::vector<Seat> lives;
-  for (const Card& card : ask(keepers_in(edit.applied_to(fetched_))))
-    lives.push_back({card.peer.name, card.life});
-  Diff diff = rebased(edit);
-  diff.name_lives(lives);
-  diff.follow(diff.base, kForcedStep);
-  exchange_.take({&diff, 1});
+  return exchange_.edition();
 }
 
 bool Visit::has(const Diff& edit) const {
   const Edition& now = exchange_.edition();
   const Edition wanted = edit.applied_to(fetched_);
-  return (!edit.head || *now.head == *wanted.head) &&
+  return now.stamp.edit() >= copys_edit_ && (!edit.head || *now.head == *wanted.head) &&
          std::ranges::all_of(machines_in(edit), [&](const std::string& name) {
            return text_of(now.find(name)) == text_of(wanted.find(name));
          });
 }
 
-Diff Visit::rebased(const Diff& edit) const {
+Diff Visit::rebased(const Diff& edit, std::span<const Seat> lives) const {
   const Edition& now = exchange_.edition();
   const auto refuse = [](const std::string& what) {
     throw std::runtime_error(
@@ -148,18 +137,11 @@ Diff Visit::rebased(const Diff& edit) const {
   // What the nodes have said of the edit holds only for the cells as they were.
   const FleetFile next = merged.file(path_);
   if (!moved_members(file(), now.file(path_)).empty()) refuse("a cell");
-  return Diff::to(next, now, *merged.head);
-}
-
-FleetFile load_current(const std::filesystem::path& path) {
-  FleetFile copy = FleetFile::load(path);
-  if (!copy.join) return copy;
-  try {
-    return Visit(copy, path).file();
-  } catch (const Refusal& refusal) {
-    spdlog::warn("goes by a copy that may be old: {}", refusal.what());
-    return copy;
-  }
+  Diff diff = Diff::to(next, now, *merged.head);
+  diff.name_lives(lives);
+  diff.follow_as_edit(now.stamp,
+                      FleetFile::next_edit(std::max(now.stamp.edit(), copys_edit_), visitor_->wall_ms()));
+  return diff;
 }
 
 }  // namespace duelcast::joining

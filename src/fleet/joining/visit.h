@@ -1,38 +1,54 @@
 #pragma once
 
-#include "fleet/joining/live_world.h"
 #include "fleet/joining/voting.h"
 
 namespace duelcast::joining {
 
+// What a command may ask of the outside.
+class Visitor {
+ public:
+  virtual ~Visitor() = default;
+
+  virtual Surroundings& world() = 0;
+  // The world calls back only within these two.
+  virtual void run_until(const std::function<bool()>& done) = 0;
+  virtual void rest(Duration span) = 0;
+  virtual WallMs wall_ms() = 0;
+  virtual uint64_t random() = 0;
+};
+
 // A command's dealings with a running fleet that has [join]. Its calls block.
 class Visit {
  public:
-  // Fetches the newest edition from the machines that this copy of the file lists, however old it is, or that
-  // DUELCAST_JOIN names. Throws if none answers.
-  Visit(const FleetFile& copy, std::filesystem::path path);
+  // Fetches the newest edition from the world's seeds, or from the machines that this copy of the file lists,
+  // however old it is. Throws if none answers.
+  Visit(std::unique_ptr<Visitor> visitor, const FleetFile& copy, std::filesystem::path path);
 
+  const Edition& fetched() const { return fetched_; }
   // That edition, as if it lay at the copy's path.
   FleetFile file() const { return fetched_.file(path_); }
-  // Makes the edit from `file()` to `edited`, and gives the outcome, which has what has changed meanwhile. It
-  // throws if that includes what the edit changes. With `renew`, certificates are read again from the copy's
-  // folder.
+  // The copy has an edit that is later than the fleet's last, as after a restore.
+  bool is_behind_copy() const { return fetched_.stamp.edit() < copys_edit_; }
+  // Throws unless enough keepers answer to decide an edit.
+  void expect_writer();
+  // Makes the edit from `file()` to `edited` with that head, and gives the outcome, which has what has
+  // changed meanwhile. It throws if that includes what the edit changes.
   //
   // `force` needs no quorum. Editions that the keepers write meanwhile are lost.
-  FleetFile submit(const FleetFile& edited, bool renew, bool force);
+  const Edition& submit(const FleetFile& edited, Head head, bool force);
 
  private:
   // Gives the cards of those that answer.
   std::vector<Card> ask(const std::vector<Peer>& peers, bool until_one = false);
-  void run_until(const std::function<bool()>& done);
-  void impose(const Diff& edit);
+  // Of the keepers that answer.
+  std::vector<Seat> lives_in(const Edition& edition);
   // The edit, for the present edition.
-  Diff rebased(const Diff& edit) const;
+  Diff rebased(const Diff& edit, std::span<const Seat> lives = {}) const;
   bool has(const Diff& edit) const;
 
+  std::unique_ptr<Visitor> visitor_;
   std::filesystem::path path_;
-  boost::asio::io_context io_;
-  LiveWorld world_;
+  uint64_t copys_edit_;
   Exchange exchange_;
   Proposer proposer_{exchange_};
   Edition fetched_;
@@ -40,8 +56,5 @@ class Visit {
   Peer reached_;
   std::string trouble_;
 };
-
-// The file at that path, or the running fleet's newest edition if the file has [join] and a machine answers.
-FleetFile load_current(const std::filesystem::path& path);
 
 }  // namespace duelcast::joining

@@ -25,4 +25,9 @@ struct Expiry {
 // shows or trusts on its own ports.
 std::optional<Expiry> first_expiry(const FleetFile& file, Role role, WallMs now);
 
+// Whether the first certificate in `file` was issued before that in `other`. False unless both have one.
+bool is_earlier(const std::filesystem::path& file, const std::filesystem::path& other);
+// Whether a client that dials this host name or address would take the first certificate in the file for it.
+bool is_for_host(const std::filesystem::path& file, const std::string& host);
+
 }  // namespace duelcast

@@ -1,8 +1,9 @@
-#include "app/certificates.h"
+#include "fleet/certificates.h"
 
 #include <fmt/chrono.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/x509v3.h>
 
 #include <utility>
 
@@ -82,6 +83,19 @@ std::optional<Expiry> first_expiry(const FleetFile& file, Role role, WallMs now)
   }
   if (all.empty()) return std::nullopt;
   return std::ranges::min(all, {}, [now](const Expiry& each) { return each.reach(now); });
+}
+
+bool is_earlier(const std::filesystem::path& file, const std::filesystem::path& other) {
+  const std::vector<Parsed> ours = certificates_in(file);
+  const std::vector<Parsed> theirs = certificates_in(other);
+  if (ours.empty() || theirs.empty()) return false;
+  return expiry_of(ours.front(), file).from_s < expiry_of(theirs.front(), other).from_s;
+}
+
+bool is_for_host(const std::filesystem::path& file, const std::string& host) {
+  const std::vector<Parsed> chain = certificates_in(file);
+  return !chain.empty() && (X509_check_ip_asc(chain.front().get(), host.c_str(), 0) == 1 ||
+                            X509_check_host(chain.front().get(), host.data(), host.size(), 0, nullptr) == 1);
 }
 
 }  // namespace duelcast

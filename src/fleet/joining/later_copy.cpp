@@ -1,0 +1,59 @@
+#include "fleet/joining/later_copy.h"
+
+#include "fleet/fleet_edits.h"
+
+namespace duelcast::joining {
+namespace {
+
+// It has joined by itself, and has no members.
+bool is_passing(const FleetFile& file, const std::string& machine) {
+  const auto entry = file.machines.find(machine);
+  return entry != file.machines.end() && !entry->second.planned &&
+         std::ranges::none_of(file.nodes, [&](const NodeEntry& node) {
+           return node.member.cell != 0 && node.machine == machine;
+         });
+}
+
+std::map<std::string, NodeEntry> first_nodes(const FleetFile& file) {
+  std::map<std::string, NodeEntry> nodes;
+  for (const NodeEntry& node : file.nodes) nodes.emplace(node.machine, node);
+  return nodes;
+}
+
+}  // namespace
+
+FleetFile with_edits_of(FleetFile copy, const FleetFile& fleet) {
+  copy.version = fleet.version;
+  const std::map<std::string, NodeEntry> listed = first_nodes(fleet);
+  std::map<std::string, MachineEntry> entries;
+  for (const auto& [name, node] : first_nodes(copy)) {
+    if (!copy.machines.contains(name)) continue;
+    if (const auto entry = fleet.machines.find(name); entry != fleet.machines.end()) {
+      entries[name] = entry->second;
+      entries[name].lasting |= copy.machines.at(name).lasting;
+      const std::string& address = listed.at(name).address;
+      if (address != node.address) move_machine(copy, name, {name, address, 1, node.member.zone});
+    } else if (is_passing(copy, name)) {
+      std::erase_if(copy.nodes, [&](const NodeEntry& each) { return each.machine == name; });
+    }
+  }
+  const std::map<std::string, NodeEntry> kept = first_nodes(copy);
+  for (const NodeEntry& node : fleet.nodes) {
+    if (kept.contains(node.machine) || (!entries.contains(node.machine) && !is_passing(fleet, node.machine)))
+      continue;
+    entries[node.machine] = fleet.machines.at(node.machine);
+    copy.nodes.push_back(node);
+  }
+  copy.machines = std::move(entries);
+  return copy;
+}
+
+bool lacks_edits_of(const FleetFile& copy, const FleetFile& fleet) {
+  const FleetFile merged = with_edits_of(copy, fleet);
+  return merged.digest() != fleet.digest() || std::ranges::any_of(merged.nodes, [&](const NodeEntry& node) {
+           const NodeEntry* present = fleet.find(node.member.name);
+           return present == nullptr || present->member.draining != node.member.draining;
+         });
+}
+
+}  // namespace duelcast::joining
