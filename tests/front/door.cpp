@@ -12,6 +12,7 @@ Door::Door(const HttpOptions& http, Format format) {
   sim.format = format;
   boot_cell<Stage>(sim, 1, disks, results);
   boot_cell<Tally>(sim, 101, disks);
+  stages_keys.emplace(sim.node(sim.fleet().find_cell(1)->members.front()), Keys{{kKey}, {kTokenKey}});
   for (const NodeId id : sim.fleet().with_role(Role::mixer)) sim.start<Mixer>(id);
   Edge& edge = sim.start<Edge>(node_id("edge0"));
   the_edge = &edge;

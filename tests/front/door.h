@@ -6,6 +6,7 @@
 
 #include <boost/json.hpp>
 
+#include "common/keys/key_inquiry.h"
 #include "edge/api/front_door.h"
 #include "front/openapi.h"
 #include "stage/results/results.h"
@@ -64,6 +65,8 @@ class Door : public testing::Test {
   Loop loop;
   Edge* the_edge = nullptr;
   StageClient* edges_stage = nullptr;
+  // The stage's fleet file.
+  std::optional<KeyWitness> stages_keys;
   std::optional<FrontDoor> door;
   std::optional<Peer> client;
 };

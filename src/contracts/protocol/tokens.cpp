@@ -61,18 +61,25 @@ std::string signature_of(const TokenKey& key, const std::string& signed_part) {
   return absl::WebSafeBase64Escape(hmac_sha256(key.secret, signed_part));
 }
 
+uint64_t name_of_platform_key(std::string_view key) { return hash64(hmac_sha256(key, "the name of a key")); }
+uint64_t name_of_token_key(std::string_view id) { return hash64(id); }
+
 // Gives the claims, which are not parsed unless the signature is right, and the key's fingerprint.
 std::pair<boost::json::value, uint64_t> verify(const Keys& keys, const std::string& token) {
   const std::vector<std::string> parts = absl::StrSplit(token, absl::MaxSplits('.', 3));
   boost::json::value decoded = parts.size() == 3 ? decode(parts[0]) : nullptr;
-  demand(decoded.is_object() && token.find('\0') == std::string::npos,
-         "the credential is neither a platform key nor a JWT");
+  if (!decoded.is_object() || token.find('\0') != std::string::npos)
+    throw UnknownKey(name_of_platform_key(token), "the credential is neither a platform key nor a JWT");
   boost::json::object& header = decoded.get_object();
   demand(header["alg"] == "HS256", "the token must be signed with HS256");
   demand(!header.contains("crit"), "the token's crit header asks for an unknown extension");
   const auto key =
       std::ranges::find_if(keys.tokens, [&](const TokenKey& key) { return header["kid"] == key.id.c_str(); });
-  demand(key != keys.tokens.end(), "the token's kid header names no known key");
+  if (key == keys.tokens.end()) {
+    const boost::json::string* id = header["kid"].if_string();
+    throw UnknownKey(name_of_token_key(id != nullptr ? id->c_str() : ""),
+                     "the token's kid header names no known key");
+  }
   const std::string unpadded = parts[2].substr(0, parts[2].find_last_not_of('=') + 1);
   demand(same_secret(signature_of(*key, parts[0] + "." + parts[1]), unpadded),
          "the token's signature is wrong");
@@ -130,6 +137,14 @@ std::string battle_signature(const TokenKey& key, const BattleId& battle, std::s
 }
 
 }  // namespace
+
+std::vector<uint64_t> names_of(const Keys& keys) {
+  std::vector<uint64_t> names;
+  names.reserve(keys.platform.size() + keys.tokens.size());
+  for (const std::string& key : keys.platform) names.push_back(name_of_platform_key(key));
+  for (const TokenKey& key : keys.tokens) names.push_back(name_of_token_key(key.id));
+  return names;
+}
 
 std::string sign_token(const TokenKey& key, const Claims& claims) {
   if (key.secret.empty()) throw Refusal(Code::malformed, "the signing key is empty");

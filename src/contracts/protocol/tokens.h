@@ -1,6 +1,7 @@
 // The credentials of docs/protocol.md. No error message repeats one.
 #pragma once
 
+#include "base/error.h"
 #include "contracts/model/grant.h"
 #include "contracts/model/time_bounds.h"
 
@@ -17,6 +18,20 @@ struct Keys {
   std::vector<std::string> platform;
   // The first one signs.
   std::vector<TokenKey> tokens;
+};
+
+// What nodes call each key among themselves. A name gives no secret away.
+std::vector<uint64_t> names_of(const Keys& keys);
+
+// The refusal of a credential that a newer fleet file may have the key for.
+class UnknownKey : public Refusal {
+ public:
+  UnknownKey(uint64_t name, const std::string& message) : Refusal(Code::unauthorized, message), name_(name) {}
+  // See names_of.
+  uint64_t name() const { return name_; }
+
+ private:
+  uint64_t name_;
 };
 
 enum class TokenRole : uint8_t { viewer, host };

@@ -184,7 +184,12 @@ void dispatch(Call call) {
   }
   const Route& route = find_route(call);
   if (route.if_full == IfFull::refused) request.need_room();
-  if (route.callers != kPublic) check_caller(call, route.callers);
+  try {
+    if (route.callers != kPublic) check_caller(call, route.callers);
+  } catch (const UnknownKey& key) {
+    return call.keyring.inquiry().judge(
+        key, [respond = call.respond](const Error& refusal) { respond(HttpResponse::error(refusal)); });
+  }
   check_query(request, route);
   read_visit(call, route);
   for (const std::string& argument : call.arguments) {

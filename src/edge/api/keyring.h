@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "contracts/protocol/tokens.h"
+#include "common/keys/key_inquiry.h"
 #include "edge/edge.h"
 #include "runtime/http/session.h"
 #include "runtime/node/node.h"
@@ -13,12 +13,14 @@ namespace duelcast::api {
 // platform's are closed, and a viewer's goes on watching while its votes wait for a new token.
 class Keyring final : public TokenChecker {
  public:
-  Keyring(Node& node, Keys keys) : node_(node) { set(std::move(keys)); }
+  Keyring(Node& node, Keys keys) : node_(node), inquiry_(node) { set(std::move(keys)); }
 
   const Keys& keys() const { return keys_; }
   void set(Keys keys);
   // Closes the socket if that key goes while the returned session lives.
   std::unique_ptr<Session> tie(uint64_t key, Socket& socket, std::unique_ptr<Session> session);
+
+  KeyInquiry& inquiry() { return inquiry_; }
 
   // Throws Refusal.
   Claims check(std::string_view token) const;
@@ -29,6 +31,7 @@ class Keyring final : public TokenChecker {
   class Tied;
 
   Node& node_;
+  KeyInquiry inquiry_;
   Keys keys_;
   std::vector<uint64_t> fingerprints_;
   std::set<Tied*> tied_;
