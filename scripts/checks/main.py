@@ -9,6 +9,7 @@ import sys
 import time
 from pathlib import Path
 
+from gauge import gauge_seconds
 from job import Job, Kind
 from process import Process
 from report import Report
@@ -85,10 +86,13 @@ def run(jobs, schedule: Schedule, choice: Choice, weights: Weights, report: Repo
 def main():
     for stop in signal.SIGTERM, signal.SIGHUP:
         signal.signal(stop, signal.default_int_handler)
-    choice, weights, report = Choice(sys.argv[1:]), Weights(), Report()
+    choice, report = Choice(sys.argv[1:]), Report()
+    compilers = int(os.environ.pop("JOBS"))
+    gauge_s = gauge_seconds(compilers)
+    weights = Weights(gauge_s)
+    report.say(f"The gauge took {gauge_s:.2f} s, so tests in real time book {weights.slowness:.2f} times their cores")
     if "lint" in choice.steps:
         subprocess.run(["scripts/checks/lint", "--prepare"], check=True)
-    compilers = int(os.environ.pop("JOBS"))
     schedule = Schedule(sorted(os.sched_getaffinity(0)), most_untimed=compilers)
     try:
         run(first_jobs(choice.steps, compilers), schedule, choice, weights, report)

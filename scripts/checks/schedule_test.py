@@ -6,6 +6,7 @@ import unittest
 
 from job import Job, Kind
 from schedule import SPARE_CORES, Schedule
+from weights import RECORDED_GAUGE_S, Weights
 
 
 def play(jobs, core_count: int, on_start=lambda schedule, job: None) -> dict[Job, float]:
@@ -29,6 +30,14 @@ def some(kind: Kind, count: int, seconds: float, cores: float = 1) -> list[Job]:
 
 
 class ScheduleTest(unittest.TestCase):
+    def test_a_slower_processor_books_more_cores_and_a_faster_one_no_fewer(self):
+        for name in "bugs:pages/far-host-sends-least.mjs", "bugs:one-that-was-never-measured":
+            faster, recorded, slower = (
+                Weights(times * RECORDED_GAUGE_S).apply(Job(name, Kind.TIMED, [], 60, 2)).cores for times in (0.5, 1, 3)
+            )
+            self.assertEqual(faster, recorded)
+            self.assertAlmostEqual(slower, 3 * recorded)
+
     def check_cores(self, schedule: Schedule, started: Job):
         builds, timed, solitary, untimed = schedule.running.values()
         self.assertFalse(builds and (timed or solitary))
