@@ -14,13 +14,15 @@ class ShortEdges : public Delivery {
   static constexpr size_t kEach = 600;
 
   // Every fourth pair of viewers are spectators.
-  void seat(uint16_t segment_ms, Duration voting = 300s) {
+  void seat(
+      uint16_t segment_ms, Duration voting = 300s, const std::function<void()>& at_first = [] {}) {
     spdlog::set_level(spdlog::level::critical);
     BattleSpec spec = thin_battle(2, voting);
     spec.media.segment_ms = segment_ms;
     start({.edges = 2, .relays = 1, .mixers = 2, .stage_cells = 1, .tally_cells = 1}, spec);
     zero = cluster->now() - 1s + voting;
     edges = cluster->with_role(Role::edge);
+    at_first();
     for (size_t i = 0; i < edges.size() * kEach; ++i, cluster->run_for(3ms)) {
       const Grant grant{.room = "host0", .only_watches = is_spectator(i)};
       people.emplace_back(&cluster->add_viewer(i % edges.size(), grant))->join(battle, {});
@@ -150,6 +152,65 @@ TEST_F(ShortEdges, KeepTheirFirstVotersLiveAndEndTheRightNumberInOneStep) {
     if (is_spectator(i) || people[i]->lost_connections > 0) continue;
     ASSERT_FALSE(std::ranges::any_of(people[i]->segments, &Layout::is_bridge, &Segment::layout)) << i;
   }
+}
+
+TEST_F(ShortEdges, CountTheVotesOfThoseWhoseRunsTheyHaveEnded) {
+  seat(250, 40s);
+  tell_of_a_fault();
+  for (SimViewer* viewer : people) {
+    viewer->after_run = [this, viewer](Code code) {
+      if (code == Code::overloaded) viewer->join(battle, {});
+    };
+  }
+  give_all(0.5);
+  cluster->run_for(zero - 1s - cluster->now());
+  std::vector<std::pair<SimViewer*, VoteId>> votes;
+  for (size_t i = 0; i < people.size() && votes.size() < 50; ++i) {
+    const client::Viewer& client = people[i]->client();
+    if (is_spectator(i) || client.watching() || people[i]->run_ends.empty()) continue;
+    ASSERT_TRUE(client.enrolled()) << i;
+    EXPECT_GT(client.countdown(cluster->now()), 0s);
+    EXPECT_LT(client.countdown(cluster->now()), 3s);
+    votes.emplace_back(people[i], people[i]->vote(0));
+  }
+  ASSERT_EQ(votes.size(), 50);
+  for (const auto& each : votes) {
+    cluster->await("an answer", [&] { return each.first->answers.contains(each.second); });
+    EXPECT_TRUE(each.first->answers.at(each.second).saved());
+  }
+}
+
+TEST_F(ShortEdges, RankASpectatorWhoHasSignedInAsAVoter) {
+  struct : Socket, TokenChecker {
+    void send(std::string_view /*frames*/, const SharedFrame* /*shared*/) override { ++writes; }
+    size_t unsent() override { return 0; }
+    void close() override { ADD_FAILURE(); }
+    Grant check_viewer(std::string_view /*token*/) const override { return {.room = "host0", .token = 2}; }
+    bool holds(uint64_t /*key*/) const override { return true; }
+    int writes = 0;
+  } oldest;
+  std::unique_ptr<Session> session;
+  const auto send = [&](std::string message) {
+    cluster->sim().after(0us, edges[0], [&, message] { session->on_message(message); });
+  };
+  seat(250, 300s, [&] {
+    const Grant spectator{.room = "host0", .token = 1, .only_watches = true};
+    session = cluster->edge(edges[0])->edge.open_viewer(oldest, spectator, &oldest);
+    send(protocol::encode(protocol::Join{.battle = battle}));
+  });
+  tell_of_a_fault();
+  for (const double ratio : {0.4, 3.0}) {
+    give_all(ratio);
+    cluster->run_for(2s);
+  }
+  ASSERT_EQ(total("viewers_turned_out_total"), 0);
+  send(protocol::encode(protocol::NewToken{"a voter's"}));
+  give_all(0.4);
+  cluster->run_for(10s);
+  ASSERT_GT(total("viewers_turned_out_total"), kEach / 2);
+  oldest.writes = 0;
+  cluster->run_for(3s);
+  EXPECT_GE(oldest.writes, 5);
 }
 
 // Each works for a fifth of the time, and waits for a core for nearly two thirds of it.

@@ -51,7 +51,7 @@ void Client::connect(Time now, EdgeNumber edge) {
 // Event: a turn or a rest ends.
 
 Rota::Pace Client::pace() const {
-  if (in_line() && !wants_second()) return Rota::Pace::in_line;
+  if (in_line() && !wants_second() && !racing()) return Rota::Pace::in_line;
   // A second that takes votes but is not Ready may be busy or cut off. It gets more time once each edge has
   // had a turn.
   const bool seeks = wants_second() || (has_votes() && rota_.in_first_round());
@@ -229,7 +229,7 @@ void Client::suspect(Time now) {
 void Client::start_race(Time now) {
   state_ = State::racing;
   // A race for votes may be far into its back-off, and its Ready is too old to prove a way.
-  if (second_open() || wants_second() || deaf()) rota_.forget_failures();
+  if (second_open() || wants_second() || deaf() || in_line()) rota_.forget_failures();
   if (deaf()) rota_.prefer({edge_});
   rota_.set_due(now);
 }

@@ -29,6 +29,7 @@ class Countdown {
   Duration left(Time now) const {
     return due_ ? std::clamp(shown_ + held_ - (now - *due_), Duration{}, shown_) : Duration{};
   }
+  bool known() const { return due_.has_value(); }
   // The last segment said that the next has the same countdown.
   bool stopped() const { return held_ > 0us; }
 

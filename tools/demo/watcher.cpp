@@ -43,9 +43,13 @@ Watcher::Watcher(Gateway& gateway, Screen& screen, const BattleId& battle, Token
 void Watcher::join(const Battle& battle, Layout layout) {
   if (layout.focus == protocol::kOwnRoomFocus) layout.size = nearest_offered(battle.spec.sizes, layout.size);
   take_names(battle);
+  join(battle.id, layout);
+}
+
+void Watcher::join(BattleId battle, Layout layout) {
   next_index_.reset();
   const Time now = client::steady_now();
-  viewer_.join(now, battle.id, layout, {now});
+  viewer_.join(now, battle, layout, {now});
   socket_.review_deadline();
 }
 
@@ -165,6 +169,11 @@ void Watcher::end_run(Code code, std::optional<BattleId> next) {
   joins_unread_ = joins_unread_ && code == Code::unknown_battle;
   if (joins_unread_) return look_up_alarm_.set(client::steady_now() + kAskAgain);
   if (next) return go_to(*next);
+  if (code == Code::overloaded || code == Code::out_of_window) {
+    screen_.say(code == Code::overloaded ? "The edge is full. Waiting for room."
+                                         : "Fell behind. Joining anew.");
+    return join(viewer_.battle(), viewer_.layout());
+  }
   // A refused join does not name the next battle, but the battle does.
   if (code == Code::taken_down || (code == Code::ended && !next_index_)) {
     next_ = viewer_.battle();
@@ -189,7 +198,7 @@ void Watcher::look_up_next() {
           if (json.error().code == Code::unauthorized && token == socket_.token() &&
               (joins_unread_ || next_ != viewer_.battle())) {
             joins_unread_ = true;
-            return join({.id = next_}, {protocol::kOwnRoomFocus, size_});
+            return join(Battle{.id = next_}, {protocol::kOwnRoomFocus, size_});
           }
           if (!is_transient(json.error().code) && json.error().code != Code::unknown_battle)
             end_ = json.error();

@@ -53,6 +53,7 @@ class Watcher final : client::ViewerListener {
   void on_connection_lost(Time now, const Error& error) override;
   void on_stopped(Time now, const Error& error) override;
 
+  void join(BattleId battle, Layout layout);
   void end_run(Code code, std::optional<BattleId> next);
   void go_to(const BattleId& next);
   void look_up_next();

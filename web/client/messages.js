@@ -56,15 +56,22 @@ const clock = (ms) => [...u16(Math.floor(ms) % 65536), ...u16(Math.floor(ms / 65
  * @param {Layout} layout
  * @param {number | undefined} nextIndex
  * @param {number} lastSegmentAgeMs Infinity if there was none.
- * @param {{chains?: boolean, chain?: Layout, visit?: number, stance?: number}} [more] `chain` is the layout of the last
- * segment, if that was chained.
+ * @param {{chains?: boolean, chain?: Layout, visit?: number, stance?: number, goesOn?: boolean}} [more] `chain` is the
+ * layout of the last segment, if that was chained.
  */
 export function encodeJoin(request, battle, layout, nextIndex, lastSegmentAgeMs, more = {}) {
-  const { chains = false, chain, visit = 0, stance = STANCES.votes } = more;
+  const { chains = false, chain, visit = 0, stance = STANCES.votes, goesOn = false } = more;
   const resume = nextIndex === undefined ? [0] : [1, ...varint(nextIndex)];
   const able = [REPORTS_AND_PASSES, Number(chains), ...(chains && chain ? [1, chain.focus, chain.size] : [0])];
   const run = [...id(battle), layout.focus, layout.size, ...resume, ...age(lastSegmentAgeMs)];
-  return Uint8Array.of(16, ...u16(request), ...run, ...able, ...varint(visit), ...(stance ? [stance] : []));
+  return Uint8Array.of(
+    16,
+    ...u16(request),
+    ...run,
+    ...able,
+    ...varint(visit),
+    ...(goesOn ? [stance, 1] : stance ? [stance] : []),
+  );
 }
 
 /**
@@ -89,7 +96,8 @@ export function encodeToken(token) {
  */
 export const encodeReport = (count, atMs, waitedMs) => Uint8Array.of(28, count, ...clock(atMs), ...age(waitedMs));
 
-export const encodeLeave = (allAnswered = false, gaveUp = false) => Uint8Array.of(19, gaveUp ? 2 : Number(allAnswered));
+export const encodeLeave = (allAnswered = false, gaveUp = false, keepsRun = false) =>
+  Uint8Array.of(19, gaveUp ? 2 : Number(allAnswered), ...(keepsRun ? [1] : []));
 
 /**
  * @param {number} stamp
@@ -257,6 +265,7 @@ function read(reader) {
         request: reader.uint(2),
         layout: readLayout(reader),
         media: readMedia(reader),
+        mayGoOn: !reader.ended && reader.uint(1) !== 0,
       });
     case 21:
       return /** @type {const} */ ({
@@ -265,6 +274,7 @@ function read(reader) {
         code: code(),
         edges: reader.ended ? [] : [reader.text()].filter(Boolean),
         inLine: !reader.ended && reader.uint(1) !== 0,
+        silenceMs: reader.ended ? 0 : 1000 * reader.uint(1),
       });
     case 22:
       return /** @type {const} */ ({ type: "switched", tap: reader.uint(2), code: code() });
@@ -276,6 +286,7 @@ function read(reader) {
         code: code(),
         next: reader.uint(1) ? reader.id() : undefined,
         inLine: !reader.ended && reader.uint(1) !== 0,
+        silenceMs: reader.ended ? 0 : 1000 * reader.uint(1),
       });
     case 26:
       return /** @type {const} */ ({ type: "probe", stamp: reader.uint(2) });

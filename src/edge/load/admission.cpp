@@ -31,7 +31,7 @@ Admission::Admission(Node& node, Overload& overload, const EdgeLoads& loads)
                        [this] { return bits_per_s_ / 8.0; });
 }
 
-bool Admission::has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const {
+bool Admission::has_room(size_t runs, int64_t bits_per_s, Newcomer who) const {
   if (runs > 0 && who == Newcomer::fresh && overload_.gives_up(Comfort::newcomers) &&
       !overload_.has_seats(runs))
     return false;

@@ -27,7 +27,7 @@ class Admission {
 
   // Whether the edge can carry this many more runs and bits a second. Viewers who were watching already may
   // go a little over the limits, which is the slack for taking over from a dead edge.
-  bool has_room(size_t runs, uint32_t bits_per_s, Newcomer who) const;
+  bool has_room(size_t runs, int64_t bits_per_s, Newcomer who) const;
   // The same for one Join. A refusal tells the door that a crowd may be outside.
   bool admit(uint32_t bits_per_s, Newcomer who);
   // The share in use of the nearest limit: viewers, bitrate, connections or CPU.

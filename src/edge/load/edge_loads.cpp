@@ -19,6 +19,8 @@ constexpr Duration kWatchedAfterCut = 5 * kPostEvery;
 // An edge is given others' viewers up to this load, and only if it has this much less than they.
 constexpr double kRoomBelow = 0.9;
 constexpr double kLighterBy = 0.2;
+// However many edges are full, each may fill so large a part of a neighbour's free seats with each post.
+constexpr int kMostTakers = 4;
 // A rise by so much is posted early, once it may leave the edge with no room.
 constexpr double kRise = 0.15;
 constexpr Duration kLeastPostGap = 100ms;
@@ -147,11 +149,22 @@ double EdgeLoads::room() const {
   return sum;
 }
 
+// Each full edge may have a line.
+std::vector<std::pair<NodeId, double>> EdgeLoads::with_seats() const {
+  std::vector<std::pair<NodeId, double>> edges;
+  int takers = 1;
+  for (const auto& [edge, load] : posts_) {
+    if (edge == node_.id() || of(edge) == kClosed) continue;
+    load < 1 ? void(edges.emplace_back(edge, 1 - load)) : void(++takers);
+  }
+  for (auto& [edge, share] : edges) share /= std::min(takers, kMostTakers);
+  return edges;
+}
+
 // If the room has gone since the viewers were chosen, it was promised all the same.
 void EdgeLoads::announce_movers() {
   announced_movers_at_ = node_.now();
   if (auto edges = with_room(); !edges.empty()) takers_ = std::move(edges);
-  if (node_.format() < AnnounceMovers::kSince) return;
   for (const NodeId edge : std::views::keys(takers_)) {
     Time& announced = announced_at_.try_emplace(edge, kLongAgo).first->second;
     if (node_.now() < announced + kAnnounceEvery) continue;

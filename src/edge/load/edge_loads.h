@@ -28,6 +28,9 @@ class EdgeLoads : public Part {
   std::vector<std::pair<NodeId, double>> with_room() const;
   // The sum of those shares.
   double room() const;
+  // The others that would admit a newcomer, each with this edge's part of the share of its limits that is
+  // free.
+  std::vector<std::pair<NodeId, double>> with_seats() const;
   // Tells the edges with room that viewers are on their way, so that they let them in whatever befalls them.
   void announce_movers();
   Time announced_movers_at() const { return announced_movers_at_; }

@@ -43,6 +43,7 @@ class Pacer {
   bool fits_a_pair() const;
 
   Duration period() const { return segment_ms_ * 1ms; }
+  Time last_picture() const { return last_picture_; }
   bool started() const { return started_; }
   // Whether the next segment's bitrate is above the last one's.
   bool rising() const { return started_ && bits_per_s_ > sent_bits_per_s_[0]; }

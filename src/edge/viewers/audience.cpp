@@ -14,6 +14,8 @@ constexpr Duration kLeavingSpread = 2s;
 constexpr int64_t kLeastProbesPerS = 5;
 constexpr int64_t kRunsForProbePerS = 100;
 constexpr Duration kWelcomeEvery = 50ms;
+// A refusal has to fit the small messages' burst at the lowest bitrate.
+constexpr size_t kLongestNamedUrl = 80;
 
 }  // namespace
 
@@ -115,12 +117,15 @@ std::vector<std::string> Audience::other_edges(const BattleId& battle) {
 }
 
 std::string Audience::edge_with_room(const BattleId& battle, bool or_abroad) const {
-  // A refusal has to fit the small messages' burst at the lowest bitrate.
-  constexpr size_t kLongestNamedUrl = 80;
   const Directions::Viewers viewers = Directions::viewers_of(battles, battle);
   auto urls = directions_.by_room(loads().with_room(), battle, viewers, runs());
   if (urls.empty() && or_abroad) urls = directions_.abroad(battle, viewers);
   return urls.empty() || urls.front().size() > kLongestNamedUrl ? "" : urls.front();
+}
+
+std::string Audience::url_of(NodeId edge) const {
+  const auto* found = node_.fleet().find(edge);
+  return found == nullptr || found->url.size() > kLongestNamedUrl ? "" : found->url;
 }
 
 bool Audience::may_probe() {

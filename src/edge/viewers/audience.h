@@ -67,11 +67,15 @@ class Audience : public Part {
   std::vector<std::string> other_edges(const BattleId& battle);
   // For a Join's refusal. If none nearby has any, it is empty, `or_abroad` one of another region.
   std::string edge_with_room(const BattleId& battle, bool or_abroad = false) const;
+  // The same for one edge.
+  std::string url_of(NodeId edge) const;
 
   // Callbacks name a viewer by a number, as it may be gone when they run.
   uint32_t add(Viewer& viewer);
   void remove(uint32_t number);
   Viewer* find(uint32_t number) const;
+  // Counts the connections that have asked for a run.
+  uint64_t next_arrival() { return ++arrivals_; }
   // In no order.
   const absl::flat_hash_map<uint32_t, Viewer*>& viewers() const { return viewers_; }
   int64_t runs() const { return admission.runs(); }
@@ -88,10 +92,7 @@ class Audience : public Part {
   // Says Ready to the viewer, as soon as this edge would take it.
   void welcome(uint32_t number);
   // Its next Ready comes from the waiting line.
-  void line_up(WaitingLine::Ticket& ticket, uint32_t number, WaitingLine::Wish wish) {
-    unwelcomed_.erase(number);
-    line.add(ticket, number, wish);
-  }
+  void unwelcome(uint32_t number) { unwelcomed_.erase(number); }
 
   bool draining() const { return draining_; }
   void on_drain() override;
@@ -110,6 +111,7 @@ class Audience : public Part {
   absl::flat_hash_map<uint32_t, Viewer*> viewers_;
   Allowance probes_;
   uint32_t next_number_ = 0;
+  uint64_t arrivals_ = 0;
   const delivery::Upstreams& upstreams_;
   absl::btree_set<uint32_t> unwelcomed_;
   Timer welcome_{node_, [this] { welcome_waiting(); }};

@@ -27,7 +27,8 @@ Index Run::Feed::oldest_wanted() const {
   return std::max(*run_.next_, head->newest - std::min(head->newest, showable));
 }
 
-Run::Run(Audience& audience, Outlet& outlet, Timer& wake, const protocol::Join& join, bool watching)
+Run::Run(Audience& audience, Outlet& outlet, Timer& wake, const protocol::Join& join, bool watching,
+         const WaitingLine::Ticket* ticket)
     : audience_(audience),
       outlet_(outlet),
       wake_(wake),
@@ -36,7 +37,9 @@ Run::Run(Audience& audience, Outlet& outlet, Timer& wake, const protocol::Join& 
       next_(join.next_index),
       needed_at_(joined_at_ + deadline::kPlayerBuffer),
       turn_(audience.node().world().random()),
-      newcomer_(newcomer_for(joined_at_, outlet, join, watching)) {}
+      newcomer_(newcomer_for(joined_at_, outlet, join, watching)),
+      referred_to_(ticket != nullptr ? ticket->referred_to() : std::nullopt),
+      waited_(ticket != nullptr) {}
 
 Duration Run::behind(Time now) const {
   if (!started_ || over_) return 0us;
@@ -54,8 +57,10 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
   if (layout.focus == protocol::kOwnRoomFocus)
     layout.focus = default_focus(this->battle(), grant, layout.size);
   if (next_ && admit(layout) == Code::overloaded) Place::lend_old(audience_.places, grant.token);
-  if (const Code code = admit(layout); code != Code::ok) {
-    const bool stranger = newcomer_ == Newcomer::fresh && !outlet_.turned_out();
+  if (Code code = admit(layout); code != Code::ok) {
+    // No room will be of use to it any more.
+    if (code == Code::overloaded && this->battle().phase == Phase::ended) code = Code::ended;
+    const bool stranger = newcomer_ == Newcomer::fresh && !outlet_.turned_out() && !waited_;
     in_line_ = code == Code::overloaded && (!stranger || audience_.line.takes_strangers());
     join_.layout = layout;
     return end_in(layout, code);
@@ -67,8 +72,21 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
   linked_ = next_ && join_.chains && join_.chain == layout && media().has_chains();
   follow(linked_ ? layout.chain() : layout,
          can_shrink(layout, is_auto(join_.layout)) ? Need::enlarging : need_to_go_on());
-  if (join_.last_segment_age_ms != protocol::kNoLastSegment)
+  if (join_.last_segment_age_ms != protocol::kNoLastSegment && !resumes_in_stride())
     outlet_.pacer().resume(joined_at_, joined_at_ - join_.last_segment_age_ms * 1ms);
+}
+
+// This connection has brought the viewer's last segment, and on time, so its pacer knows all that counts.
+bool Run::resumes_in_stride() const {
+  const Duration age = join_.last_segment_age_ms * 1ms;
+  const Time latest = outlet_.pacer().last_picture() + outlet_.transit().round_trip() + deadline::kHoldAfter;
+  return outlet_.pacer().started() && joined_at_ - age <= latest &&
+         age <= media().segment() + deadline::kHoldAfter;
+}
+
+void Run::go_on(uint16_t request) {
+  join_.request = request;
+  owes_joined_ = true;
 }
 
 std::optional<WaitingLine::Wish> Run::wish() const {
@@ -90,7 +108,7 @@ void Run::offer_to(const Grant& grant) {
 
 void Run::withhold(bool withheld) {
   withheld_ = withheld;
-  wake_.set_soon();
+  if (!started_) wake_.set_soon();
 }
 
 Code Run::admit(Layout layout) const {
@@ -112,7 +130,7 @@ void Run::end_in(Layout layout, Code code) {
                     media().segment_budget(layout.rung()), Risk::none, false);
       outlet_.queue(terms);
       outlet_.stated(terms);
-      outlet_.queue(protocol::Joined{join_.request, layout, media()});
+      outlet_.queue(joined(layout));
     }
   }
   end(code);
@@ -220,7 +238,7 @@ Time Run::advance(Time now) {
     end_in(current_.layout(), code);
     return kNever;
   }
-  if (withheld_) return kNever;
+  if (withheld_ && !started_) return kNever;
   if (!next_) return current_.stream()->current() ? try_picture(now, index) : kNever;
   const Time too_old = too_old_at(index);
   if (now >= too_old) return try_bridge(now, index);
@@ -235,18 +253,21 @@ void Run::end(Code code, bool by_viewer) {
   if (std::exchange(over_, true)) return;
   if (log_) log_->end = by_viewer ? "left" : name_of(code);
   answer_tap(started_ ? Code::ended : Code::not_watching);
+  constexpr uint8_t kSilenceS = WaitingLine::kSilence / 1s;
   if (!started_) {
     audience_.counters.refused_joins += by_viewer ? 0 : 1;
     turned_away_ = code == Code::overloaded;
-    const std::string edge = code == Code::overloaded ? audience_.edge_with_room(join_.battle) : "";
-    outlet_.queue(protocol::JoinRefused{join_.request, code, edge, in_line_});
+    const std::string edge = !turned_away_  ? ""
+                             : referred_to_ ? audience_.url_of(*referred_to_)
+                                            : audience_.edge_with_room(join_.battle);
+    outlet_.queue(protocol::JoinRefused{join_.request, code, edge, in_line_, kSilenceS});
   } else if (!by_viewer) {
     const bool meant = code == Code::ended || code == Code::taken_down || code == Code::forbidden;
     audience_.counters.broken_runs += meant ? 0 : 1;
     // Clients go to the next battle whenever it is named.
     const bool over = code == Code::ended || code == Code::taken_down || battle().phase == Phase::ended;
     in_line_ = outlet_.turned_out();
-    outlet_.queue(protocol::RunEnded{code, over ? battle().next : std::nullopt, in_line_});
+    outlet_.queue(protocol::RunEnded{code, over ? battle().next : std::nullopt, in_line_, kSilenceS});
   }
 }
 

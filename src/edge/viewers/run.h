@@ -22,8 +22,10 @@ namespace duelcast {
 
 class Run {
  public:
-  // `wake` is set whenever `step` has something new to look at. `watching` if the connection has had a run.
-  Run(Audience& audience, Outlet& outlet, Timer& wake, const protocol::Join& join, bool watching);
+  // `wake` is set whenever `step` has something new to look at. `watching` if the connection has had a run,
+  // and `ticket` is the one that it has waited with, or null.
+  Run(Audience& audience, Outlet& outlet, Timer& wake, const protocol::Join& join, bool watching,
+      const WaitingLine::Ticket* ticket);
   Run(const Run&) = delete;
   Run& operator=(const Run&) = delete;
 
@@ -32,8 +34,10 @@ class Run {
   // A run belongs to the token that joined, and then to each later one that opens its battle.
   void give_to(const Grant& grant);
   void offer_to(const Grant& grant);
-  // While that holds, no first segment is sent.
+  // While that holds, no Joined is sent, and so no first segment.
   void withhold(bool withheld);
+  // Takes a Join that `goes_on`. Its Joined goes with a later segment.
+  void go_on(uint16_t request);
   void tap(const protocol::Switch& request);
   // The battle is now known well enough to judge that tap's layout, unless the stage has failed with this
   // code.
@@ -71,6 +75,8 @@ class Run {
   bool turned_away() const { return turned_away_; }
   // What it asked for, if its viewer was told to wait in line.
   std::optional<WaitingLine::Wish> wish() const;
+  // Null until the stage has answered.
+  const Battles::Held& held_battle() const { return battle_; }
   // Its viewer seemed gone, and others have taken its place.
   bool displaced() const { return displaced_; }
   bool started() const { return started_; }
@@ -127,6 +133,10 @@ class Run {
   void follow(Layout layout, Need need);
   Need need_to_go_on() const { return next_ ? Need::running : Need::joining; }
   bool can_shrink(Layout layout, bool automatic) const;
+  bool resumes_in_stride() const;
+  protocol::Joined joined(Layout layout) const {
+    return {join_.request, layout, media(), join_.takes_passes};
+  }
   bool waits_out_trouble() const { return next_ || in_outage_; }
   Time rests_until() const;
   static bool holds_chained(const delivery::Stored& segment);
@@ -218,6 +228,10 @@ class Run {
   uint8_t turn_;
   uint8_t standing_ = UINT8_MAX;
   Newcomer newcomer_;
+  // See WaitingLine::Ticket.
+  std::optional<NodeId> referred_to_;
+  bool waited_;
+  bool owes_joined_ = true;
   bool started_ = false;
   bool beyond_seats_ = false;
   bool withheld_ = false;

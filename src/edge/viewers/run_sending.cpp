@@ -87,7 +87,7 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
 // Those that the next segment from there bears out.
 std::string Run::answers_before(const Feed& from) const {
   std::string frames;
-  if (!started_) frames += protocol::framed(protocol::Joined{join_.request, current_.layout(), media()});
+  if (owes_joined_ && !withheld_) frames += protocol::framed(joined(current_.layout()));
   if (&from == &target_ && tap_) frames += protocol::framed(protocol::Switched{tap_->number, Code::ok});
   return frames;
 }
@@ -113,6 +113,7 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, Feed& fro
   if (const auto lost = outlet_.steering().fresh_loss_share()) audience_.overload.note_loss(now, *lost);
   if (picture && started_ && !paired_) note_wait(due_at(segment.frame.bytes.size()) - segment.arrived);
   next_ = index + 1;
+  owes_joined_ &= withheld_;
   linked_ = from.chained() && holds_chained(segment);
   // Following afresh also makes a joining viewer a running one.
   if (switching || !started_) follow((picture ? from : current_).stream()->rendition().layout, Need::running);

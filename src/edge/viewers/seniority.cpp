@@ -7,22 +7,11 @@
 namespace duelcast {
 
 void Seniority::update() {
-  const auto& viewers = audience_.viewers();
-  std::erase_if(order_, [&](const Seat& seat) {
-    return !ranks_.contains(seat.number) || !viewers.contains(seat.number);
-  });
-  const auto known = std::ssize(order_);
-  for (const auto& [number, viewer] : viewers) {
-    const Run* run = ranks_.contains(number) ? nullptr : viewer->run();
-    if (run == nullptr || !run->started() || run->over()) continue;
-    order_.push_back({run->of_host()        ? Kind::host
-                      : run->of_spectator() ? Kind::spectator
-                                            : Kind::voter,
-                      number});
+  order_.clear();
+  for (const auto& [number, viewer] : audience_.viewers()) {
+    if (const std::optional<Seat> seat = viewer->seat()) order_.push_back(*seat);
   }
-  // Numbers count connections.
-  std::sort(order_.begin() + known, order_.end());
-  std::ranges::inplace_merge(order_, order_.begin() + known, {}, &Seat::kind);
+  std::ranges::sort(order_);
 
   ranks_.clear();
   ranks_.reserve(order_.size());

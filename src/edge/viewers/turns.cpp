@@ -80,12 +80,11 @@ bool Turns::sinking() {
 
 void Turns::turn_out(size_t count) {
   seniority_.update();
-  for (const auto& [kind, number] : std::views::reverse(seniority_.order())) {
-    if (count == 0 || kind == Seniority::Kind::host) break;
-    Run* run = audience_.find(number)->run();
+  for (const Seniority::Seat& seat : std::views::reverse(seniority_.order())) {
+    if (count == 0 || seat.kind == Seniority::Kind::host) break;
+    Run* run = audience_.find(seat.number)->run();
     if (run == nullptr || run->over()) continue;
     run->turn_out();
-    seniority_.unseat(number);
     --count;
   }
   rank();

@@ -95,9 +95,7 @@ void Viewer::on_message(std::string_view message) {
       take_token(reader.get<protocol::NewToken>().token);
       break;
     case protocol::Leave::kType:
-      voter_.leave(reader.get<protocol::Leave>().votes);
-      pass_.clear();
-      leave();
+      leave(reader.get<protocol::Leave>());
       break;
     default:
       throw Refusal(Code::malformed, fmt::format("a viewer cannot send messages of type {}", type));
@@ -118,10 +116,11 @@ void Viewer::ask_stage(Layout layout, auto then) {
 void Viewer::join(const protocol::Join& request) {
   take_visit(request.visit);
   voter_.set_passless(!request.takes_passes);
-  leave();
-  refused_.reset();
-  ticket_.unlink();
-  if (!may_tap()) {
+  const bool taken = may_tap();
+  if (taken && request.goes_on) return go_on(request);
+  end_run();
+  const auto ticket = std::exchange(ticket_, nullptr);
+  if (!taken) {
     return outlet_.queue(protocol::JoinRefused{request.request, Code::rate_limited});
   }
   if (stay_ == Edge::Stay::to_vote) {
@@ -131,10 +130,11 @@ void Viewer::join(const protocol::Join& request) {
     return outlet_.queue(protocol::JoinRefused{request.request, Code::overloaded, edge});
   }
   ++runs_;
+  if (arrival_ == 0) arrival_ = audience_.next_arrival();
   turned_away_ = false;
   reconnect_to_renew_from_ = request.reports ? kNever : Time();
   if (request.reports) outlet_.transit().expect_reports();
-  run_.emplace(audience_, outlet_, wake_, request, watched_);
+  run_.emplace(audience_, outlet_, wake_, request, watched_, ticket.get());
   run_->give_to(grant_);
   tell_tokens();
   const bool dated = request.last_segment_age_ms != protocol::kNoLastSegment;
@@ -149,6 +149,16 @@ void Viewer::join(const protocol::Join& request) {
     viewer.run_->open(battle, viewer.grant_);
     viewer.enrol_run(travelled);
   });
+}
+
+// If the run has ended meanwhile, its RunEnded is on its way.
+void Viewer::go_on(const protocol::Join& request) {
+  if (!run_ || run_->battle_id() != request.battle || !run_->started() || run_->over())
+    return outlet_.queue(protocol::JoinRefused{request.request, Code::superseded});
+  stands_by_ = request.stance == protocol::Join::Stance::stands_by;
+  pictured_.reset();
+  run_->go_on(request.request);
+  enrol_run(/*travelled=*/false);
 }
 
 void Viewer::take(const protocol::Report& report) {
@@ -167,7 +177,39 @@ void Viewer::tap(const protocol::Switch& request) {
   });
 }
 
-void Viewer::leave() {
+void Viewer::leave(const protocol::Leave& request) {
+  voter_.leave(request.votes);
+  pass_.clear();
+  if (request.keeps_run) return;
+  end_run();
+  if (ticket_) ticket_->left = true;
+}
+
+const BattleId* Viewer::battle() const {
+  return run_ ? &run_->battle_id() : ticket_ && !ticket_->left ? &ticket_->battle().id : nullptr;
+}
+
+bool Viewer::is_banned() const {
+  return run_ ? run_->bans(grant_) : battle() != nullptr && grant_.banned_in(ticket_->battle());
+}
+
+std::optional<Seniority::Seat> Viewer::seat() const {
+  using enum Seniority::Kind;
+  if (ticket_ || outlet_.turned_out() || (!watched_ && !(run_ && run_->started()))) return std::nullopt;
+  const bool hosts = run_ ? run_->of_host() : !grant_.host.empty();
+  const bool only_watches = run_ ? run_->of_spectator() : grant_.only_watches;
+  return Seniority::Seat{hosts ? host : only_watches ? spectator : voter, arrival_, number_};
+}
+
+// The answer to its next Join tells it of the battle's end.
+void Viewer::wait_in_line() {
+  if (outlet_.has_messages()) return;
+  audience_.unwelcome(number_);
+  ticket_->enter();
+  if (ticket_->battle().phase == Phase::ended || ticket_->battle().taken_down) ticket_->call();
+}
+
+void Viewer::end_run() {
   spectator_.reset();
   if (!run_) return;
   watched_ |= run_->started();
@@ -207,8 +249,8 @@ void Viewer::step() {
   if (closed_) return;
   const Time now = audience_.node().now();
   if (outlet_.flooded()) return close(Code::rate_limited, "too many requests");
-  if (run_ && run_->bans(grant_)) {
-    voter_.leave_banned(run_->battle_id());
+  if (is_banned()) {
+    voter_.leave_banned(*battle());
     return close(Code::forbidden, "this viewer is banned from the battle");
   }
   if (std::exchange(may_be_banned_, false)) voter_.leave_if_banned(grant_);
@@ -226,9 +268,11 @@ void Viewer::step() {
   Time wake = run_ ? run_->step(now) : idle_at_;
   if (run_ && run_->displaced()) return close(Code::overloaded, "go on at another edge");
   if (run_ && run_->over()) {
-    const std::optional<WaitingLine::Wish> wish = run_->wish();
-    leave();
-    if (wish) refused_ = wish;
+    if (const std::optional<WaitingLine::Wish> wish = run_->wish()) {
+      ticket_ = std::make_unique<WaitingLine::Ticket>(audience_.line, number_, arrival_, run_->held_battle(),
+                                                      *wish);
+    }
+    end_run();
   }
   wake = std::min(wake, outlet_.follow_up(now));
   const Time alive_until = keep_alive(now);
@@ -241,8 +285,7 @@ void Viewer::step() {
     wake = std::min(wake, waits ? answers_due_ : outlet_.flush(now, clock));
   }
 
-  // Ready must not overtake the refusal.
-  if (refused_ && !outlet_.has_messages()) audience_.line_up(ticket_, number_, *std::exchange(refused_, {}));
+  if (ticket_) wait_in_line();
 
   if (leave_for_ == Code::draining && !audience_.draining()) plan_stay();
   if (run_ && !leaving() && audience_.hands_on(now, *run_)) send_away(now, Code::overloaded);
@@ -260,8 +303,15 @@ void Viewer::step() {
 // The run gets neither segments nor Holds.
 bool Viewer::is_silenced(Time now) const { return !audience_.supplied() || run_->stranded(now); }
 
-// Says Hold when a run has been silent for too long. Returns when to look again.
+// Says Hold when a run or a wait in line has been silent for too long. Returns when to look again.
 Time Viewer::keep_alive(Time now) {
+  if (ticket_) {
+    const Time since = ticket_->since();
+    const Time idle_at = std::max(last_heard(), since) + kIdleLimit;
+    if (ticket_->left) return std::min(now + WaitingLine::kHoldEvery, idle_at);
+    if (now >= std::max(outlet_.last_beat(), since) + WaitingLine::kHoldEvery) outlet_.hold(now);
+    return std::min(std::max(outlet_.last_beat(), since) + WaitingLine::kHoldEvery, idle_at);
+  }
   if (!run_) return std::max(last_heard(), outlet_.last_beat()) + kIdleLimit;
   Time due = std::max(outlet_.last_beat(), run_->joined_at()) + run_->hold_after();
   // A Join that follows a run gives the client no new patience.
@@ -281,18 +331,19 @@ Time Viewer::keep_alive(Time now) {
 void Viewer::close(Code code, const std::string& message) {
   if (std::exchange(closed_, true)) return;
   // Otherwise its next edge could not tell which battle it is back in.
-  sent_on_ = stay_ == Edge::Stay::to_watch && (run_ || grant_.battle) &&
+  sent_on_ = stay_ == Edge::Stay::to_watch && (battle() != nullptr || grant_.battle) &&
              (code == Code::draining || code == Code::overloaded);
   protocol::Goodbye goodbye{code, message};
   if (run_ ? is_transient(code) : code == Code::draining)
-    goodbye.edges = audience_.other_edges(run_ ? run_->battle_id() : grant_.battle.value_or(BattleId{}));
+    goodbye.edges =
+        audience_.other_edges(battle() != nullptr ? *battle() : grant_.battle.value_or(BattleId{}));
   if (sent_on_) voter_.send_on(goodbye.edges);
   // One who answers no pings may be cut off, and has not left because this edge gives up.
   sent_on_ |= audience_.node().now() > last_heard() + 2 * roster::kQuiet;
   watched_ |= run_ && run_->started();
   run_.reset();
   spectator_.reset();
-  ticket_.unlink();
+  ticket_.reset();
   wake_.cancel();
   outlet_.say_goodbye(goodbye);
 }

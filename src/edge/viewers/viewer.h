@@ -28,6 +28,8 @@ class Viewer final : public Session, private VoterLine, public Prefetching {
   void send_away(Time when, Code why);
   const Run* run() const { return run_ ? &*run_ : nullptr; }
   Run* run() { return run_ ? &*run_ : nullptr; }
+  // Nothing unless it has a place, which it keeps between two runs.
+  std::optional<Seniority::Seat> seat() const;
   bool leaving() const { return leave_at_ != kNever; }
   void close(Code code, const std::string& message);
   void say_ready();
@@ -38,7 +40,13 @@ class Viewer final : public Session, private VoterLine, public Prefetching {
   void join(const protocol::Join& request);
   void take(const protocol::Report& report);
   void tap(const protocol::Switch& request);
-  void leave();
+  void go_on(const protocol::Join& request);
+  void leave(const protocol::Leave& request);
+  void end_run();
+  // The battle that the connection keeps from its Join until it leaves it, with a run or in line. Or null.
+  const BattleId* battle() const;
+  bool is_banned() const;
+  void wait_in_line();
   bool may_tap();
   bool is_silenced(Time now) const;
   Time keep_alive(Time now);
@@ -113,9 +121,10 @@ class Viewer final : public Session, private VoterLine, public Prefetching {
   // These two wait to be queued.
   std::string pass_;
   std::vector<Code> token_answers_;
-  // Until the refusal has been sent.
-  std::optional<WaitingLine::Wish> refused_;
-  WaitingLine::Ticket ticket_;
+  // See Audience::next_arrival. 0 before its first Join.
+  uint64_t arrival_ = 0;
+  // It has this or a run, and never both.
+  std::unique_ptr<WaitingLine::Ticket> ticket_;
 };
 
 }  // namespace duelcast

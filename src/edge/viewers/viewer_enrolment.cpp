@@ -41,7 +41,7 @@ void Viewer::enrol_if_idle(Time now) {
 void Viewer::on_enrolled(const BattleId& id, std::string pass) {
   if (closed_ || (run_ && run_->battle_id() != id)) return;
   pass_ = std::move(pass);
-  if (run_ && !run_->started()) run_->withhold(false);
+  if (run_) run_->withhold(false);
   if (!token_answers_.empty() || (!run_ && !pass_.empty())) wake_.set_soon();
 }
 
