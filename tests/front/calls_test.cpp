@@ -285,6 +285,7 @@ TEST_F(Door, KeysRotateWithoutBreakingOpenSockets) {
     ok("GET", battle, both);
 
   door->set_keys({{"next-key"}, {next_key}});
+  stages_keys->set({{"next-key"}, {next_key}});
   EXPECT_THAT(refusal("GET", battle, old_token), StartsWith("401"));
   EXPECT_THAT(refusal("GET", battle, kKey), StartsWith("401"));
   viewer.send(client_frame(protocol::encode(protocol::Join{1, id_of(battle)})));
