@@ -29,12 +29,11 @@ class Ingest::Parts : public Part {
         io_(io),
         takes_plain_tokens_(ports.rtmp != 0),
         webrtc_(open_webrtc(io, node, ports)),
-        senders_(node, keys),
-        switchboard_(node, *node.part<Leaders>(), *node.part<FleetTime>(), std::move(keys),
-                     lines_for(webrtc::Purpose::call)) {
+        senders_(node, std::move(keys)),
+        switchboard_(node, *node.part<Leaders>(), senders_.gate(), lines_for(webrtc::Purpose::call)) {
     const auto take_flv = [this, open = in_each_connection_](std::string_view key,
                                                              std::shared_ptr<Pipe> pipe) {
-      senders_.take(key, SenderProtocol::rtmp,
+      senders_.take(senders_.admit(key), SenderProtocol::rtmp,
                     std::make_unique<TranscodedSource>(sources_, std::move(pipe), "flv"));
     };
     using Tcp = boost::asio::ip::tcp::endpoint;
@@ -53,8 +52,7 @@ class Ingest::Parts : public Part {
   void configure(Keys keys, TlsContext tls, const std::string& call_address) {
     if (rtmps_) rtmps_->set_tls(std::move(tls));
     if (webrtc_) webrtc_->set_public_address(call_address);
-    senders_.set_keys(keys);
-    switchboard_.set_keys(std::move(keys));
+    senders_.gate().set_keys(std::move(keys));
   }
 
   // A refused connection makes an encoder or a balancer try the next node, and a refusal in RTMP does not.
@@ -86,7 +84,7 @@ class Ingest::Parts : public Part {
   // It gives the signature only of a token that would be taken.
   std::string check_srt_caller(std::string_view stream_id) {
     std::string signature = senders_.gate().missing_signature(stream_id, wall_ms());
-    senders_.gate().admit(token_of_srt(stream_id, signature), wall_ms());
+    senders_.gate().check_sender(token_of_srt(stream_id, signature), wall_ms());
     if (signature.empty() && !takes_plain_tokens_)
       throw Refusal(Code::unauthorized,
                     "this node takes SRT only with the token's signature as the passphrase");
@@ -97,8 +95,9 @@ class Ingest::Parts : public Part {
   void take_srt(const std::string& stream_id, const std::shared_ptr<Pipe>& pipe) {
     post([=, this] {
       try {
-        senders_.take(token_of_srt(stream_id, senders_.gate().missing_signature(stream_id, wall_ms())),
-                      SenderProtocol::srt, std::make_unique<TranscodedSource>(sources_, pipe, "mpegts"));
+        const std::string signature = senders_.gate().missing_signature(stream_id, wall_ms());
+        senders_.take(senders_.admit(token_of_srt(stream_id, signature)), SenderProtocol::srt,
+                      std::make_unique<TranscodedSource>(sources_, pipe, "mpegts"));
       } catch (const Refusal& refusal) {
         pipe->close(refusal.error());
       }

@@ -28,7 +28,7 @@ class Ingest {
   Ingest(boost::asio::io_context& io, Node& node, const Ports& ports, Keys keys, TlsContext tls);
   ~Ingest();
 
-  // Senders whose key has gone are disconnected.
+  // Connections whose key has gone are disconnected.
   void configure(Keys keys, TlsContext tls, const std::string& call_address);
 
  private:

@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_join.h>
 
+#include "common/media/tracks.h"
+
 namespace duelcast::test {
 
 class SimCaller::Line final : public call::Line {
@@ -55,6 +57,47 @@ class SimCaller::Line final : public call::Line {
   Timer tick_;
 };
 
+class CallRig::Source final : public ingest::ChunkSource {
+ public:
+  Source(CallRig& rig, Node& node) : rig_(rig), node_(node) {}
+  ~Source() override { close({}); }
+
+  void open(Listener& listener) override {
+    listener_ = &listener;
+    ++rig_.open_sources;
+    beat_.set_in(250ms);
+  }
+  void start(uint64_t output, const Media& /*media*/) override { outputs_.insert(output); }
+  void advise(uint64_t /*output*/, const Advice& /*advice*/) override {}
+  void stop(uint64_t output) override { outputs_.erase(output); }
+  void ask_to_move() override {}
+  void close(const Error& why) override {
+    if (std::exchange(listener_, nullptr) == nullptr) return;
+    --rig_.open_sources;
+    beat_.cancel();
+    if (pipe) pipe->close(why);
+  }
+  Duration silence() const override { return 0s; }
+  Time now() const override { return node_.now(); }
+
+  std::shared_ptr<ingest::Pipe> pipe;
+
+ private:
+  void beat() {
+    beat_.set_in(250ms);
+    if (++number_ == 1) return listener_->on_first_picture();
+    const Bytes chunk(wire::encode(std::vector<Track>{{TrackKind::video, Bytes(std::string("frames"))}}));
+    for (const uint64_t output : std::set(outputs_)) listener_->on_chunk(output, {number_, now(), chunk});
+  }
+
+  CallRig& rig_;
+  Node& node_;
+  Listener* listener_ = nullptr;
+  std::set<uint64_t> outputs_;
+  uint32_t number_ = 0;
+  Timer beat_{node_, [this] { beat(); }};
+};
+
 SimCaller::SimCaller(CallRig& rig, std::string own_name, call::Dial first, NodeId avoided)
     : name(std::move(own_name)), rig_(rig), dial_(std::move(first)) {
   dial_.offer = std::to_string(rig.callers.size());
@@ -65,28 +108,32 @@ SimCaller::SimCaller(CallRig& rig, std::string own_name, call::Dial first, NodeI
 void SimCaller::dial(NodeId avoided) {
   if (ending || std::exchange(is_dialling_, true)) return;
   dial_.rank.dial = ++dials;
-  const auto answered = [this](NodeId from, const call::Answer& answer) {
-    const Code code = answer.error.code;
+  const bool publishes = dial_.battle == BattleId();
+  const auto answered = [=, this](NodeId from, const call::Answer& reply) {
+    const Code code = answer = reply.error.code;
     if (is_transient(code)) return rig_.sim.after(1s, [this] { is_dialling_ = false; });
     is_dialling_ = false;
     if (code != Code::ok) return void(ending = code);
     node = from;
     node_heard_ = rig_.sim.now();
-    follow({from, answer.secret}, 0, dials);
+    if (!publishes) follow({from, reply.secret}, 0, dials);
   };
-  rig_.sim.after(0s, rig_.mixers[1]->node.id(), [=, this] { rig_.dialler_.dial(dial_, avoided, answered); });
+  rig_.sim.after(0s, rig_.mixers[1]->node.id(), [=, this] {
+    publishes ? rig_.dialler_.publish({.token = dial_.token, .offer = dial_.offer}, 0, answered)
+              : rig_.dialler_.dial(dial_, avoided, answered);
+  });
 }
 
 void SimCaller::follow(const call::Id& id, uint64_t after, int of_dial) {
-  const auto answered = [=, this](NodeId /*from*/, const call::Answer& answer) {
+  const auto answered = [=, this](NodeId /*from*/, const call::Answer& reply) {
     if (ending || node != id.node || (dials != of_dial && !is_dialling_)) return;
-    if (answer.error.code != Code::ok) return;
-    state = answer.state;
+    if (reply.error.code != Code::ok) return;
+    state = reply.state;
     dial_.battle = state.battle;
     dial_.rank.since = state.since;
     if (state.displaced && heeds_state && !is_dialling_) return hang_up();
     if (state.should_move) dial(node);
-    follow(id, answer.revision, of_dial);
+    follow(id, reply.revision, of_dial);
   };
   rig_.sim.after(10ms, rig_.mixers[1]->node.id(), [=, this] {
     rig_.dialler_.ask(id.node, call::Ask{.secret = id.secret, .after = after}, answered);
@@ -130,21 +177,45 @@ CallRig::~CallRig() {
 
 void CallRig::start_ingest(NodeId id) {
   struct Logic {
-    Logic(Node& node, const Keys& keys, const call::OpenLine& open)
-        : leaders(node), time(node), switchboard(node, leaders, time, keys, open) {}
-    Leaders leaders;
-    FleetTime time;
+    Logic(Node& node, const Keys& keys, const call::OpenLine& open, ingest::whip::Publishers::MakeSource make)
+        : senders(node, keys),
+          switchboard(node, *node.part<Leaders>(), senders.gate(), open),
+          publishers(node, senders, switchboard, open, std::move(make)) {}
+    ingest::Senders senders;
     call::Switchboard switchboard;
+    ingest::whip::Publishers publishers;
   };
   const call::OpenLine open = [this, id](const std::string& offer, call::Line::Listener& listener) {
     return std::make_unique<SimCaller::Line>(callers.at(std::stoul(offer)), sim.node(id), listener);
   };
-  switchboards[id] = &sim.start<Logic>(id, keys, open).switchboard;
+  const auto make = [this, id](std::shared_ptr<ingest::Pipe> pipe) {
+    auto source = std::make_unique<Source>(*this, sim.node(id));
+    source->pipe = std::move(pipe);
+    return source;
+  };
+  senders[id] = &sim.start<Logic>(id, keys, open, make).senders;
+}
+
+std::unique_ptr<ingest::ChunkSource> CallRig::new_source(NodeId node) {
+  return std::make_unique<Source>(*this, sim.node(node));
+}
+
+void CallRig::end_battle(const BattleId& id) {
+  must(id, command::End{});
+  wait_for([&] { return must(id, command::Read{}).phase == Phase::ended; });
+}
+
+void CallRig::part_from_stage(NodeId node, bool parted) {
+  for (const NodeId member : sim.fleet().with_role(Role::stage)) {
+    sim.block(node, member, parted);
+    sim.block(member, node, parted);
+  }
 }
 
 BattleId CallRig::open_battle(size_t count, const std::optional<BattleId>& next) {
   BattleSpec spec = small_spec(count);
   spec.manual_start = true;
+  spec.media = media;
   return must(mint(), command::Create{.spec = spec, .next = next}).id;
 }
 

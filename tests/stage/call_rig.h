@@ -1,8 +1,8 @@
-// The stage's rig with the real routing of the hosts' call, and simulated callers.
+// The stage's rig with the real logic of ingest nodes, and simulated callers.
 #pragma once
 
 #include "edge/hosts/call_dialler.h"
-#include "ingest/call/switchboard.h"
+#include "ingest/whip/publishers.h"
 #include "stage/rig.h"
 
 namespace duelcast::test {
@@ -17,7 +17,8 @@ struct Utterance {
   Time said() const { return Time(Duration(said_us)); }
 };
 
-// Talks all the time, follows its state and dials again, as the JavaScript client does.
+// Talks all the time, follows its state and dials again, as the JavaScript client does. Without a battle it
+// is an encoder that publishes by WHIP.
 class SimCaller {
  public:
   struct Heard {
@@ -30,6 +31,7 @@ class SimCaller {
   SimCaller(CallRig& rig, std::string own_name, call::Dial dial, NodeId avoided);
 
   void hang_up();
+  size_t lines() const { return lines_.size(); }
   // As if its process had crashed.
   void break_line();
   // As a child that was taken over could.
@@ -41,6 +43,8 @@ class SimCaller {
   // Why it has given up, once it has.
   std::optional<Code> ending;
   NodeId node = NodeId::none;
+  // The answer to its last dial.
+  Code answer = Code::ok;
   int dials = 0;
   int keyframes_asked = 0;
   // A page that is frozen or hostile goes on sending when it is displaced.
@@ -71,6 +75,10 @@ class CallRig : public StageTest {
 
   void start_ingest(NodeId id);
   BattleId open_battle(size_t hosts, const std::optional<BattleId>& next = {});
+  void end_battle(const BattleId& id);
+  void part_from_stage(NodeId node, bool parted);
+  // It gives chunks that say nothing.
+  std::unique_ptr<ingest::ChunkSource> new_source(NodeId node);
   std::string token_of(size_t host, const std::optional<BattleId>& battle = {}, Duration life = 24h);
   // `name` is "hostN", or that and a suffix for another device of hers. It gives the call a second to
   // connect.
@@ -83,12 +91,17 @@ class CallRig : public StageTest {
   Duration longest_silence(const SimCaller& caller, const std::string& device, Time since) const;
 
   const std::vector<NodeId> ingests;
-  const Keys keys{.tokens = {{"key", "a secret"}}};
-  std::map<NodeId, call::Switchboard*> switchboards;
+  const Keys keys{.platform = {"first", "second"}, .tokens = {{"key", "a secret"}}};
+  // Of the battles that it opens. Encoders feed only those with real video.
+  Media media = small_spec().media;
+  std::map<NodeId, ingest::Senders*> senders;
+  // Each stands for a transcoder that has not been told to end.
+  int open_sources = 0;
   std::deque<SimCaller> callers;
 
  private:
   friend class SimCaller;
+  class Source;
 
   call::Dialler dialler_{mixers[1]->node};
 };

@@ -9,17 +9,6 @@ using call::kPicture;
 // Ana and Bo share a node, and Cy has another.
 class HostsCall : public CallRig {
  protected:
-  void part_from_stage(NodeId node, bool parted) {
-    for (const NodeId member : sim.fleet().with_role(Role::stage)) {
-      sim.block(node, member, parted);
-      sim.block(member, node, parted);
-    }
-  }
-  void end_battle(const BattleId& id) {
-    must(id, command::End{});
-    wait_for([&] { return must(id, command::Read{}).phase == Phase::ended; });
-  }
-
   const BattleId battle = open_battle(3);
   SimCaller& ana = join("host0", battle);
   SimCaller& bo = join("host1", battle);
@@ -232,7 +221,7 @@ TEST_F(HostsCall, ItOutlivesTheStagesLeaderWithoutAGap) {
 TEST_F(HostsCall, ADrainingNodesCallersMoveWithHardlyAGap) {
   const Time told = sim.now();
   const NodeId node = cy.node;
-  sim.after(0s, node, [&] { switchboards[node]->on_drain(); });
+  sim.after(0s, node, [&] { senders[node]->on_drain(); });
   sim.run_for(3s);
   EXPECT_NE(cy.node, node);
   EXPECT_LE(longest_silence(ana, "host2", told), 200ms);

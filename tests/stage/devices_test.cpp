@@ -10,8 +10,6 @@ namespace {
 
 class HerDevices : public Studio {
  protected:
-  explicit HerDevices(Format format = kFormat) : Studio(1, 2, format) {}
-
   // Her encoder has been on air, and she has gone live on her phone.
   void turn_to_phone() {
     ASSERT_TRUE(comes_on(battle, "obs"));
@@ -259,107 +257,6 @@ TEST_F(HerDevices, AnAppThatDialsAgainByItselfTakesTheSeatOnlyFromItself) {
   EXPECT_TRUE(dial(8).started);
   EXPECT_TRUE(dial(9).started);
   EXPECT_FALSE(dial(8).started);
-}
-
-class HerDevicesInAnUpgrade : public HerDevices {
- protected:
-  HerDevicesInAnUpgrade() : HerDevices(10) {}
-
-  void finalize() {
-    for (const auto& [id, member] : sim.fleet().members()) sim.node(id).raise_format(11);
-  }
-};
-
-TEST_F(HerDevicesInAnUpgrade, AnEncoderThatSheHasLeftStaysConnectedAndIsStillLeftAfterFinalize) {
-  turn_to_phone();
-  sim.run_for(5s);
-  phone->stop();
-  sim.run_for(10s);
-  EXPECT_EQ(obs.dials, 1);
-  finalize();
-  sim.run_for(10s);
-  EXPECT_EQ(shown_since(battle), "obs phone");
-  EXPECT_EQ(pick(battle, &obs), Code::ok);
-  EXPECT_TRUE(comes_on(battle, "obs"));
-}
-
-TEST_F(HerDevicesInAnUpgrade, AnEncoderThatWentOnAirBeforeFinalizeKeepsTheSeatUntilSheLeavesIt) {
-  ASSERT_TRUE(comes_on(battle, "obs"));
-  finalize();
-  sim.run_for(5s);
-  obs.break_connection();
-  sim.run_for(2500ms);
-  turn_to_phone();
-  sim.run_for(10s);
-  EXPECT_EQ(shown_since(battle), "obs phone");
-}
-
-TEST_F(HerDevicesInAnUpgrade, AnEncoderThatWentOnAirBeforeFinalizeIsLeftLikeAnyOther) {
-  ASSERT_TRUE(comes_on(battle, "obs"));
-  finalize();
-  sim.run_for(5s);
-  obs.switch_off();
-  app("phone", battle);
-  sim.run_for(5s);
-  obs.dial();
-  sim.run_for(10s);
-  EXPECT_EQ(shown_since(battle), "obs phone");
-}
-
-TEST_F(HerDevicesInAnUpgrade, TheRedialOfAnEncoderThatAnOldNodeHasDisconnectedStaysOffUntilSheStartsItAnew) {
-  turn_to_phone();
-  obs.switch_off();
-  announce_as_left(token);
-  sim.run_for(900ms);
-  obs.dial();
-  sim.run_for(10s);
-  phone->stop();
-  sim.run_for(10s);
-  EXPECT_EQ(shown_since(battle), "obs phone");
-  obs.switch_off();
-  obs.dial();
-  EXPECT_TRUE(comes_on(battle, "obs"));
-}
-
-TEST_F(HerDevicesInAnUpgrade, AnEncoderThatSheHasLeftStaysOffWhenItsNodeRestarts) {
-  turn_to_phone();
-  restart_ingests();
-  sim.run_for(10s);
-  phone->stop();
-  sim.run_for(10s);
-  EXPECT_EQ(shown_since(battle), "obs phone");
-}
-
-TEST_F(HerDevicesInAnUpgrade, AnEncoderThatSheHasLeftStaysOffWhenItsConnectionBreaks) {
-  turn_to_phone();
-  obs.break_connection();
-  sim.run_for(10s);
-  phone->stop();
-  sim.run_for(10s);
-  EXPECT_EQ(shown_since(battle), "obs phone");
-}
-
-TEST_F(HerDevicesInAnUpgrade, TheEncoderThatIsLiveComesBackWhenItsNodeRestarts) {
-  ASSERT_TRUE(comes_on(battle, "obs"));
-  restart_ingests();
-  sim.run_for(6s);
-  EXPECT_EQ(showing(battle), "obs");
-}
-
-TEST_F(HerDevicesInAnUpgrade, TheLaterOfTwoWithOneTokenKeepsTheSeatAtFinalize) {
-  ASSERT_TRUE(comes_on(battle, "obs"));
-  SimEncoder& twin = encoder("twin", token);
-  ASSERT_TRUE(comes_on(battle, "twin"));
-  sim.run_for(5s);
-  finalize();
-  sim.run_for(10s);
-  end_battle(battle);
-  const BattleId later = open_battle();
-  sim.run_for(5s);
-  EXPECT_EQ(showing(later), "twin");
-  twin.switch_off();
-  sim.run_for(10s);
-  EXPECT_EQ(shown_since(later), "twin");
 }
 
 TEST_F(HerDevices, AnEncoderThatIsPickedRightAfterARedialKeepsTheSeatThroughTheNext) {

@@ -51,8 +51,8 @@ class Lifting : public Studio, public testing::WithParamInterface<bool> {
   }
 
   // Her app, at a real edge.
-  void go_live() {
-    app = &connect(battle, "host0");
+  void go_live(std::optional<Grant> grant = {}) {
+    app = &connect(battle, "host0", 0, std::move(grant));
     const Media& media = app->started->media;
     tracks = wire::decode<std::vector<Track>>(chunk_within(
         media, feed_size_for(media), {h264::test_picture(64, 64, 0, 0)}, sound::test_sound(media, 0, 0)));
@@ -76,6 +76,7 @@ class Lifting : public Studio, public testing::WithParamInterface<bool> {
 
   void send(size_t count) {
     for (; count > 0; --count) {
+      if (unsent.front().mark && unsent.front().number < first_of_connection) unsent.front().mark = 0;
       app->session->on_message(protocol::encode(unsent.front()));
       unsent.pop_front();
     }
@@ -100,6 +101,12 @@ class Lifting : public Studio, public testing::WithParamInterface<bool> {
     sim.run_for(after);
   }
 
+  // From then on her app's feed is copied to the next battle.
+  void show_the_result(const BattleId& next) {
+    must(battle, command::Start{});
+    must(battle, command::End{next});
+  }
+
   void put_newest_first() {
     std::rotate(unsent.begin(), unsent.end() - 1, unsent.end());
     const uint32_t first = unsent[1].number;
@@ -116,12 +123,15 @@ class Lifting : public Studio, public testing::WithParamInterface<bool> {
     expect_nothing_barred_on_air();
   }
 
-  const BattleId battle = open_battle(true);
+  const Grant for_her_room{{}, "room0", "host0"};
+  BattleId battle = open_battle(true);
   std::vector<std::pair<Time, Time>> bars;
   TestHost* app = nullptr;
   std::vector<Track> tracks;
   std::deque<protocol::Chunk> unsent;
   uint32_t filmed = 0;
+  // A mark holds only on the connection that brought it.
+  uint32_t first_of_connection = 0;
   bool names_marks = true;
   bool stalled = false;
 };
@@ -202,6 +212,45 @@ TEST_P(Lifting, AirsNothingThatAnAppBringsToANewConnection) {
   expect_nothing_barred_on_air();
 }
 
+// Her app keeps no account of bars, and may go to any edge.
+TEST_P(Lifting, KeepsAnAppsBarredTimeOutOfTheNextBattle) {
+  go_live(for_her_room);
+  for (const bool names : {true, false}) {
+    for (const bool is_lifted : {false, true}) {
+      names_marks = names;
+      const BattleId next = open_battle(true);
+      show_the_result(next);
+      ASSERT_TRUE(sim.run_until([&] { return !cuts(next).empty() && airs(newest(next).tiles[0]); }, 3s));
+      bar();
+      sim.run_for(1s);
+      stalled = true;
+      sim.run_for(300ms);
+      is_lifted ? lift() : void(bars.back().second = sim.now());
+      must(battle, command::TakeDown{});
+      battle = next;
+      app = &connect(next, "host0", names ? 1 : 0, for_her_room, app->started->since);
+      first_of_connection = filmed;
+      stalled = false;
+      ASSERT_TRUE(is_back_within(names ? 1200ms : 2500ms));
+      bars.back().first += 2 * kSegment;
+      expect_nothing_barred_on_air();
+    }
+  }
+}
+
+TEST_P(Lifting, CostsAnAppThatWasNotBarredNoChunkInTheNextBattle) {
+  go_live(for_her_room);
+  const BattleId next = open_battle(true);
+  show_the_result(next);
+  sim.run_for(2s);
+  must(battle, command::TakeDown{});
+  for (const size_t edge : {1, 0}) {
+    app = &connect(next, "host0", edge, for_her_room, app->started->since);
+    sim.run_for(1s);
+    EXPECT_THAT(app->answers, testing::Each(testing::Field(&protocol::ChunkAnswer::code, Code::ok)));
+  }
+}
+
 TEST_P(Lifting, AirsNothingEarlierOfAnEncoder) {
   SimEncoder& obs = encoder("obs");
   obs.encoding = 900ms;
@@ -228,6 +277,30 @@ TEST_P(Lifting, KeepsAnEncodersBarredTimeOutOfTheNextBattle) {
   bars.back().second = sim.now();
   ASSERT_TRUE(comes_on(next, "obs", 2s));
   expect_nothing_barred_on_air(next);
+}
+
+// It may be named at the last moment, or lie behind a `next` that is called off.
+TEST_P(Lifting, KeepsAnEncodersBarredTimeOutOfEveryLobbyAndOfNoOtherBattle) {
+  const BattleId lobby = open_battle(true);
+  const BattleId other = open_battle(true);
+  encoder("obs").encoding = 900ms;
+  ASSERT_TRUE(comes_on(lobby, "obs"));
+  bar();
+  ASSERT_TRUE(comes_on(lobby, "obs", 500ms));
+  lift();
+  sim.run_for(5s);
+  for (const BattleId& id : {battle, other}) must(id, command::Start{});
+  sim.run_for(5s);
+  bars.clear();
+  bar();
+  const size_t before = cuts(other).size();
+  sim.run_for(4s);
+  must(battle, command::NameNext{lobby});
+  must(battle, command::TakeDown{});
+  bars.back().second = sim.now();
+  ASSERT_TRUE(comes_on(lobby, "obs", 2s));
+  expect_nothing_barred_on_air(lobby);
+  EXPECT_THAT(states(other, 0).substr(before), testing::MatchesRegex("L+"));
 }
 
 // Only the first battle's shard knows of the bar, or that the other battle follows it.

@@ -7,7 +7,6 @@ namespace duelcast::test {
 namespace {
 
 constexpr Duration kSegment = 250ms;
-constexpr const char* kCaller = "rtmp 192.0.2.1";
 
 Bytes chunk_of(const std::string& device, Time now, uint64_t beat = 0, ChunkLink link = {}) {
   const Frame frame{device, static_cast<uint64_t>(now.time_since_epoch().count()), beat};
@@ -38,7 +37,6 @@ class SimEncoder::Source final : public ingest::ChunkSource {
   }
   void stop(uint64_t output) override { outputs_.erase(output); }
   void ask_to_move() override {}
-  std::string caller() const override { return kCaller; }
   void close(const Error& /*why*/) override {
     beat_.cancel();
     hang_up();
@@ -110,7 +108,8 @@ void SimEncoder::dial(NodeId to) {
   ++dials;
   if (!sim.running(node) || sim.paused(node)) return dial_again();
   try {
-    studio_.senders_.at(node)->take(token_, protocol_, std::make_unique<Source>(*this, sim.node(node)));
+    ingest::Senders& senders = *studio_.senders_.at(node);
+    senders.take(senders.admit(token_), protocol_, std::make_unique<Source>(*this, sim.node(node)));
   } catch (const Refusal&) {
     dial_again();
   }
@@ -205,13 +204,6 @@ void Studio::end_battle(const BattleId& id) {
 std::string Studio::new_token(std::optional<BattleId> battle) {
   const auto expires_s = static_cast<int64_t>(sim.wall_ms() / 1000) + 86'400 + ++tokens_;
   return sign_token(keys_.tokens[0], {TokenRole::host, {battle, battle ? "" : "room0", "host0"}, expires_s});
-}
-
-void Studio::announce_as_left(const std::string& token) {
-  const seats::Key key = hash64(kCaller, check_token(keys_, token, 0).grant.token);
-  Node& node = mixers[1]->node;
-  for (const NodeId desk : seats::all_desks_of(node, key))
-    node.send(desk, seats::Notices{{seats::Seated{key, {}}}});
 }
 
 SimEncoder& Studio::encoder(const std::string& name, std::string token, SenderProtocol protocol,

@@ -101,8 +101,6 @@ class Studio : public StageTest {
   BattleId open_battle(bool lobby = false, std::optional<LogNumber> shard = {});
   void end_battle(const BattleId& id);
   std::string new_token(std::optional<BattleId> battle = {});
-  // As a node of 0.10.0 does each second after it has disconnected a displaced encoder.
-  void announce_as_left(const std::string& token);
   // They have just been started. An encoder gets a new token unless one is given.
   SimEncoder& encoder(const std::string& name, std::string token = {},
                       SenderProtocol protocol = SenderProtocol::rtmp, NodeId node = NodeId::none);

@@ -6,13 +6,14 @@ import { Edges } from "../../web/client/edges.js";
 import { Feed } from "../../web/client/feed.js";
 import { CODES } from "../../web/client/messages.js";
 
-const [GOODBYE, READY, CHUNK, FEED_STARTED, MODERATION] = [3, 5, 33, 34, 37];
+const [GOODBYE, READY, CHUNK, FEED_STARTED, MODERATION, MARK] = [3, 5, 33, 34, 37, 41];
 const u32 = (...values) => [...new Uint8Array(Uint32Array.from(values).buffer)];
 const MEDIA = [0, 1, 0, 244, 1, 30, ...u32(300_000, 600_000, 1_200_000, 2_500_000, 200)];
 
 for (const [state, blanked, muted, expected] of [
   ["blanked", 1, 0, [2]],
   ["muted", 0, 1, [2]],
+  ["just unmuted", 0, 0, [2]],
   ["on air", 0, 0, [1, 2]],
 ]) {
   test(`if she is ${state} at a battle's end, the next one gets ${expected.length} of two chunks`, async (t) => {
@@ -41,6 +42,7 @@ for (const [state, blanked, muted, expected] of [
     await start("a");
     receive(MODERATION, blanked, muted);
     const beforeTheEnd = performance.now();
+    if (state === "just unmuted") receive(MARK, 1);
     receive(GOODBYE, CODES.indexOf("ended"), 0, 0);
     await settle();
     await start("b");

@@ -54,6 +54,21 @@ TEST(Offers, ARefusalSaysWhatIsMissing) {
   EXPECT_EQ(why(recorded_offer("gstreamer"), "H264", feed), "the offer lacks H.264 in packetization mode 1");
 }
 
+// As FFmpeg's and Firefox's are.
+TEST(Offers, MayAllowBareFeedbackInOneTrackAndGiveAnExtensionADirection) {
+  const webrtc::Agreement agreement = agreement_on(
+      "v=0\r\na=group:BUNDLE 0 1\r\na=fingerprint:sha-256 AB\r\n"
+      "m=audio 9 UDP/TLS/RTP/SAVPF 111\r\na=mid:0\r\na=rtcp-mux\r\na=rtpmap:111 opus/48000/2\r\n"
+      "m=video 9 UDP/TLS/RTP/SAVPF 96\r\na=mid:1\r\na=rtcp-rsize\r\na=rtpmap:96 H264/90000\r\n"
+      "a=fmtp:96 packetization-mode=1\r\na=simulcast:send full;call\r\n"
+      "a=extmap:9/sendonly urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id\r\n",
+      webrtc::Purpose::feed);
+  EXPECT_TRUE(agreement.takes_bare_feedback);
+  EXPECT_GT(agreement.answer.find("a=rtcp-rsize"), agreement.answer.find("m=video"));
+  EXPECT_EQ(agreement.layer_extension, 9);
+  EXPECT_THAT(agreement.answer, HasSubstr("a=extmap:9/recvonly "));
+}
+
 class Downlink : public testing::Test {
  protected:
   void play(uint32_t run, uint16_t sequence, const std::string& payload, uint8_t slot = 0,
@@ -124,6 +139,13 @@ TEST_F(Downlink, APictureBeginsWithAKeyframeAndKeepsItsNumberingFromRunToRun) {
   play(2, 65'535, kVp8Keyframe);
   play(2, 0, kVp8Change);
   EXPECT_THAT(sequences(), ElementsAre(1, 3, 2, 4, 5));
+}
+
+TEST_F(Downlink, NoSpeakersNumbersMakeAListenersLeap) {
+  for (const uint16_t sequence : {100, 101, 32'869, 32'870, 16'000})
+    play(1, sequence, "sound", 0, Codec::opus);
+  play(2, 7, "sound", 0, Codec::opus);
+  EXPECT_THAT(sequences(), ElementsAre(1, 2, 3, 4, 5, 6));
 }
 
 TEST_F(Downlink, NothingFromBeforeARunGoesOutAfterItHasBegun) {

@@ -70,6 +70,7 @@ struct Evening {
   uint64_t chunks = 0;
   uint64_t since = 0;
   Time chosen = client::steady_now();
+  Time barred_until = kLongAgo;
   // The last battle that it has fed.
   std::optional<BattleId> fed;
   // Those that have ended, since their `next` may form a ring.
@@ -80,10 +81,12 @@ struct Evening {
 
 // Until the battle has ended, which it may have already.
 void feed(tools::Gateway& gateway, const BattleId& battle, const std::string& token, Evening& evening) {
-  tools::Feeder feeder(gateway, battle, token, evening.video, evening.since, evening.chosen);
+  tools::Feeder feeder(gateway, battle, token, evening.video, evening.since, evening.chosen,
+                       evening.barred_until);
   const absl::Cleanup count = [&] {
     evening.chunks += feeder.saved_chunks();
     evening.since = feeder.since();
+    evening.barred_until = feeder.barred_until();
   };
   gateway.run_until([&] { return feeder.feed() || feeder.end(); });
   if (feeder.feed()) {

@@ -59,6 +59,7 @@ export class Call {
   #lines = {};
   /** @type {Dialer<Response> | undefined} */
   #dialer;
+  #hasFollowed = false;
   /** The last line that had an answer. */
   #lastId = "";
   #since = 0;
@@ -122,8 +123,10 @@ export class Call {
       this.#lastId = line.id = answer.headers.get("Location")?.split("/").pop() ?? "";
       await line.connect(await answer.text(), CONNECT_MS);
     } catch (error) {
-      if (error instanceof Refusal) return this.#end(error.code);
-      this.blocked = true;
+      // A next battle may be named before it is created.
+      const waits = error instanceof Refusal && error.code === "unknown_battle" && this.#hasFollowed;
+      if (error instanceof Refusal && !waits) return this.#end(error.code);
+      this.blocked = !waits;
       line.connection.close();
       await sleep(ASK_AGAIN_MS);
       delete this.#lines.next;
@@ -207,6 +210,7 @@ export class Call {
   #take(line, { battle, since, displaced, should_move, hosts, winners }) {
     // Her own next line displaces this one too.
     if (displaced && !this.#lines.next) return this.#end("displaced");
+    this.#hasFollowed ||= battle !== this.battle;
     [this.battle, this.#since, this.winners] = [battle, since, winners];
     if (should_move) this.#dial();
     const guestOf = (/** @type {Seated} */ { slot, in_call, ...host }) => {

@@ -48,7 +48,7 @@ export class Feed {
   #waiting;
   /** This connection's last, and when it came. */
   #mark = { number: 0, at: 0 };
-  /** When a battle last ended under a moderator's bar. The next battle knows nothing of that bar. */
+  /** The end of the last bar in an earlier battle. The next one knows nothing of it. */
   #barredUntil = -Infinity;
   /**
    * Connections given up before FeedStarted, by time. Each may yet start, and so displace a later one.
@@ -223,7 +223,9 @@ export class Feed {
     // An open feed is told `unauthorized` when its token's key is removed.
     if (givenUpAt !== undefined || (code === "unauthorized" && this.#hasAnotherToken()))
       return this.#connection.moveOn(code);
-    if (this.moderation?.blanked || this.moderation?.muted) this.#barredUntil = performance.now();
+    // A Mark follows each lifting.
+    const isBarred = this.moderation?.blanked || this.moderation?.muted;
+    this.#barredUntil = isBarred ? performance.now() : Math.max(this.#barredUntil, this.#mark.at);
     this.close();
     this.#listener.stopped(code);
   }

@@ -119,7 +119,7 @@ std::set<LogId> FeedLines::shards() const {
 }
 
 void FeedLines::withdraw(const BattleId& battle, const std::string& host, uint64_t connection) {
-  if (node_.format() >= command::LeaveSeat::kSince && caller_.exists(battle.shard))
+  if (caller_.exists(battle.shard))
     caller_.send(Ask{battle, 0, command::LeaveSeat{host, 0, command::LeaveSeat::How::gone, connection}});
 }
 
@@ -159,9 +159,13 @@ void FeedLines::receive(const FeedIndex& news) {
 void FeedLines::receive(const FeedModeration& news) {
   const auto found = lines_.find(news.feed);
   if (found == lines_.end() || !found->second->open()) return;
-  found->second->learn(news.liftings);
-  found->second->barred_next_ = news.blanked || news.muted ? news.next : std::nullopt;
-  found->second->listener_.on_moderation(news.blanked, news.muted);
+  FeedLine& line = *found->second;
+  line.next_ = news.next;
+  line.is_under_a_bar_ = news.blanked || news.muted;
+  line.may_lack_news_ = false;
+  line.learn(news.liftings);
+  if (line.is_under_a_bar_) line.stop_copying();
+  line.listener_.on_moderation(news.blanked, news.muted);
 }
 
 void FeedLines::receive(const FeedMixing& news) {
@@ -216,6 +220,10 @@ void FeedLine::copy_to(const BattleId& next, Unsaved chunk) {
   if (liftings_before(chunk.captured) == liftings_) sequel_->send(*this, std::move(chunk));
 }
 
+void FeedLine::stop_copying() {
+  if (sequel_) std::exchange(sequel_, nullptr)->line.leave(command::LeaveSeat::How::stopped);
+}
+
 void FeedLine::learn(const Liftings& liftings) {
   const Liftings last = std::exchange(liftings_, liftings);
   if (last == liftings || media_.codec != CodecKind::h264) return;
@@ -260,6 +268,9 @@ void FeedLine::look_at(const BattleId& battle) {
 }
 
 void FeedLine::send(uint32_t number, Bytes chunk, Captured captured) {
+  if (std::min(captured.sound, captured.picture) < arrived_)
+    return listener_.on_chunk_answered(number, {Code::superseded, "the chunk may be from the last battle"},
+                                       {});
   if (unsaved_.size() >= std::max<size_t>(kMaxUnsaved, kUnsavedFor / media().segment()))
     supersede(unsaved_.begin());
   const ChunkLink link = claimed_link(media_, chunk);
@@ -272,7 +283,7 @@ void FeedLine::send(uint32_t number, Bytes chunk, Captured captured) {
 
 void FeedLine::leave(command::LeaveSeat::How how) {
   if (sequel_) sequel_->line.leave(how);
-  if (lines_.node_.format() < command::LeaveSeat::kSince || (!open() && state_ != State::opening)) return;
+  if (!open() && state_ != State::opening) return;
   lines_.caller_.send(Ask{battle(), id(), command::LeaveSeat{grant_.host, id(), how}});
 }
 
@@ -350,6 +361,7 @@ void FeedLine::send_chunks() {
 }
 
 void FeedLine::resend() {
+  may_lack_news_ = open();
   if (state_ == State::reading) read_battle();
   if (state_ == State::offering) lines_.caller_.send(Ask{battle(), id(), *offer_});
   if (state_ == State::opening || open()) lines_.caller_.send(source_);
@@ -361,6 +373,7 @@ void FeedLine::resend() {
 void FeedLine::on_battle(const Answer& answer) {
   const bool not_voting = answer.battle && !is_voting(*answer.battle);
   seen_not_voting_ = not_voting ? lines_.node_.now() : kLongAgo;
+  seen_started_ |= answer.battle && answer.battle->started();
   seen_voting_ |= answer.battle && !not_voting;
   if (giving_way_ && not_voting) end({Code::displaced, explain(Code::displaced)});
   if (state_ != State::reading && state_ != State::offering) return;
@@ -377,12 +390,15 @@ void FeedLine::on_news(const FeedNews& news) {
   const Advice advice = std::exchange(advice_, {});
   const std::optional<BattleId> next = std::exchange(copy_wanted_, std::nullopt);
   asked_ = kNever;
+  // It can come on a new session before the line has been told that the old one broke.
+  may_lack_news_ |= open() && !lines_.reaches(battle().shard);
   if (news.sequence == 0 && news.code != Code::ok) return end({news.code, explain(news.code)});
   if (state_ == State::opening) {
     state_ = State::open;
     deadline_.cancel();
     listener_.on_opened();
     if (open()) learn(std::exchange(liftings_, {}));
+    if (open() && may_bring_a_bar_) arrived_ = listener_.on_lifting(true);
   }
   const auto found = std::ranges::find(unsaved_, news.sequence, &Unsaved::sequence);
   if (found == unsaved_.end()) return;
@@ -390,9 +406,7 @@ void FeedLine::on_news(const FeedNews& news) {
   ++(saved ? lines_.chunks_saved_ : lines_.chunks_refused_);
   listener_.on_chunk_answered(found->number, {news.code, saved ? "" : explain(news.code)}, advice);
   if (next && listener_.wants_sequel()) copy_to(*next, *found);
-  // She has been blanked or muted, or the battle has another next.
-  if (saved && sequel_ && !next)
-    std::exchange(sequel_, nullptr)->line.leave(command::LeaveSeat::How::stopped);
+  if (saved && !next) stop_copying();
   unsaved_.erase(found);
   send_chunks();
 }
@@ -419,6 +433,15 @@ bool FeedLine::may_ignore_wait(const Battle& battle, const Host& host, uint64_t 
          ticket > lines_.node_.world().wall_ms() + kClockSlack / 1ms;
 }
 
+// An app that comes from another battle may hold what she captured under a bar there. It cannot if that
+// battle still copies her feed to this one.
+bool FeedLine::may_bring_a_bar(const Battle& battle, const Host& host, uint64_t ticket) const {
+  if (offer_ || asked_since_ == 0 || battle.spec.media.codec != CodecKind::h264) return false;
+  const bool has_been_here = host.since == since_at(ticket);
+  const bool is_copied = is_fed(battle, host) && (host.since + 1 == asked_since_ || host.since == 1);
+  return !has_been_here && !is_copied;
+}
+
 void FeedLine::admit(const Answer& answer) {
   const Battle& battle = *answer.battle;
   const uint64_t ticket = answer.ticket;
@@ -442,15 +465,15 @@ void FeedLine::admit(const Answer& answer) {
     const Code code = was_left ? Code::displaced : Code::ended;
     throw Refusal(code, explain(code));
   }
-  barred_next_ = host.blanked || host.muted ? battle.next : std::nullopt;
+  next_ = battle.next;
+  is_under_a_bar_ = host.blanked || host.muted;
   if (only_looks_) throw Refusal(Code::superseded, "the battle has only been read");
   if (find_codec(battle.spec.media) == nullptr) {
     throw Refusal(Code::unavailable, "this node does not have the battle's codec");
   }
   if (state_ == State::offering) return take_offers_answer(answer);
-  if (!offer_ && is_sending && !listener_.may_displace())
-    throw Refusal(Code::superseded, "another device of this host has her seat");
   if (may_ignore_wait(battle, host, ticket)) waited_ms_ = 0;
+  may_bring_a_bar_ = may_bring_a_bar(battle, host, ticket);
   if (!offer_) return open_as(battle, host, ticket, since_at(ticket));
   if (!host.seat) throw Refusal(Code::forbidden, explain(Code::forbidden));
   // It is dated by the reading, so an offer that comes late outranks no device that has gone live meanwhile.

@@ -89,8 +89,8 @@ class FeedLine {
     virtual void on_rung(size_t rung) = 0;
     // What a moderator has done to the host, as of each chunk.
     virtual void on_moderation(bool /*blanked*/, bool /*muted*/) {}
-    // A bar on her has been lifted, here or in the battle that gets a copy, or was before the line opened.
-    // Gives the first time that is surely later, as Captured states it.
+    // A bar on her has been lifted, here or in the battle that gets a copy, or may have been before the line
+    // opened. Gives the first time that is surely later, as Captured states it.
     virtual Time on_lifting(bool of_picture) = 0;
     // As of each chunk, if the battle takes streams.
     virtual void on_mixing(const FeedMixing& /*mixing*/) {}
@@ -99,8 +99,6 @@ class FeedLine {
     virtual bool wants_sequel() const { return false; }
     // That battle cannot use the copies until a chunk follows none.
     virtual void on_sequel_needs_key() {}
-    // For a line that makes no offer: whether it is to open though another device of hers is sending.
-    virtual bool may_displace() { return true; }
     // For an encoder's line: what the shard has made of its offer. Says whether the line is to open.
     virtual bool on_offer_answered(const SeatDevices& /*seat*/, const Battle& /*battle*/) { return false; }
   };
@@ -112,7 +110,7 @@ class FeedLine {
 
   // Once. `since` is that of the device's last feed. Without one, the host chose the device so long ago.
   void start(const BattleId& battle, uint64_t since, uint64_t waited_ms);
-  // Before `start`, from format 11. The line is an encoder's, and opens only if the shard gives it the seat.
+  // Before `start`. The line is an encoder's, and opens only if the shard gives it the seat.
   void offer_as(const EncoderDial& dial, Devices known) { offer_ = {grant_.host, dial, std::move(known)}; }
   // Before `start`. See protocol::StartFeed.
   void name_choice(uint64_t choice) { source_.feed.choice = choice; }
@@ -150,8 +148,11 @@ class FeedLine {
   // When the battle was last read, or kLongAgo if it was voting then.
   Time seen_not_voting() const { return seen_not_voting_; }
   const Media& media() const { return media_; }
-  // The battle that follows, while she is blanked or muted in this one. A line that was refused knows it too.
-  const std::optional<BattleId>& barred_next() const { return barred_next_; }
+  // A line that was refused knows these too.
+  const std::optional<BattleId>& next() const { return next_; }
+  bool seen_started() const { return seen_started_; }
+  // She is blanked or muted. Once the line is over, that also holds if it may have missed the news.
+  bool under_a_bar() const { return is_under_a_bar_ || (over() && may_lack_news_); }
 
  private:
   friend class FeedLines;
@@ -169,6 +170,7 @@ class FeedLine {
 
   void resend();
   void copy_to(const BattleId& next, Unsaved chunk);
+  void stop_copying();
   void learn(const Liftings& liftings);
   Liftings liftings_before(const Captured& captured) const;
   void on_battle(const Answer& answer);
@@ -180,6 +182,7 @@ class FeedLine {
   void open_as(const Battle& battle, const Host& host, uint64_t ticket, uint64_t since);
   uint64_t since_at(uint64_t ticket) const;
   bool may_ignore_wait(const Battle& battle, const Host& host, uint64_t ticket) const;
+  bool may_bring_a_bar(const Battle& battle, const Host& host, uint64_t ticket) const;
   void supersede(const std::deque<Unsaved>::iterator& chunk);
   bool is_needed_by_next(const std::deque<Unsaved>::iterator& chunk) const;
   void send_chunks();
@@ -200,10 +203,16 @@ class FeedLine {
   Time seen_not_voting_ = kLongAgo;
   bool seen_voting_ = false;
   Media media_;
-  std::optional<BattleId> barred_next_;
+  bool seen_started_ = false;
+  std::optional<BattleId> next_;
+  bool is_under_a_bar_ = false;
+  bool may_lack_news_ = false;
   Liftings liftings_;
   // What is captured from then on follows them.
   Captured lifted_;
+  // If it may, it sends nothing that was captured before it arrived here.
+  bool may_bring_a_bar_ = false;
+  Time arrived_ = kLongAgo;
   // What the listener was last told.
   size_t rung_ = kRungs - 1;
   // Both are about the chunk that is answered next.

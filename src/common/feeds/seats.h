@@ -24,7 +24,7 @@ struct Seated {
 // From a sender's node to the desks.
 struct Await {
   Key key = 0;
-  // Since the sender connected. It is only for Rival.
+  // Unused, but format 11 has it.
   uint64_t age_ms = 0;
 };
 // From a desk to those who await the key.
@@ -33,7 +33,7 @@ struct Found {
   BattleId battle;
 };
 
-// Before format 11, from a desk to all others who await the key.
+// No node sends it. It keeps the numbers of the notices that follow.
 struct Rival {
   Key key = 0;
   uint64_t age_ms = 0;

@@ -6,9 +6,11 @@
 #include <optional>
 #include <vector>
 
+#include "base/crypto.h"
 #include "base/error.h"
 #include "base/format.h"
 #include "base/time.h"
+#include "base/wire.h"
 #include "contracts/messages/basics.h"
 #include "contracts/model/ids.h"
 
@@ -56,6 +58,12 @@ struct State {
   bool operator==(const State&) const = default;
 };
 
+// Tells one platform key from another, and gives nothing of it away. It is never 0.
+inline uint64_t key_mark(std::string_view platform_key) {
+  return std::bit_cast<uint64_t>(wire::decode<std::array<uint32_t, 2>>(hmac_sha256(platform_key, "call"))) |
+         1U;
+}
+
 struct Dial {
   static constexpr uint16_t kType = 610;
   static constexpr Format kSince = 11;
@@ -68,6 +76,9 @@ struct Dial {
   Rank rank{};
   // The Feed::since of the device, if it feeds her seat. It is then heard only while it has that seat.
   uint64_t feed = 0;
+  wire::Since<12> since12{};
+  // For the platform: the key_mark of the key that it has shown.
+  uint64_t platform_key = 0;
 };
 
 // It is answered once the state's revision is above `after`, and within kHeld in any case.

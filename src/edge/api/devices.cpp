@@ -75,13 +75,10 @@ void run_about_devices(const Call& call, command::Command command) {
   const std::string& host = call.arguments.at(1);
   const auto grant = call.claims ? std::optional(call.claims->grant) : std::nullopt;
   if (grant && grant->host != host) throw Refusal(Code::forbidden, "the token is another host's");
-  // An edge that has just started learns the fleet's format with the battle.
-  const auto run = [&stage = call.edge.stage(), &node = call.node, grant, host, respond = call.respond,
+  const auto run = [&stage = call.edge.stage(), grant, host, respond = call.respond,
                     command = std::move(command)](const BattlePtr& battle) {
     if (auto refusal = grant ? refusal_of(*grant, *battle) : std::nullopt)
       return respond(std::move(*refusal));
-    if (node.format() < command::PickEncoder::kSince)
-      throw Refusal(Code::unsupported, "this call needs the upgrade to be finalized");
     stage.run(battle->id, command, std::nullopt,
               [=](const Ruling& ruling) { respond(devices_response(ruling, host)); });
   };

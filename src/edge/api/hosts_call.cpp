@@ -9,8 +9,6 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr const char* kNotFinalized = "WebRTC needs the upgrade to be finalized";
-
 uint64_t number_in_query(const HttpRequest& request, std::string_view key) {
   // JavaScript has no larger whole number.
   constexpr uint64_t kLargest = 1ULL << 53U;
@@ -53,11 +51,7 @@ call::Dialler::Answered respond_with_sdp(const Respond& respond, const char* fol
   };
 }
 
-// An edge that has just started may not know the fleet's format yet.
-call::Dialler& dialler_of(Node& node) {
-  if (node.format() < call::Dial::kSince) throw Refusal(Code::unavailable, kNotFinalized);
-  return *node.part<call::Dialler>();
-}
+call::Dialler& dialler_of(Node& node) { return *node.part<call::Dialler>(); }
 
 void dial_call(const Call& call) {
   const HttpRequest& request = call.request;
@@ -67,10 +61,9 @@ void dial_call(const Call& call) {
                         .token = call.from_platform() ? "" : call.credential(),
                         .offer = offer_in(request),
                         .rank = {number_in_query(request, "since"), number_in_query(request, "dial")},
-                        .feed = number_in_query(request, "feed")};
-  // The edge learns the format with the battle, so a page can be told to stop asking.
+                        .feed = number_in_query(request, "feed"),
+                        .platform_key = call.from_platform() ? call::key_mark(call.credential()) : 0};
   call.with_battle([&node = call.node, dial, avoided, respond = call.respond](const BattlePtr& /*battle*/) {
-    if (node.format() < call::Dial::kSince) throw Refusal(Code::unsupported, kNotFinalized);
     dialler_of(node).dial(dial, avoided, respond_with_sdp(respond, "../../connections/"));
   });
 }

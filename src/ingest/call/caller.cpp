@@ -31,11 +31,10 @@ Secret new_secret(Node& node) {
   return secret;
 }
 
-Caller::Caller(Node& node, Owner& owner, NodeId edge, const Dial& dial, std::optional<Grant> grant,
-               OpenLine open_line)
+Caller::Caller(Node& node, Owner& owner, NodeId edge, const Dial& dial, ingest::Pass pass, OpenLine open_line)
     : node_(node),
       owner_(owner),
-      grant_(std::move(grant)),
+      pass_(std::move(pass)),
       feed_(dial.feed),
       is_stand_in_(edge == NodeId::none),
       rank_(is_stand_in_ ? Rank{.since = 1} : dial.rank),
@@ -51,6 +50,8 @@ Caller::Caller(Node& node, Owner& owner, NodeId edge, const Dial& dial, std::opt
     waiting_ = {edge, dial.request};
     deadline_.set_in(kTimeToAnswer);
   }
+  // The feed is older, and what it has sent so far may be from a break, or from under another battle's bar.
+  for (Track& track : tracks_) track.lifted = is_stand_in_ ? node_.now() : kLongAgo;
   enter(owner.circle_of(dial.battle));
 }
 
@@ -67,6 +68,9 @@ void Caller::enter(std::shared_ptr<Circle> circle) {
 void Caller::check_seat() {
   is_seated_ = false;
   if (has_ended_) return;
+  if (const auto why = owner_.gate().objection(pass_, !passed_.empty())) return end(*why);
+  if (const auto why = owner_.gate().objection(circle_->id().shard); why && !line_ && !is_stand_in_)
+    return end(*why);
   // The copy here may be older than the caller's own news, so only a later reading can say no.
   const bool is_confirmed = circle_->read_at() >= entered_;
   // A next battle may be named before it is created.
@@ -81,14 +85,13 @@ void Caller::check_seat() {
 }
 
 void Caller::follow(const Battle& battle) {
-  if (grant_) stage::host_of(*grant_, battle);
+  if (grant_) note_bars(stage::host_of(*grant_, battle));
   // A feed has a stand-in of its own there.
   const bool may_go_on = !is_stand_in_ && battle.next && !(grant_ && grant_->battle) &&
                          battle.next != battle.id && !passed_.contains(*battle.next) &&
                          passed_.size() < kMostPassed;
   if (!may_go_on) throw Refusal(battle.taken_down ? Code::taken_down : Code::ended, "the battle has ended");
-  if (grant_ && grant_->expires <= owner_.time().earliest)
-    throw Refusal(Code::unauthorized, "the token has expired");
+  for (Track& track : tracks_) track.liftings = 0;
   passed_.insert(battle.id);
   enter(owner_.circle_of(*battle.next));
 }
@@ -126,7 +129,7 @@ void Caller::route() {
   speaks_ ? open_tracks(*stage::find_host(*battle, grant_->host)) : close_tracks();
 
   const bool has_lost_stage = node_.now() >= std::max(circle_->read_at(), entered_) + Circle::kTrusted;
-  State state{circle_->id(), rank_.since, is_displaced_, owner_.draining() || has_lost_stage};
+  State state{circle_->id(), rank_.since, is_displaced_, owner_.gate().draining() || has_lost_stage};
   if (battle != nullptr) {
     state.guests = deal_slots(*battle);
     for (size_t host = 0; host < battle->hosts.size(); ++host) {
@@ -141,16 +144,19 @@ void Caller::route() {
   if (is_answered_) answer({.revision = revision_, .state = state_});
 }
 
-void Caller::open_tracks(const Host& host) {
+// It is also called with a battle's last state, since a bar ends with its battle.
+void Caller::note_bars(const Host& host) {
   for (const Kind kind : kKinds) {
     Track& track = tracks_[kind];
     const uint64_t liftings = count_of(host.liftings, kind);
-    // A bar also ends with its battle.
-    const bool was_barred = std::exchange(track.is_barred, is_barred(host, kind));
-    if (std::exchange(track.liftings, liftings) < liftings || was_barred)
+    if (std::exchange(track.liftings, liftings) < liftings || is_barred(host, kind))
       track.lifted = node_.now() + (is_stand_in_ ? ingest::kEncodingTime : kWayIn);
-    track.may_send = !track.is_barred;
   }
+}
+
+void Caller::open_tracks(const Host& host) {
+  note_bars(host);
+  for (const Kind kind : kKinds) tracks_[kind].may_send = !is_barred(host, kind);
 }
 
 void Caller::close_tracks() {
@@ -223,10 +229,10 @@ void Caller::on_connected() {
   owner_.review_soon(circle_->id());
 }
 
-void Caller::on_packet(const Packet& packet) {
+void Caller::say(const Packet& packet, Time due) {
   if (static_cast<size_t>(packet.codec) >= kCodecs || packet.payload.size() > Packet::kMostBytes) return;
   Track& track = tracks_[kind_of(packet.codec)];
-  if (track.clock.take(packet, node_.now()) < track.lifted || !track.may_send) return;
+  if (due < track.lifted || !track.may_send) return;
   // A picture that is too rich leaves room for her sound.
   const auto reserve = kind_of(packet.codec) == kSound ? Budget::Reserve::none : Budget::Reserve::half;
   if (sending_.take(node_.now(), packet.payload.size() + kPacketCost, reserve))

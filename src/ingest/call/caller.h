@@ -3,11 +3,10 @@
 #include <set>
 
 #include "base/budget.h"
-#include "contracts/model/grant.h"
-#include "contracts/model/time_bounds.h"
 #include "ingest/call/capture_clock.h"
 #include "ingest/call/circle.h"
 #include "ingest/call/line.h"
+#include "ingest/node/gate.h"
 
 namespace duelcast::call {
 
@@ -27,14 +26,12 @@ class Caller final : Line::Listener {
     virtual void pass_back(const Circle& circle, const Circle::Speaker& speaker, const Wish& wish) = 0;
     // Has the battle's callers reviewed at the end of this turn.
     virtual void review_soon(const BattleId& battle) = 0;
-    virtual TimeBounds time() = 0;
-    virtual bool draining() const = 0;
+    virtual const ingest::Gate& gate() const = 0;
   };
 
-  // `grant` is empty for a moderator. The edge gets an Answer in any case. Without an edge it is the voice of
-  // a feed, which is heard whenever no other of its host's is.
-  Caller(Node& node, Owner& owner, NodeId edge, const Dial& dial, std::optional<Grant> grant,
-         OpenLine open_line);
+  // The edge gets an Answer in any case. Without an edge it is a *stand-in*: the voice of a feed, which is
+  // heard whenever no other of its host's is.
+  Caller(Node& node, Owner& owner, NodeId edge, const Dial& dial, ingest::Pass pass, OpenLine open_line);
   Caller(const Caller&) = delete;
   Caller& operator=(const Caller&) = delete;
 
@@ -44,6 +41,8 @@ class Caller final : Line::Listener {
   void route();
 
   void take(NodeId edge, const Ask& ask);
+  // One of her own packets. `due` is by her device's CaptureClock.
+  void say(const Packet& packet, Time due);
   void hear(const Said& said);
   void heed(uint64_t voice, Wish wish);
   void end(const Error& why);
@@ -54,6 +53,7 @@ class Caller final : Line::Listener {
   Time dialled() const { return dialled_; }
   bool has_ended() const { return has_ended_; }
   bool is_stand_in() const { return is_stand_in_; }
+  bool is_connected() const { return is_connected_; }
   bool speaks() const { return speaks_; }
 
  private:
@@ -70,11 +70,10 @@ class Caller final : Line::Listener {
   struct Track {
     // She is the voice of her host, and this kind is not barred.
     bool may_send = false;
-    bool is_barred = false;
+    // In this battle.
     uint64_t liftings = 0;
     // A packet that was due sooner may have been captured under a bar.
     Time lifted = kLongAgo;
-    CaptureClock clock{};
   };
   struct Waiting {
     NodeId edge = NodeId::none;
@@ -83,7 +82,7 @@ class Caller final : Line::Listener {
 
   void on_answered(const Line::Terms& terms) override;
   void on_connected() override;
-  void on_packet(const Packet& packet) override;
+  void on_packet(const Packet& packet) override { say(packet, clock_.take(packet, node_.now())); }
   void on_wish(uint8_t slot, const Wish& wish) override;
   void on_ended(const Error& why) override { end(why); }
 
@@ -91,6 +90,7 @@ class Caller final : Line::Listener {
   // These throw Refusal.
   void follow(const Battle& battle);
   void admit(const Battle& battle);
+  void note_bars(const Host& host);
   void open_tracks(const Host& host);
   void close_tracks();
   std::vector<Guest> deal_slots(const Battle& battle);
@@ -99,7 +99,8 @@ class Caller final : Line::Listener {
 
   Node& node_;
   Owner& owner_;
-  const std::optional<Grant> grant_;
+  const ingest::Pass pass_;
+  const std::optional<Grant>& grant_ = pass_.grant;
   const uint64_t feed_;
   const bool is_stand_in_;
   const uint64_t id_ = node_.world().random() | 1U;
@@ -124,6 +125,8 @@ class Caller final : Line::Listener {
   // It is the voice of its host.
   bool speaks_ = false;
   std::array<Track, 2> tracks_{};
+  // A stand-in goes by its feed's.
+  CaptureClock clock_{node_.now()};
   Budget sending_;
   Time keyframe_asked_ = kLongAgo;
   std::vector<Slot> slots_;

@@ -8,19 +8,31 @@ namespace {
 
 // A sender's clock may be slower by one part in so many.
 constexpr int kDrift = 1000;
-// No connection outlasts such a stall, so her timestamps have rested.
-constexpr Duration kLongestLag = 10s;
+// A track is in step once it has gained less than the first within the second.
+constexpr Duration kMostGain = 40ms;
+constexpr Duration kTrial = 150ms;
 
 }  // namespace
 
+Duration Lag::take(Kind kind, uint32_t timestamp, Time now) {
+  const Time before = std::exchange(arrived_, now);
+  const std::optional<uint32_t> last = std::exchange(timestamp_, timestamp);
+  if (!last) return 0us;
+  const Duration waited = now - before;
+  const Duration lag = lag_ + waited - waited / kDrift - span_between(kind, *last, timestamp);
+  lag_ = std::max(lag, 0us);
+  return lag_ - lag;
+}
+
 Time CaptureClock::take(const Packet& packet, Time now) {
-  const Duration waited = now - std::exchange(arrived_, now);
-  if (const std::optional<uint32_t> last = std::exchange(timestamp_, packet.timestamp)) {
-    const int64_t ticks = static_cast<int32_t>(packet.timestamp - *last);
-    const Duration step = Duration(1s) * ticks / kTicksPerS[kind_of(packet.codec)];
-    lag_ = std::clamp<Duration>(lag_ + waited - waited / kDrift - step, 0us, kLongestLag);
+  Track& track = tracks_[kind_of(packet.codec)];
+  track.gained += track.lag.take(kind_of(packet.codec), packet.timestamp, now);
+  if (track.tried_from == kNever || track.gained >= kMostGain) {
+    track.tried_from = now;
+    track.gained = {};
   }
-  return now - lag_;
+  track.is_in_step |= track.lag.due() >= track.tried_from + kTrial;
+  return track.is_in_step ? track.lag.due() : dialled_;
 }
 
 }  // namespace duelcast::call

@@ -7,17 +7,45 @@
 
 namespace duelcast::call {
 
-// Tells from the timestamps of one track how long each packet was held up, beyond the promptest.
-class CaptureClock {
+// Tells from the timestamps of one track how long each packet was held up, beyond the promptest. No stall is
+// too long for it, so a sender's clock that rests must be mended before (see webrtc::Numbering).
+class Lag {
  public:
-  // When the packet would have arrived if nothing had held it up.
-  Time take(const Packet& packet, Time now);
+  // Gives how much prompter the packet is than all before it.
+  Duration take(Kind kind, uint32_t timestamp, Time now);
+
+  // Both are of the last packet.
+  Duration lag() const { return lag_; }
+  Time arrived() const { return arrived_; }
+  // When it would have arrived if nothing had held it up.
+  Time due() const { return arrived_ - lag_; }
 
  private:
   std::optional<uint32_t> timestamp_;
-  // Of the last packet, as is its arrival.
   Duration lag_{};
-  Time arrived_;
+  Time arrived_ = kLongAgo;
+};
+
+// Dates all that one device sends on a connection. It must outlive every battle that the device is in.
+class CaptureClock {
+ public:
+  explicit CaptureClock(Time dialled) : dialled_(dialled) {}
+
+  // The earliest that the packet can have been due. A track may begin with a backlog, so that is the dial
+  // until its packets have kept step with their timestamps for a moment.
+  Time take(const Packet& packet, Time now);
+
+ private:
+  struct Track {
+    Lag lag;
+    bool is_in_step = false;
+    // Since then, its packets have become so much prompter.
+    Time tried_from = kNever;
+    Duration gained{};
+  };
+
+  const Time dialled_;
+  std::array<Track, 2> tracks_;
 };
 
 }  // namespace duelcast::call

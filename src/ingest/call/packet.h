@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/bytes.h"
+#include "base/time.h"
 
 namespace duelcast::call {
 
@@ -15,6 +16,14 @@ inline constexpr std::array kKinds = {kSound, kPicture};
 
 // Of the timestamps, by kind.
 inline constexpr std::array<int, 2> kTicksPerS = {48'000, 90'000};
+
+// It is negative if `to` is the earlier.
+inline Duration span_between(Kind kind, uint32_t from, uint32_t to) {
+  return Duration(1s) * static_cast<int32_t>(to - from) / kTicksPerS[kind];
+}
+inline uint32_t ticks_in(Kind kind, Duration span) {
+  return static_cast<uint32_t>(span / 1ms * kTicksPerS[kind] / 1000);
+}
 
 inline Kind kind_of(Codec codec) { return codec == Codec::opus ? kSound : kPicture; }
 

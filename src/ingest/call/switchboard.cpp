@@ -1,31 +1,25 @@
 #include "ingest/call/switchboard.h"
 
-#include <fmt/format.h>
-
 #include "contracts/model/caller_room.h"
-#include "ingest/node/gate.h"
 
 namespace duelcast::call {
 namespace {
 
 // Her pages, and the dials that she has given up.
 constexpr size_t kCallersPerHost = 4;
-// Each dial starts a process.
-constexpr size_t kDialsPerHost = 12;
-constexpr Duration kDialsCount = 10s;
 // Callers move within a second of being told to.
 constexpr Duration kTimeToMove = 3s;
 
 }  // namespace
 
-Switchboard::Switchboard(Node& node, Leaders& leaders, FleetTime& time, Keys keys, OpenLine open_line)
+Switchboard::Switchboard(Node& node, Leaders& leaders, ingest::Gate& gate, OpenLine open_line)
     : Part(node),
-      time_(time),
-      keys_(std::move(keys)),
+      gate_(gate),
       open_line_(std::move(open_line)),
       refused_(node.metrics().counter("call_refused_total", "Dials that were turned away at the door")),
       packets_(node.metrics().counter("call_packets_total", "Packets that callers here have had passed on")),
       stage_(node, leaders, *this) {
+  gate.watch([this] { review_all(); });
   node.on<Dial>([this](NodeId edge, const Dial& dial) { take(edge, dial); });
   node.on<Ask>([this](NodeId edge, const Ask& ask) { take(edge, ask); });
   const auto take_each = [this](NodeId from, const auto& batch) {
@@ -33,40 +27,26 @@ Switchboard::Switchboard(Node& node, Leaders& leaders, FleetTime& time, Keys key
   };
   node.on<Notices>(take_each);
   node.on<Talk>(take_each);
-  node.metrics().gauge("call_callers", "Connections in hosts' calls", [this] { return callers_.size(); });
+  node.metrics().gauge("call_callers", "Connections in hosts' calls", [this] { return connections(); });
   node.metrics().gauge("call_caller_limit", "The most that it takes", [this] { return room(); });
 }
 
-void Switchboard::set_keys(Keys keys) {
-  keys_ = std::move(keys);
-  for (const auto& [secret, caller] : callers_) {
-    const auto signed_it = [&grant = caller->grant()](const TokenKey& key) {
-      return fingerprint(key) == grant->key;
-    };
-    if (caller->grant() && std::ranges::none_of(keys_.tokens, signed_it))
-      caller->end({Code::unauthorized, "the key that signed this call's token was removed"});
-  }
-}
-
-void Switchboard::on_drain() {
-  leave_by_ = node_.now() + kTimeToMove;
-  review_all();
-}
+void Switchboard::on_drain() { leave_by_ = node_.now() + kTimeToMove; }
 
 bool Switchboard::drained() const { return callers_.empty() || node_.now() >= leave_by_; }
 
 size_t Switchboard::room() const { return open_line_ ? caller_room(node_.world().cores()) : 0; }
 
-Secret Switchboard::add(NodeId edge, const Dial& dial, std::optional<Grant> grant, OpenLine open_line) {
+Secret Switchboard::add(NodeId edge, const Dial& dial, ingest::Pass pass, OpenLine open_line) {
   Caller::Owner& owner = *this;
-  auto caller = std::make_unique<Caller>(node_, owner, edge, dial, std::move(grant), std::move(open_line));
+  auto caller = std::make_unique<Caller>(node_, owner, edge, dial, std::move(pass), std::move(open_line));
   const Secret secret = caller->secret();
   callers_.emplace(secret, std::move(caller));
   return secret;
 }
 
 Secret Switchboard::add_stand_in(const Grant& grant, const BattleId& battle, OpenLine open_line) {
-  return add(NodeId::none, {.battle = battle}, grant, std::move(open_line));
+  return add(NodeId::none, {.battle = battle}, {grant}, std::move(open_line));
 }
 
 Caller* Switchboard::find(const Secret& secret) const {
@@ -76,44 +56,24 @@ Caller* Switchboard::find(const Secret& secret) const {
 
 void Switchboard::take(NodeId edge, const Dial& dial) {
   try {
-    add(edge, dial, admit(dial), open_line_);
+    if (!open_line_) throw Refusal(Code::unsupported, "no ingest node has a call_port");
+    ingest::Pass pass = gate_.admit_caller(dial, connections(), room());
+    if (pass.grant) make_way_for(*pass.grant);
+    add(edge, dial, std::move(pass), open_line_);
   } catch (const Refusal& refusal) {
     ++refused_;
     node_.send(edge, Answer{dial.request, refusal.error()});
   }
 }
 
-std::optional<Grant> Switchboard::admit(const Dial& dial) {
-  if (!open_line_) throw Refusal(Code::unsupported, "no ingest node has a call_port");
-  if (draining()) throw Refusal(Code::draining, "the ingest node is draining");
-  std::optional<Grant> grant;
-  if (!dial.token.empty()) {
-    const Claims claims = check_token(keys_, dial.token, time_.now());
-    if (claims.role != TokenRole::host) throw Refusal(Code::forbidden, "the call needs a host's token");
-    grant = claims.grant;
-    if (grant->battle && grant->battle != dial.battle)
-      throw Refusal(Code::forbidden, "the token is for another battle");
-    limit_dials_of(*grant);
-  }
-  const auto is_there = [](const auto& each) { return !each.second->has_ended(); };
-  if (const size_t count = std::ranges::count_if(callers_, is_there); count >= room())
-    throw Refusal(Code::overloaded, fmt::format("the ingest node is full, with {} callers", count));
-  return grant;
+size_t Switchboard::connections() const {
+  return std::ranges::count_if(
+      callers_, [](const auto& each) { return !each.second->has_ended() && !each.second->is_stand_in(); });
 }
 
-// Her oldest connection that is not heard makes way for the new one.
-void Switchboard::limit_dials_of(const Grant& grant) {
+// A dial that waits goes before a connection that stands, and that before the one that is heard.
+void Switchboard::make_way_for(const Grant& grant) {
   const uint64_t host = ingest::host_key(grant);
-  std::erase_if(dials_,
-                [too_old = node_.now() - kDialsCount](auto& each) { return each.second.back() < too_old; });
-  std::vector<Time>& times = dials_[host];
-  if (times.size() == kDialsPerHost) {
-    if (times.front() >= node_.now() - kDialsCount)
-      throw Refusal(Code::rate_limited, "this host has dialled too often");
-    times.erase(times.begin());
-  }
-  times.push_back(node_.now());
-
   std::vector<Caller*> hers;
   for (const auto& [secret, caller] : callers_) {
     if (caller->grant() && !caller->has_ended() && !caller->is_stand_in() &&
@@ -121,8 +81,12 @@ void Switchboard::limit_dials_of(const Grant& grant) {
       hers.push_back(caller.get());
   }
   if (hers.size() < kCallersPerHost) return;
-  const auto worth = [](const Caller* caller) { return std::pair(caller->speaks(), caller->dialled()); };
-  std::ranges::min(hers, {}, worth)->end({Code::displaced, "this host has too many connections to the call"});
+  const auto worth = [](const Caller* caller) {
+    return std::tuple(caller->speaks(), caller->is_connected(), caller->dialled());
+  };
+  // The code sends the dial to no other node, and does not tell her page of another device.
+  std::ranges::min(hers, {}, worth)
+      ->end({Code::rate_limited, "this host has too many connections to the call"});
 }
 
 void Switchboard::take(NodeId edge, const Ask& ask) {

@@ -1,28 +1,22 @@
 #pragma once
 
-#include "common/clocks/fleet_time.h"
-#include "contracts/protocol/tokens.h"
 #include "ingest/call/caller.h"
 #include "ingest/call/desk.h"
 
 namespace duelcast::call {
 
-// An ingest node's part in the hosts' calls: whom it takes, and who hears whom. It does no I/O, so the
+// An ingest node's part in the hosts' calls: who hears whom. It does no I/O, so the
 // simulator runs it too.
 class Switchboard final : public Part, Caller::Owner, StageClient::Watcher {
  public:
   // Without `open_line` it takes no caller, and is only a desk.
-  Switchboard(Node& node, Leaders& leaders, FleetTime& time, Keys keys, OpenLine open_line);
-
-  // Callers whose key has gone are disconnected.
-  void set_keys(Keys keys);
+  Switchboard(Node& node, Leaders& leaders, ingest::Gate& gate, OpenLine open_line);
 
   // Adds the voice of a feed that this node has taken.
   Secret add_stand_in(const Grant& grant, const BattleId& battle, OpenLine open_line);
   // Null once it has ended.
   Caller* find(const Secret& secret) const;
 
-  void on_fleet_change() override { review_all(); }
   void on_drain() override;
   bool drained() const override;
 
@@ -37,26 +31,24 @@ class Switchboard final : public Part, Caller::Owner, StageClient::Watcher {
   void pass_on(Circle& circle, const Said& said) override;
   void pass_back(const Circle& circle, const Circle::Speaker& speaker, const Wish& wish) override;
   void review_soon(const BattleId& battle) override;
-  TimeBounds time() override { return time_.now(); }
-  bool draining() const override { return leave_by_ != kNever || node_.self().draining; }
+  const ingest::Gate& gate() const override { return gate_; }
   void on_watched(const BattleId& id, const Result<BattlePtr>& battle) override;
 
-  Secret add(NodeId edge, const Dial& dial, std::optional<Grant> grant, OpenLine open_line);
+  Secret add(NodeId edge, const Dial& dial, ingest::Pass pass, OpenLine open_line);
   void take(NodeId edge, const Dial& dial);
   void take(NodeId edge, const Ask& ask);
   void take(NodeId from, const Meet& meet) { desk_.take(from, meet); }
   void take(NodeId from, const auto& notice);
   void take(NodeId from, const Said& said);
   void take(NodeId from, const Wished& wished);
-  // These throw Refusal.
-  std::optional<Grant> admit(const Dial& dial);
-  void limit_dials_of(const Grant& grant);
+  void make_way_for(const Grant& grant);
+  // Those that have a process, or will.
+  size_t connections() const;
   size_t room() const;
   void review_all();
   void review();
 
-  FleetTime& time_;
-  Keys keys_;
+  ingest::Gate& gate_;
   OpenLine open_line_;
   Time leave_by_ = kNever;
   uint64_t& refused_;
@@ -69,8 +61,6 @@ class Switchboard final : public Part, Caller::Owner, StageClient::Watcher {
                                      [this](const BattleId& battle) { review_soon(battle); }};
   std::map<BattleId, Entry> battles_;
   std::map<Secret, std::unique_ptr<Caller>> callers_;
-  // By host: the times of her latest dials.
-  std::map<uint64_t, std::vector<Time>> dials_;
   std::set<BattleId> unreviewed_;
   Timer review_{node_, [this] { review(); }};
 };

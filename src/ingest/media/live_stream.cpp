@@ -6,6 +6,7 @@
 #include <set>
 #include <span>
 
+#include "ingest/media/allowance.h"
 #include "ingest/media/playout.h"
 
 namespace duelcast::ingest {
@@ -24,32 +25,12 @@ constexpr int64_t kMostOwedPixels = 256 * 1280 * 720;
 
 constexpr int64_t kMostPixels = 4096 * 2304;
 constexpr double kMostPixelsPerS = 30.0 * kMostPixels;
-constexpr double kMostBytesPerS = 50e6 / 8;
 // Seconds of sound in a second. Even a long backlog passes.
 constexpr double kMostSoundPerS = 40;
 // A smaller frame costs no less.
 constexpr int kLeastPixels = 640 * 360;
 
 size_t size_of(const AVPacket& packet) { return packet.size + kPacketOverhead; }
-
-// A rate that a stream may pass for a while, as it does when it catches up.
-class Allowance {
- public:
-  explicit Allowance(double per_s) : per_s_(per_s) {}
-
-  void spend(double amount) {
-    const Time now = steady_now();
-    paid_until_ = std::max(paid_until_, now) + from_seconds(amount / per_s_);
-    if (paid_until_ < now + kLongestGroup) return;
-    throw Refusal(Code::too_large,
-                  "the stream is too heavy: send in real time, and at most 50 Mbit/s and 4K at "
-                  "30 frames/s");
-  }
-
- private:
-  double per_s_;
-  Time paid_until_ = kLongAgo;
-};
 
 // FLV gives a sequence header in mid-stream only with the one packet that follows it.
 std::span<const uint8_t> new_header_in(const AVPacket& packet) {

@@ -36,9 +36,6 @@ class Pipe {
   virtual void ask_to_move() {}
   // From any thread. It ends the reading, and tells the sender why if the protocol can.
   virtual void close(const Error& why) = 0;
-
-  // Her protocol and IP address, which its port sets. See Sender::redial_key.
-  std::string caller;
 };
 
 }  // namespace duelcast::ingest

@@ -53,8 +53,6 @@ class ChunkSource {
   virtual void stop(uint64_t output) = 0;
   // Asks her encoder to dial again while it goes on sending here, if the protocol can.
   virtual void ask_to_move() = 0;
-  // Her protocol and IP address.
-  virtual std::string caller() const = 0;
   // Ends her connection, and tells her why if the protocol can.
   virtual void close(const Error& why) = 0;
 

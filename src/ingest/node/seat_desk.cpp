@@ -4,12 +4,8 @@
 
 namespace duelcast::ingest {
 
-SeatDesk::SeatDesk(Node& node, Found found, Known known, Rival rival)
-    : node_(node),
-      found_(std::move(found)),
-      known_(std::move(known)),
-      rival_(std::move(rival)),
-      outbox_(node) {
+SeatDesk::SeatDesk(Node& node, Found found, Known known)
+    : node_(node), found_(std::move(found)), known_(std::move(known)), outbox_(node) {
   node.on<seats::Notices>([this](NodeId from, const seats::Notices& notices) {
     for (const auto& item : notices.items) std::visit([&](const auto& notice) { take(from, notice); }, item);
     sweep_.set_by(node_.now() + seats::kRepeat);
@@ -17,18 +13,15 @@ SeatDesk::SeatDesk(Node& node, Found found, Known known, Rival rival)
   warm_up_.set_in(seats::kRepeat * 3 / 2);
 }
 
-void SeatDesk::await(seats::Key key, Time connected, const Devices& devices) {
-  const auto age_ms = static_cast<uint64_t>((node_.now() - connected) / 1ms);
+void SeatDesk::await(seats::Key key, const Devices& devices) {
   for (const NodeId desk : seats::all_desks_of(node_, key)) {
-    if (node_.format() >= seats::Remember::kSince) outbox_.send(desk, seats::Remember{key, devices});
-    outbox_.send(desk, seats::Await{key, age_ms});
+    outbox_.send(desk, seats::Remember{key, devices});
+    outbox_.send(desk, seats::Await{key});
   }
 }
 
-void SeatDesk::take(NodeId from, const seats::Seated& seated) {
+void SeatDesk::take(NodeId /*from*/, const seats::Seated& seated) {
   Entry& entry = entries_[seated.key];
-  // A node of 0.10.0 so names an encoder that she has left, until it hears of that one's next dial.
-  if (seated.battle == BattleId{}) entry.waiting[from] = node_.now();
   if (!entry.battles.insert_or_assign(seated.battle, node_.now()).second) return;
   for (const auto& [node, asked] : entry.waiting) tell(node, seated.key, entry);
 }
@@ -37,10 +30,6 @@ void SeatDesk::take(NodeId from, const seats::Await& await) {
   Entry& entry = entries_[await.key];
   entry.waiting[from] = node_.now();
   tell(from, await.key, entry);
-  if (node_.format() >= seats::Known::kSince) return;
-  for (const auto& [node, asked] : entry.waiting) {
-    if (node != from) outbox_.send(node, seats::Rival{await.key, await.age_ms});
-  }
 }
 
 void SeatDesk::take(NodeId /*from*/, const seats::Remember& remember) {
@@ -55,7 +44,7 @@ void SeatDesk::take(NodeId /*from*/, const seats::Remember& remember) {
 
 void SeatDesk::tell(NodeId node, seats::Key key, const Entry& entry) {
   if (warm_up_.pending()) return;
-  if (node_.format() >= seats::Known::kSince) outbox_.send(node, seats::Known{key, entry.devices});
+  outbox_.send(node, seats::Known{key, entry.devices});
   for (const auto& [battle, told] : entry.battles) outbox_.send(node, seats::Found{key, battle});
 }
 

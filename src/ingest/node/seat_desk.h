@@ -10,13 +10,11 @@ class SeatDesk {
  public:
   using Found = std::function<void(seats::Key, const BattleId&)>;
   using Known = std::function<void(seats::Key, const Devices&)>;
-  // Before format 11: a sender at another node awaits that key too.
-  using Rival = std::function<void(seats::Key)>;
 
-  SeatDesk(Node& node, Found found, Known known, Rival rival);
+  SeatDesk(Node& node, Found found, Known known);
 
   // To be repeated for as long as the host sends here. `devices` are those that her sender knows of.
-  void await(seats::Key key, Time connected, const Devices& devices);
+  void await(seats::Key key, const Devices& devices);
 
  private:
   // With the time of each one's last notice.
@@ -32,7 +30,7 @@ class SeatDesk {
   void take(NodeId from, const seats::Remember& remember);
   void take(NodeId /*from*/, const seats::Found& found) { found_(found.key, found.battle); }
   void take(NodeId /*from*/, const seats::Known& known) { known_(known.key, known.devices); }
-  void take(NodeId /*from*/, const seats::Rival& rival) { rival_(rival.key); }
+  void take(NodeId /*from*/, const seats::Rival& /*rival*/) {}
   void tell(NodeId node, seats::Key key, const Entry& entry);
   void tell_all();
   void sweep();
@@ -40,7 +38,6 @@ class SeatDesk {
   Node& node_;
   Found found_;
   Known known_;
-  Rival rival_;
   stage::Outbox<seats::Notices> outbox_;
   absl::btree_map<seats::Key, Entry> entries_;
   // A desk that has just started tells nothing until every shard has had its turn to tell of hosts' devices.

@@ -15,10 +15,6 @@ using How = command::LeaveSeat::How;
 // Her desks answer within this time of her dial. What they tell later may be of a later device.
 constexpr Duration kDesksAnswer = 2s;
 constexpr Duration kOfferAgain = 500ms;
-// For so long after a redial her tile may show the last connection's frames.
-constexpr Duration kLongestHold = 2 * devices::kSilence;
-// The same if that connection's node is stopping, and no desk tells of it.
-constexpr Duration kLongestMove = 12s;
 
 }  // namespace
 
@@ -33,19 +29,18 @@ class Sender::Airing final : stage::FeedLine::Listener {
 
   stage::FeedLine line;
   const Time offered;
+  // By another battle.
+  Time barred_until = kLongAgo;
 
  private:
   bool on_offer_answered(const SeatDevices& seat, const Battle& battle) override {
     return sender_.take_verdict(seat, battle);
   }
 
-  bool may_displace() override { return sender_.may_displace(); }
-
   void on_opened() override {
     if (line.media().codec != CodecKind::h264)
       return line.end({Code::unsupported, "a stream needs a battle whose codec is h264"});
     spdlog::info("host {} is on air in {}", sender_.grant_.host, to_string(line.battle()));
-    sender_.note_dial_as_pick(line.since());
     const Time opened = sender_.source_->now();
     output_ = sender_.output_for(line);
     output_->lines.emplace(&line, Output::Wishes{.terms = StreamTerms(line.media()),
@@ -77,6 +72,7 @@ class Sender::Airing final : stage::FeedLine::Listener {
 
   void on_moderation(bool blanked, bool /*muted*/) override {
     output_->lines.at(&line).terms.note_blanked(blanked);
+    sender_.apply_bars();
     output_->follow_wishes();
   }
 
@@ -94,7 +90,7 @@ class Sender::Airing final : stage::FeedLine::Listener {
 
   void on_ended(const Error& why) override {
     // An encoder that is off the air there learns of the bar's end only by asking again.
-    sender_.note_bar(line, output_ ? 0s : 2 * seats::kRepeat);
+    if (line.under_a_bar()) sender_.note_bar(line, output_ ? 0s : 2 * seats::kRepeat);
     stop();
     sender_.on_feed_ended(line, why);
   }
@@ -138,15 +134,10 @@ void Sender::on_chunk(uint64_t output, const ChunkSource::Chunk& chunk) {
   constexpr double kChunksRemembered = 40;
   transcoded_share_ =
       std::lerp(transcoded_share_, chunk.hindrance == Hindrance::none ? 0 : 1, 1 / kChunksRemembered);
+  apply_bars();
   for (const auto& airing : airings_) {
-    if (!airing->line.over()) note_bar(airing->line);
-  }
-  for (const auto& airing : airings_) {
-    const auto bar = barred_until_.find(airing->line.battle());
-    if (bar == barred_until_.end() || !airing->output_ || airing->output_->number != output) continue;
-    Time& since = airing->output_->lines.at(&airing->line).since;
-    since = std::max(since, bar->second);
-    if (chunk.sent < since) airing->line.keep_seat();
+    const bool is_for_it = airing->output_ && airing->output_->number == output;
+    if (is_for_it && chunk.sent < airing->barred_until) airing->line.keep_seat();
   }
   const auto found = std::ranges::find_if(
       airings_, [&](const auto& airing) { return airing->output_ && airing->output_->number == output; });
@@ -154,12 +145,29 @@ void Sender::on_chunk(uint64_t output, const ChunkSource::Chunk& chunk) {
   if (found != airings_.end()) std::shared_ptr((*found)->output_)->deliver(chunk);
 }
 
-// That battle's viewers go on to the next, which therefore gets nothing that she captures under its bar.
 void Sender::note_bar(const stage::FeedLine& line, Duration may_last) {
-  const Time now = source_->now();
-  std::erase_if(barred_until_, [&](const auto& each) { return each.second < now && !feeds(each.first); });
-  if (const auto& next = line.barred_next(); next && next != line.battle())
-    barred_until_[*next] = now + may_last + kEncodingTime;
+  if (bars_.empty()) read_battles();
+  bars_.note(line, source_->now() + may_last + kEncodingTime);
+}
+
+void Sender::apply_bars() {
+  for (const auto& airing : airings_) {
+    if (!airing->line.over() && airing->line.under_a_bar()) note_bar(airing->line);
+  }
+  for (const auto& airing : airings_) {
+    if (!airing->output_) continue;
+    airing->barred_until =
+        std::max(airing->barred_until, bars_.until(airing->line, surroundings_.node.now()));
+    Time& since = airing->output_->lines.at(&airing->line).since;
+    since = std::max(since, airing->barred_until);
+  }
+}
+
+// Only a reading tells which of them are lobbies.
+void Sender::read_battles() {
+  for (const auto& airing : airings_) {
+    if (airing->line.open() && !airing->line.seen_started()) airing->line.read_battle();
+  }
 }
 
 void Sender::learn(const Devices& known) {
@@ -167,45 +175,12 @@ void Sender::learn(const Devices& known) {
   const bool was_left = is_left();
   devices::merge(known_, known);
   devices::trim(known_, dial_.encoder);
-  // Before format 11 she has moved from this connection to its twin, which is a pick of one over the other.
-  if (KnownEncoder* own = devices::find(known_, dial_.encoder);
-      was_displaced_ && own->picked_by_dial != dial_.connection && source_->silence() < devices::kSilence)
-    own->only_connection = std::max(own->only_connection, own->picked_by_dial);
   // A redial seems new only until her desks have answered.
   was_chosen_ |= is_new_ && !grant_.battle && !is_left();
   if (was_left || !is_left()) return;
   if (!was_chosen_)
     spdlog::info("host {} had left this encoder, so it stays off the air until she picks it", grant_.host);
   give_way();
-}
-
-// Once it has a picture, it may itself be the device that has displaced the other.
-void Sender::note_redial() {
-  if (!has_picture_) note_left();
-}
-
-void Sender::note_left() {
-  learn({.encoders = {{.id = dial_.encoder,
-                       .protocol = protocol_,
-                       .for_one_battle = grant_.battle.has_value(),
-                       .left = true}}});
-}
-
-// Before format 11 nothing remembers the encoder that she has left for an app, so no dial displaces an app.
-// What seems to be one may be this encoder's last connection, until her tile has run dry or its node has
-// gone.
-bool Sender::may_displace() {
-  if (since_ != 0 || has_rival_) return true;
-  if (surroundings_.node.now() > connected_ + (grant_.battle ? kLongestMove : kLongestHold)) note_left();
-  return false;
-}
-
-// Before format 11 no offer has dated the encoder.
-void Sender::note_dial_as_pick(uint64_t since) {
-  KnownEncoder& own = *devices::find(known_, dial_.encoder);
-  if (own.since != 0) return;
-  own.picks = own.since = since;
-  own.picked_by_dial = dial_.connection;
 }
 
 bool Sender::take_verdict(const SeatDevices& seat, const Battle& battle) {
@@ -226,13 +201,12 @@ void Sender::offer(const BattleId& battle) {
   for (const auto& airing : airings_) since_ = std::max(since_, airing->line.since());
   std::erase_if(airings_, [](const auto& airing) { return airing->line.over(); });
   if (ending_ || std::ranges::count(battles(), battle) > 0) return;
-  const bool has_offers = node.format() >= command::OfferEncoder::kSince;
-  const bool may_air = has_picture_ && source_->silence() < devices::kSilence && (has_offers || !is_left());
+  const bool may_air = has_picture_ && source_->silence() < devices::kSilence;
   if ((!may_air && !grant_.battle) || !is_time_to_offer(battle)) return;
   stage::FeedLine& line = airings_.emplace_back(std::make_shared<Airing>(*this))->line;
   // A token for one battle must not outlast that.
   if (!may_air) return line.look_at(battle);
-  if (has_offers) line.offer_as(dial_, known_);
+  line.offer_as(dial_, known_);
   line.start(battle, since_, (node.now() - connected_) / 1ms);
 }
 
@@ -268,9 +242,6 @@ std::shared_ptr<Output> Sender::new_output(const Media& media) {
 void Sender::on_feed_ended(const stage::FeedLine& line, const Error& why) {
   if (ending_) return;
   if (why.code == Code::displaced && line.since() != 0) {
-    // Before format 11 no shard can tell an encoder whether it is still hers.
-    if (surroundings_.node.format() < command::OfferEncoder::kSince)
-      was_displaced_ = devices::find(known_, dial_.encoder)->left = true;
     // It has dialled another node, as it was asked to.
     is_spare_ |= moving_;
     give_way();
@@ -285,6 +256,9 @@ void Sender::give_way() {
 }
 
 void Sender::look_after() {
+  apply_bars();
+  bars_.forget(source_->now() - 2 * seats::kRepeat);
+  if (!bars_.empty()) read_battles();
   if (is_left()) give_way();
   for (const auto& airing : airings_) {
     if (moving_) airing->line.leave(How::soon);
@@ -293,9 +267,9 @@ void Sender::look_after() {
 }
 
 // The encoder then tells her what has happened. If it dials again it stays connected, as it would only dial
-// once more. Before format 11, that dial would take the seat.
+// once more.
 void Sender::end_if_replaced() {
-  if (was_chosen_ && stands_by() && !on_air() && surroundings_.node.format() >= command::OfferEncoder::kSince)
+  if (was_chosen_ && stands_by() && !on_air())
     end({Code::displaced, "a newer connection of this host has taken over"});
 }
 
@@ -353,9 +327,11 @@ bool Sender::feeds(const BattleId& battle) const {
       airings_, [&](const auto& airing) { return airing->line.open() && airing->line.battle() == battle; });
 }
 
-bool Sender::airs_in(const BattleId& battle) const {
-  const auto bar = barred_until_.find(battle);
-  return feeds(battle) && (bar == barred_until_.end() || bar->second < source_->now());
+bool Sender::airs_in(const BattleId& battle) {
+  apply_bars();
+  return std::ranges::any_of(airings_, [&](const auto& airing) {
+    return airing->line.open() && airing->line.battle() == battle && airing->barred_until < source_->now();
+  });
 }
 
 }  // namespace duelcast::ingest

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ingest/node/bars.h"
 #include "ingest/node/output.h"
 
 namespace duelcast::ingest {
@@ -32,18 +33,11 @@ class Sender final : ChunkSource::Listener {
   void look_after();
   // Reads her battles again, but for those. Says whether the last readings found none of them voting.
   bool check_no_voting_but_in(const std::vector<BattleId>& excepted);
-  // A node of 0.10.0 has lately disconnected an encoder with its `redial_key`, as she had left it.
-  void note_redial();
-  // Before format 11: she has another encoder, which she has not left.
-  void note_rival() { has_rival_ = true; }
   void ask_to_move();
   void end(const Error& why);
 
   const Grant& grant() const { return grant_; }
   const ChunkSource* source() const { return source_.get(); }
-  Time connected() const { return connected_; }
-  // How 0.10.0 names an encoder.
-  uint64_t redial_key() const { return hash64(source_->caller(), grant_.token); }
   // With its own encoder among them, once it has a picture.
   const Devices& known() const { return known_; }
   bool has_picture() const { return has_picture_; }
@@ -56,8 +50,8 @@ class Sender final : ChunkSource::Listener {
   double transcoded_share() const { return transcoded_share_; }
   bool on_air() const;
   bool feeds(const BattleId& battle) const;
-  // It feeds that battle, and no bar in the one before keeps her out of it.
-  bool airs_in(const BattleId& battle) const;
+  // It feeds that battle, and no bar in another keeps her out of it.
+  bool airs_in(const BattleId& battle);
   // Those that she feeds or is about to.
   std::vector<BattleId> battles() const;
   // Whether she feeds a battle that she had joined by then, or that has been seen voting.
@@ -73,11 +67,10 @@ class Sender final : ChunkSource::Listener {
   bool is_time_to_offer(const BattleId& battle);
   // Says whether it has the seat.
   bool take_verdict(const SeatDevices& seat, const Battle& battle);
-  bool may_displace();
-  void note_dial_as_pick(uint64_t since);
-  void note_left();
   void give_way();
   void note_bar(const stage::FeedLine& line, Duration may_last = {});
+  void apply_bars();
+  void read_battles();
   void end_if_replaced();
   std::shared_ptr<Output> output_for(const stage::FeedLine& line);
   std::shared_ptr<Output> new_output(const Media& media);
@@ -101,12 +94,8 @@ class Sender final : ChunkSource::Listener {
   // By the last shard that it asked.
   bool is_spare_ = false;
   bool moving_ = false;
-  // Both are only for formats before 11.
-  bool has_rival_ = false;
-  bool was_displaced_ = false;
   std::map<BattleId, Time> next_offers_;
-  // By battle: it gets nothing that she has sent before then, as the battle before it has barred her.
-  std::map<BattleId, Time> barred_until_;
+  Bars bars_;
   std::optional<Error> ending_;
   std::unique_ptr<ChunkSource> source_;
   uint64_t outputs_ = 0;

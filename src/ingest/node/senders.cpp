@@ -26,55 +26,50 @@ bool has_successor(const Node& node) {
 
 Senders::Senders(Node& node, Keys keys)
     : Part(node),
-      keys_(std::move(keys)),
       refused_(node.metrics().counter("ingest_refused_total", "Senders that were turned away at the door")),
       failed_(node.metrics().counter("ingest_failed_total", "Senders whose stream could not be used")),
+      gate_(node, time_, reach_, std::move(keys)),
       desk_(
           node,
           [this](seats::Key host, const BattleId& battle) {
             for (Sender* sender : senders_of(host)) offer(*sender, battle);
-            if (battle != BattleId{}) return;
-            for (const auto& sender : senders_) {
-              if (sender->redial_key() == host) sender->note_redial();
-            }
           },
           [this](seats::Key host, const Devices& known) {
             for (Sender* sender : senders_of(host)) sender->learn(known);
-          },
-          [this](seats::Key host) {
-            for (Sender* sender : senders_of(host)) sender->note_rival();
           }) {
   Metrics& metrics = node.metrics();
   metrics.gauge("ingest_senders", "Hosts who are connected", [this] { return hosts().size(); });
   metrics.gauge("ingest_sender_limit", "The most that it takes", [this] { return room(); });
   metrics.gauge("ingest_senders_on_air", "Those who feed a battle",
                 [this] { return std::ranges::count_if(senders_, &Sender::on_air); });
-  note_draining();
+  gate_.watch([this] { on_gate_change(); });
+  on_gate_change();
   tick();
 }
 
-void Senders::set_keys(Keys keys) {
-  keys_ = std::move(keys);
+void Senders::on_gate_change() {
+  draining_since_ = gate_.draining() ? std::min(draining_since_, node_.now()) : kNever;
   for (const auto& sender : senders_) {
-    const auto signed_it = [&](const TokenKey& key) { return fingerprint(key) == sender->grant().key; };
-    if (std::ranges::none_of(keys_.tokens, signed_it))
-      sender->end({Code::unauthorized, "the key that signed this stream's token was removed"});
+    if (const auto why = gate_.objection({sender->grant()}, false)) sender->end(*why);
   }
   inform_gate();
 }
 
-void Senders::take(std::string_view token, SenderProtocol protocol, std::unique_ptr<ChunkSource> source) {
+Grant Senders::admit(std::string_view token) {
   inform_gate();
-  Grant grant;
   try {
-    grant = gate_.admit(token, node_.world().wall_ms());
+    return gate_.admit_sender(token);
   } catch (const Refusal& refusal) {
     note_refusal(refusal.what());
     throw;
   }
-  spdlog::info("host {} has connected", grant.host);
+}
+
+void Senders::take(Grant admitted, SenderProtocol protocol, std::unique_ptr<ChunkSource> source) {
+  gate_.confirm_sender(admitted);
+  spdlog::info("host {} has connected", admitted.host);
   Sender& sender = *senders_.emplace_back(
-      std::make_unique<Sender>(surroundings_, std::move(grant), protocol, std::move(source)));
+      std::make_unique<Sender>(surroundings_, std::move(admitted), protocol, std::move(source)));
   sender.start();
   look_for_battles(sender);
   limit_senders_of(host_key(sender.grant()));
@@ -96,14 +91,9 @@ void Senders::note_refusal(const std::string& why) {
   spdlog::info("refused a sender: {}", why);
 }
 
-void Senders::on_fleet_change() {
-  note_draining();
-  inform_gate();
-}
-
 void Senders::on_drain() {
   leave_by_ = node_.now() + (has_successor(node_) ? kTimeToMove : 0s);
-  note_draining();
+  gate_.shut();
   tick();
   for (const auto& sender : senders_) sender->ask_to_move();
   last_call_.set(leave_by_);
@@ -117,10 +107,6 @@ std::string Senders::waiting_for() const {
 
 uint64_t Senders::load_of(const BattleId& battle) const {
   return std::ranges::count_if(senders_, [&](const auto& sender) { return sender->feeds(battle); });
-}
-
-void Senders::note_draining() {
-  draining_since_ = draining() ? std::min(draining_since_, node_.now()) : kNever;
 }
 
 // A newcomer may have to be transcoded, so those who are passed make room for more of them.
@@ -152,9 +138,7 @@ std::vector<Sender*> Senders::senders_of(seats::Key host) const {
   return hers;
 }
 
-void Senders::inform_gate() {
-  gate_.set({keys_, room(), draining(), hosts(), time_.now(), node_.world().wall_ms()});
-}
+void Senders::inform_gate() { gate_.set_senders(hosts(), room()); }
 
 // A host keeps the newest of her senders that are starting, and a few that are off the air.
 void Senders::limit_senders_of(seats::Key host) {
@@ -182,32 +166,23 @@ void Senders::on_change(Sender& sender) {
 
 void Senders::look_for_battles(Sender& sender) {
   const Grant& grant = sender.grant();
-  if (node_.format() < seats::Remember::kSince) {
-    desk_.await(sender.redial_key(), sender.connected(), {});
-    if (std::ranges::any_of(senders_of(host_key(grant)), &Sender::on_air)) sender.note_rival();
-    // A node of 0.10.0 takes any later sender that awaits her battles for her choice.
-    if (!grant.battle && (!sender.has_picture() || sender.is_left())) return;
-  }
-  grant.battle ? offer(sender, *grant.battle)
-               : desk_.await(host_key(grant), sender.connected(), sender.known());
+  grant.battle ? offer(sender, *grant.battle) : desk_.await(host_key(grant), sender.known());
 }
 
 void Senders::offer(Sender& sender, const BattleId& battle) {
-  if (sender.grant().expires > time_.now().earliest) sender.offer(battle);
+  if (!gate_.has_expired(sender.grant())) sender.offer(battle);
 }
 
 // A host dials again, which costs her nothing between two battles.
 void Senders::end_if_due(Sender& sender) {
-  if (draining() && !sender.has_battle_to_finish(draining_since_) && sender.check_no_voting_but_in({}))
+  if (gate_.draining() && !sender.has_battle_to_finish(draining_since_) && sender.check_no_voting_but_in({}))
     sender.end({Code::draining, "this ingest node is draining: use another"});
-  if (sender.battles().empty() && sender.grant().expires <= time_.now().earliest)
-    sender.end({Code::unauthorized, "the token has expired"});
+  if (const auto why = gate_.objection({sender.grant()}, sender.battles().empty())) sender.end(*why);
   std::vector<BattleId> out_of_reach = sender.battles();
-  std::erase_if(out_of_reach, [this](const BattleId& battle) { return !reach_.cut_off_from(battle.shard); });
-  if (out_of_reach.empty()) return;
-  const bool is_free = sender.check_no_voting_but_in(out_of_reach);
-  if (is_free)
-    sender.end({Code::unavailable, "this ingest node cannot reach the battle's stage: use another"});
+  std::erase_if(out_of_reach, [this](const BattleId& battle) { return !gate_.objection(battle.shard); });
+  if (out_of_reach.empty() || !sender.check_no_voting_but_in(out_of_reach)) return;
+  gate_.send_away(sender.grant(), out_of_reach[0].shard);
+  sender.end(*gate_.objection(out_of_reach[0].shard));
 }
 
 void Senders::end_all() {

@@ -14,17 +14,15 @@ class Senders : public Part {
  public:
   Senders(Node& node, Keys keys);
 
-  // Senders whose key has gone are disconnected.
-  void set_keys(Keys keys);
-  // Throws Refusal, and then leaves the source unopened.
-  void take(std::string_view token, SenderProtocol protocol, std::unique_ptr<ChunkSource> source);
+  // These throw Refusal, and then leave the source unopened.
+  Grant admit(std::string_view token);
+  void take(Grant admitted, SenderProtocol protocol, std::unique_ptr<ChunkSource> source);
   // For a port that has turned a caller away by itself.
   void note_refusal(const std::string& why);
   // The battles in which that source is on air.
   std::vector<BattleId> battles_of(const ChunkSource* source) const;
-  const Gate& gate() const { return gate_; }
+  Gate& gate() { return gate_; }
 
-  void on_fleet_change() override;
   void on_drain() override;
   bool drained() const override { return senders_.empty(); }
   // Once it drains: when the last senders are disconnected.
@@ -34,8 +32,7 @@ class Senders : public Part {
   uint64_t load_of(const BattleId& battle) const override;
 
  private:
-  bool draining() const { return leave_by_ != kNever || node_.self().draining; }
-  void note_draining();
+  void on_gate_change();
   size_t room() const;
   std::set<seats::Key> hosts() const;
   // Those that have not ended, the newest first.
@@ -50,17 +47,16 @@ class Senders : public Part {
   void tick();
   void sweep();
 
-  Keys keys_;
   Time draining_since_ = kNever;
   Time leave_by_ = kNever;
   uint64_t& refused_;
   uint64_t& failed_;
   Time refusal_logged_ = kLongAgo;
-  Gate gate_;
   Leaders leaders_{node_};
   stage::FeedLines lines_{node_, leaders_};
   StageReach reach_{node_, lines_};
   FleetTime time_{node_};
+  Gate gate_;
   SeatDesk desk_;
   Sender::Surroundings surroundings_{node_, lines_, [this](Sender& sender) { on_change(sender); }};
   // The newest last.

@@ -50,9 +50,16 @@ bool StageReach::cut_off() const {
   });
 }
 
+void StageReach::look_for(const LogId& shard) {
+  constexpr Duration kWantedFor = 5s;
+  wanted_until_[stage::Routes::any_epoch(shard)] = node_.now() + kWantedFor;
+}
+
 void StageReach::look() {
   look_.set_in(kLookEvery);
-  const std::set<LogId> wanted = lines_.shards();
+  std::set<LogId> wanted = lines_.shards();
+  std::erase_if(wanted_until_, [this](const auto& each) { return each.second < node_.now(); });
+  for (const LogId& shard : std::views::keys(wanted_until_)) wanted.insert(shard);
   for (const LogId& shard : wanted) missed_.try_emplace(shard);
   // A loss is remembered after its senders have left, or a balancer would send them back.
   for (auto each = missed_.begin(); each != missed_.end();) {

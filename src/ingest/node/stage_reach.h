@@ -14,6 +14,8 @@ class StageReach {
   bool cut_off_from(const LogId& shard) const;
   // The same for any shard of its own region.
   bool cut_off() const;
+  // It watches the shards of its feeds anyway, and this one for a while.
+  void look_for(const LogId& shard);
 
  private:
   // A shard that is out of reach, with the first and the last time that another node was heard to reach it.
@@ -27,6 +29,7 @@ class StageReach {
   Node& node_;
   stage::FeedLines& lines_;
   std::map<LogId, Missed> missed_;
+  std::map<LogId, Time> wanted_until_;
   Timer look_;
 };
 

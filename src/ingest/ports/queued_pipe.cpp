@@ -7,6 +7,7 @@ namespace duelcast::ingest {
 void QueuedPipe::write(std::string_view bytes, bool follows_loss) {
   constexpr size_t kMostUnreadBytes = 32 << 20;
   const std::scoped_lock lock(mutex_);
+  allowance_.spend(bytes.size());
   if (bytes.empty() || (shortcut_ && parts_.empty() && !finished_ && shortcut_(bytes, follows_loss))) return;
   if (bytes_ > kMostUnreadBytes) throw Refusal(Code::too_large, "the stream comes faster than it is played");
   parts_.push_back({std::string(bytes), follows_loss});

@@ -6,6 +6,7 @@
 #include <functional>
 #include <mutex>
 
+#include "ingest/media/allowance.h"
 #include "ingest/media/pipe.h"
 
 namespace duelcast::ingest {
@@ -18,7 +19,7 @@ class QueuedPipe final : public Pipe {
       std::function<void(const Error&)> on_close, std::function<void()> on_move = [] {}, Duration delay = 0us)
       : on_close_(std::move(on_close)), on_move_(std::move(on_move)), delay_(delay) {}
 
-  // It never waits. Throws Refusal if too much is unread.
+  // It never waits. Throws Refusal if too much comes, or is unread.
   void write(std::string_view bytes, bool follows_loss = false);
   void finish(std::optional<Error> fault = {});
   void note_answer();
@@ -49,6 +50,7 @@ class QueuedPipe final : public Pipe {
   // Of the first part.
   size_t taken_ = 0;
   size_t bytes_ = 0;
+  Allowance allowance_{kMostCarriedPerS};
   bool lost_ = false;
   std::atomic<Time> answered_ = kLongAgo;
   bool finished_ = false;

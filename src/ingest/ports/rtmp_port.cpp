@@ -76,8 +76,6 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
   void on_publish(std::string_view key) override {
     const auto pipe =
         std::make_shared<QueuedPipe>(posted(&Connection::refuse), posted(&Connection::ask_to_move));
-    ErrorCode gone;
-    pipe->caller = (tls_ ? "rtmps " : "rtmp ") + socket_.remote_endpoint(gone).address().to_string();
     take_(key, pipe);
     pipe_ = pipe;
     expire_in(kPingAfter);
@@ -126,6 +124,7 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
   void take(std::string_view bytes) {
     heard_ = steady_now();
     try {
+      allowance_.spend(bytes.size(), heard_);
       session_.receive(bytes);
       write();
     } catch (const Refusal& refusal) {
@@ -180,6 +179,8 @@ class Connection final : RtmpSession::Listener, public std::enable_shared_from_t
   std::string sending_;
   std::string unsent_;
   Time heard_;
+  // Also for what is no part of her stream.
+  Allowance allowance_{kMostCarriedPerS};
   uint64_t streams_ended_ = 0;
   bool refused_ = false;
 };

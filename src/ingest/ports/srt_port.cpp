@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "ingest/media/source.h"
+#include "ingest/ports/srt_handshake.h"
 
 namespace duelcast::ingest {
 namespace {
@@ -104,8 +105,9 @@ class SrtPipe final : public Pipe {
 };
 
 int reason_for(Code code) {
-  if (code == Code::overloaded) return SRT_REJX_OVERLOAD;
-  if (code == Code::draining) return SRT_REJX_DOWN;
+  if (code == Code::too_large) return SRT_REJX_BAD_REQUEST;
+  if (code == Code::overloaded || code == Code::rate_limited) return SRT_REJX_OVERLOAD;
+  if (is_transient(code)) return SRT_REJX_DOWN;
   return code == Code::forbidden ? SRT_REJX_FORBIDDEN : SRT_REJX_UNAUTHORIZED;
 }
 
@@ -166,6 +168,7 @@ uint16_t SrtPort::port() const {
 
 int SrtPort::check(int caller, const char* stream_id) {
   try {
+    if (const auto why = excess_in_handshake(last_srt_handshake())) throw Refusal(Code::too_large, *why);
     const std::string passphrase = check_(stream_id != nullptr ? stream_id : "");
     const int result =
         srt_setsockflag(caller, SRTO_PASSPHRASE, passphrase.data(), static_cast<int>(passphrase.size()));
@@ -190,9 +193,7 @@ void SrtPort::report_unproven() {
 
 void SrtPort::accept() {
   while (srt_getsockstate(socket_) == SRTS_LISTENING) {
-    boost::asio::ip::udp::endpoint from;
-    auto from_size = static_cast<int>(from.capacity());
-    const SRTSOCKET caller = srt_accept(socket_, from.data(), &from_size);
+    const SRTSOCKET caller = srt_accept(socket_, nullptr, nullptr);
     if (caller == SRT_INVALID_SOCK) continue;
     {
       const std::scoped_lock lock(mutex_);
@@ -201,9 +202,7 @@ void SrtPort::accept() {
     std::string id(kLongestStreamId + 1, 0);
     auto size = static_cast<int>(id.size());
     id.resize(srt_getsockflag(caller, SRTO_STREAMID, id.data(), &size) == 0 ? size : 0);
-    const auto pipe = std::make_shared<SrtPipe>(caller);
-    pipe->caller = "srt " + from.address().to_string();
-    take_(std::move(id), pipe);
+    take_(std::move(id), std::make_shared<SrtPipe>(caller));
   }
 }
 

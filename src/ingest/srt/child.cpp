@@ -1,11 +1,13 @@
 #include "ingest/srt/child.h"
 
+#include <pthread.h>
 #include <sys/prctl.h>
 
 #include <csignal>
 #include <future>
 
 #include "common/media/sandbox/sandbox.h"
+#include "ingest/child_limits.h"
 #include "ingest/ports/srt_port.h"
 #include "ingest/srt/messages.h"
 #include "ingest/transcoder/channel.h"
@@ -50,7 +52,7 @@ class Forwarder {
     const uint64_t caller = ++last_caller_;
     callers_[caller] = {pipe};
     lock.unlock();
-    report(Connected{caller, std::move(stream_id), static_cast<uint32_t>(pipe->delay() / 1ms), pipe->caller});
+    report(Connected{caller, std::move(stream_id), static_cast<uint32_t>(pipe->delay() / 1ms)});
     try {
       std::thread([=, this] { forward(caller, *pipe); }).detach();
     } catch (const std::system_error&) {
@@ -124,6 +126,13 @@ void run_child() {
   prctl(PR_SET_NAME, kCommand);
   // A child that hangs must not keep the port from the node's next life.
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  // Each caller has two threads, whose stacks count against the limit.
+  pthread_attr_t threads;
+  pthread_attr_init(&threads);
+  pthread_attr_setstacksize(&threads, 512 << 10);
+  pthread_setattr_default_np(&threads);
+  pthread_attr_destroy(&threads);
+  limit_memory(size_t{3} << 30U);
   Channel node{Descriptor(kNodeSocket)};
   node.limit_sending(kPatience);
   try {

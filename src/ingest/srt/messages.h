@@ -40,8 +40,6 @@ struct Connected {
   uint64_t caller = 0;
   std::string stream_id;
   uint32_t delay_ms = 0;
-  // See Pipe::caller.
-  std::string from;
 };
 struct Received {
   uint64_t caller = 0;

@@ -72,7 +72,6 @@ class SandboxedPort::Life {
     };
     const auto pipe = std::make_shared<QueuedPipe>(
         close, [] {}, 1ms * news.delay_ms);
-    pipe->caller = news.from;
     if (!pipes_.emplace(news.caller, pipe).second)
       throw Refusal(Code::malformed, "it has named a caller twice");
     port_.take_(news.stream_id, pipe);

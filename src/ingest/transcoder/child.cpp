@@ -2,11 +2,10 @@
 
 #include <sys/prctl.h>
 
-#include <fstream>
-
 #include "base/allocator.h"
 #include "common/media/feed_size.h"
 #include "common/media/sandbox/sandbox.h"
+#include "ingest/child_limits.h"
 #include "ingest/media/chunker.h"
 #include "ingest/media/playout.h"
 #include "ingest/transcoder/channel.h"
@@ -138,8 +137,7 @@ class Child {
 
 void run_transcoder() {
   prctl(PR_SET_NAME, transcoding::kCommand);
-  // A machine that runs out of memory then ends a transcoder, and no node.
-  std::ofstream("/proc/self/oom_score_adj") << 1000;
+  limit_memory(size_t{3} << 30U);
   av::silence_log();
   keep_freed_memory();
   Channel node{Descriptor(transcoding::kControlSocket)};

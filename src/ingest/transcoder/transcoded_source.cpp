@@ -56,6 +56,7 @@ void TranscodedSource::stop(uint64_t output) {
 void TranscodedSource::close(const Error& why) {
   is_open_.reset();
   pipe_->close(why);
+  if (transcoder_) transcoder_->stop();
 }
 
 Duration TranscodedSource::silence() const {

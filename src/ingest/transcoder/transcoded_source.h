@@ -41,7 +41,6 @@ class TranscodedSource final : public ChunkSource {
   void advise(uint64_t output, const Advice& advice) override;
   void stop(uint64_t output) override;
   void ask_to_move() override { pipe_->ask_to_move(); }
-  std::string caller() const override { return pipe_->caller; }
   void close(const Error& why) override;
   Duration silence() const override;
   Time now() const override;

@@ -3,12 +3,14 @@
 #include <sys/prctl.h>
 #include <sys/select.h>
 #include <sys/socket.h>
+#include <sys/time.h>
 
 #include <algorithm>
 #include <csignal>
 
 #include "base/wire.h"
 #include "common/media/sandbox/sandbox.h"
+#include "ingest/child_limits.h"
 #include "ingest/webrtc/octets.h"
 #include "ingest/webrtc/peer.h"
 
@@ -184,8 +186,14 @@ class Child {
 
 void run_child() {
   prctl(PR_SET_NAME, kCommand);
-  // A child that hangs must not keep the port from the node's next life.
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  // When its node has died it tells her so, since an encoder may dial again only then. But one that hangs
+  // must not keep the port from the node's next life.
+  std::signal(SIGUSR1, [](int /*signal*/) {
+    constexpr itimerval kTimeToSayGoodbye{.it_interval = {}, .it_value = {0, 100'000}};
+    setitimer(ITIMER_REAL, &kTimeToSayGoodbye, nullptr);
+  });
+  prctl(PR_SET_PDEATHSIG, SIGUSR1);
+  ingest::limit_memory(size_t{256} << 20U);
   Child().run();
 }
 

@@ -16,6 +16,8 @@ constexpr size_t kMostKept = 256;
 constexpr Duration kResendRest = 20ms;
 constexpr Duration kWishEvery = 150ms;
 constexpr size_t kOverheadBytes = 64;
+// Longer steps would confuse the count of rollovers that SRTP keeps at either end, for all later speakers.
+constexpr int kLongestStep = 500;
 
 }  // namespace
 
@@ -35,6 +37,8 @@ void Downlink::play(uint8_t slot, uint32_t run, const call::Packet& packet, Time
   Track& track = tracks_[kind][slot];
   track.bytes += packet.payload.size() + kOverheadBytes;
   if (track.format.types[codec] == 0 || !track.has_room) return;
+  const auto step = static_cast<int16_t>(packet.sequence + track.sequence_shift - track.highest);
+  if (std::abs(step) > kLongestStep) track.run.reset();
   if (track.run != run) {
     if (kind == kPicture && !starts_keyframe(packet.codec, packet.payload.view()))
       return wish_keyframe(track, now);
@@ -67,12 +71,11 @@ void Downlink::play(uint8_t slot, uint32_t run, const call::Packet& packet, Time
 
 // The track's clock goes on by the time that has passed.
 void Downlink::begin_run(Track& track, uint32_t run, const call::Packet& packet, Time now) {
-  const auto passed =
-      static_cast<uint32_t>((now - track.last_sent) / 1ms * kTicksPerS[kind_of(packet.codec)] / 1000);
   track.run = run;
   track.first_of_run = track.highest + 1;
   track.sequence_shift = static_cast<uint16_t>(track.first_of_run - packet.sequence);
-  track.timestamp_shift = track.last_timestamp + passed + 1 - packet.timestamp;
+  track.timestamp_shift =
+      track.last_timestamp + ticks_in(kind_of(packet.codec), now - track.last_sent) + 1 - packet.timestamp;
   track.kept.clear();
 }
 

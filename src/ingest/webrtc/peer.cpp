@@ -11,6 +11,7 @@ namespace {
 // A caller who is there checks her path every few seconds, even if she has nothing to send (RFC 7675).
 constexpr Duration kLongestSilence = 15s;
 constexpr Duration kLately = 100ms;
+constexpr size_t kLeastCost = 1000;
 
 }  // namespace
 
@@ -53,6 +54,8 @@ void Peer::take(const std::shared_ptr<Path>& path, std::string packet, Time now)
   if (first >> 6U != 2 || dtls_.ciphers() == nullptr || !dtls_.ciphers()->in.open(packet)) return;
   path_ = path;
   path->proved = heard_ = now;
+  // Each packet costs the node a turn, however small it is.
+  allowance_.spend(std::max<size_t>(packet.size(), kLeastCost), now);
   take_media(packet, now);
 }
 
@@ -76,7 +79,7 @@ void Peer::take_handshake(std::string_view packet) {
 
 void Peer::take_media(std::string_view packet, Time now) {
   if (!is_rtcp(packet)) return uplink_.take(packet, now);
-  const auto take = [&]<class Message>(const Message& message) {
+  const auto take = [&]<class Message>(Message& message) {
     if constexpr (std::is_same_v<Message, rtcp::SenderReport>) {
       const std::optional<Uplink::Layer> layer = uplink_.take(message, now);
       if (recorder_ && layer && layer != Uplink::kSmall) recorder_->take(static_cast<Kind>(*layer), message);
@@ -84,7 +87,7 @@ void Peer::take_media(std::string_view packet, Time now) {
       downlink_.take(message, now);
     }
   };
-  for (const rtcp::Message& message : rtcp::read(packet)) std::visit(take, message);
+  for (rtcp::Message& message : rtcp::read(packet)) std::visit(take, message);
 }
 
 // A feed's own picture is too large for the call.

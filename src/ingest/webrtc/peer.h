@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ingest/media/allowance.h"
 #include "ingest/webrtc/downlink.h"
 #include "ingest/webrtc/dtls.h"
 #include "ingest/webrtc/messages.h"
@@ -53,6 +54,7 @@ class Peer {
   std::weak_ptr<Path> path_;
   // When she last proved to be there. While her packet is handled, that is now.
   Time heard_;
+  ingest::Allowance allowance_{ingest::kMostCarriedPerS};
 };
 
 }  // namespace duelcast::webrtc

@@ -26,6 +26,7 @@ constexpr std::string_view kStartCode{"\0\0\0\1", 4};
 // RFC 6184's types of packet, beyond those of one whole unit.
 constexpr uint32_t kSeveralUnits = 24;
 constexpr uint32_t kPieceOfUnit = 28;
+constexpr uint32_t kSlice = 1;
 constexpr uint32_t kKeyframeSlice = 5;
 constexpr uint32_t kSequenceSet = 7;
 constexpr uint32_t kPictureSet = 8;
@@ -42,7 +43,7 @@ Recorder::Recorder(bool has_sound, Write write)
   const auto pass_on = [](void* opaque, uint8_t* bytes, int size) {
     auto& self = *static_cast<Recorder*>(opaque);
     self.write_({reinterpret_cast<char*>(bytes), static_cast<size_t>(size)},
-                std::exchange(self.follows_loss_, false));
+                std::exchange(self.tells_loss_, false));
     return size;
   };
   out_ = av::own(avio_alloc_context(static_cast<uint8_t*>(av_malloc(kBufferBytes)), kBufferBytes, 1, this,
@@ -109,39 +110,68 @@ void Recorder::release(call::Kind kind, Time now) {
     track.next_sequence = sequence + 1;
     const call::Packet packet = std::move(track.waiting.extract(track.waiting.begin()).mapped().packet);
     if (kind == call::kPicture && follows_hole) {
-      follows_loss_ = true;
-      is_in_unit_ = false;
-      keyframe_due_ = now;
+      note_loss(now);
+      follows_hole_ = true;
     }
     if (packet.payload.empty()) continue;
-    if (kind == call::kPicture && packet.timestamp != track.timestamp) finish_frame(now);
+    const bool is_later = packet.timestamp != track.timestamp;
+    if (kind == call::kPicture && is_later) finish_frame(now);
     track.ticks += static_cast<int32_t>(packet.timestamp - track.timestamp);
     track.timestamp = packet.timestamp;
-    kind == call::kSound ? write(kind, packet.payload.view()) : add_to_frame(packet.payload.view());
-    if (kind == call::kPicture && packet.marker) finish_frame(now);
+    kind == call::kSound ? write(kind, packet.payload.view()) : take_picture(packet, is_later, now);
   }
 }
 
+void Recorder::note_loss(Time now) {
+  follows_loss_ = frame_.is_damaged = true;
+  keyframe_due_ = now;
+}
+
+void Recorder::take_picture(const call::Packet& packet, bool is_later, Time now) {
+  const bool follows_hole = std::exchange(follows_hole_, false);
+  if (is_later) frame_.follows_hole = follows_hole;
+  const bool follows_marker = std::exchange(is_marked_, false) && !is_later;
+  add_to_frame(packet.payload.view());
+  if (follows_marker) {
+    trusts_markers_ = false;
+    // The frame has been written without this slice.
+    if (frame_.has_slice) note_loss(now);
+  }
+  is_marked_ = packet.marker && trusts_markers_ && frame_.has_slice;
+  if (is_marked_) finish_frame(now);
+}
+
 void Recorder::add_to_frame(std::string_view payload) {
-  if (frame_.size() > kMostFrameBytes) throw Refusal(Code::too_large, "a frame of the stream is too large");
-  const auto begin_unit = [this](uint32_t head) {
-    has_keyframe_ |= (head & 31U) == kKeyframeSlice;
-    append(frame_ += kStartCode, head, 1);
+  if (frame_.bytes.size() > kMostFrameBytes)
+    throw Refusal(Code::too_large, "a frame of the stream is too large");
+  const auto begin_unit = [this](uint32_t head, std::string_view rest) {
+    const uint32_t type = head & 31U;
+    if (type == kSlice || type == kKeyframeSlice) {
+      // A slice begins with the number of its first block, and 0 is one set bit.
+      const bool is_top = (number_at(rest, 0, 1) & 0x80U) != 0;
+      frame_.is_damaged |= frame_.follows_hole && !frame_.has_slice && !is_top;
+      frame_.has_slice = true;
+    }
+    frame_.is_key |= type == kKeyframeSlice;
+    append(frame_.bytes += kStartCode, head, 1);
+    frame_.bytes += rest;
   };
   const auto add_unit = [&](std::string_view unit) {
     // GStreamer repeats the parameter sets before each slice of a keyframe, and a demuxer would cut it there.
     const uint32_t type = number_at(unit, 0, 1) & 31U;
-    if (has_keyframe_ && (type == kSequenceSet || type == kPictureSet)) return;
-    begin_unit(number_at(unit, 0, 1));
-    frame_ += part_of(unit, 1);
+    if (frame_.is_key && (type == kSequenceSet || type == kPictureSet)) return;
+    begin_unit(number_at(unit, 0, 1), part_of(unit, 1));
   };
   const uint32_t head = number_at(payload, 0, 1);
   if ((head & 31U) == kPieceOfUnit) {
     const uint32_t flags = number_at(payload, 1, 1);
-    if ((flags & 0x80U) != 0) begin_unit((head & 0xe0U) | (flags & 31U));
-    is_in_unit_ |= (flags & 0x80U) != 0;
-    if (is_in_unit_) frame_ += part_of(payload, 2);
-    is_in_unit_ &= (flags & 0x40U) == 0;
+    if ((flags & 0x80U) != 0) {
+      begin_unit((head & 0xe0U) | (flags & 31U), part_of(payload, 2));
+    } else {
+      frame_.is_damaged |= frame_.follows_hole && !frame_.has_slice;
+      if (frame_.is_in_unit) frame_.bytes += part_of(payload, 2);
+    }
+    frame_.is_in_unit = (frame_.is_in_unit || (flags & 0x80U) != 0) && (flags & 0x40U) == 0;
   } else if ((head & 31U) == kSeveralUnits) {
     for (size_t at = 1; at + 2 < payload.size(); at += 2 + number_at(payload, at, 2))
       add_unit(part_of(payload, at + 2, number_at(payload, at, 2)));
@@ -151,13 +181,15 @@ void Recorder::add_to_frame(std::string_view payload) {
 }
 
 void Recorder::finish_frame(Time now) {
-  if (!frame_.empty()) write(call::kPicture, frame_);
-  if (std::exchange(has_keyframe_, false)) keyframe_due_ = now + kKeyframeEvery;
-  frame_.clear();
-  is_in_unit_ = false;
+  if (!frame_.bytes.empty() && !frame_.is_damaged) {
+    tells_loss_ |= std::exchange(follows_loss_, false);
+    write(call::kPicture, frame_.bytes);
+    if (frame_.is_key) keyframe_due_ = now + kKeyframeEvery;
+  }
+  frame_ = {};
 }
 
-// WebRTC has no B-frames, so each packet is shown when it is decoded.
+// WebRTC has no B-frames, so each packet is shown when it is decoded. The muxer takes only times that rise.
 void Recorder::write(call::Kind kind, std::string_view bytes) {
   Track& track = tracks_[kind];
   const int64_t time =
@@ -167,7 +199,7 @@ void Recorder::write(call::Kind kind, std::string_view bytes) {
   bytes.copy(reinterpret_cast<char*>(packet->data), bytes.size());
   packet->stream_index = kind == call::kPicture ? 0 : 1;
   packet->pts = packet->dts = track.last_written = std::max(time, track.last_written + 1);
-  if (kind == call::kSound || has_keyframe_) packet->flags |= AV_PKT_FLAG_KEY;
+  if (kind == call::kSound || frame_.is_key) packet->flags |= AV_PKT_FLAG_KEY;
   // A packet that the muxer refuses is damaged, and is left out as a decoder would.
   av_write_frame(muxer_.get(), packet.get());
   av_write_frame(muxer_.get(), nullptr);

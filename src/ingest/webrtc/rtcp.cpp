@@ -11,6 +11,7 @@ namespace {
 enum Type : uint8_t { kSenderReport = 200, kReceiverReport = 201, kTransport = 205, kPayload = 206 };
 // The subtypes of the last two.
 constexpr uint32_t kNack = 1;
+constexpr uint32_t kReportRequest = 5;
 constexpr uint32_t kArrivals = 15;
 constexpr uint32_t kPictureLoss = 1;
 
@@ -115,6 +116,12 @@ std::string write(const KeyframeWanted& wish) {
   std::string body;
   append(body, wish.source, 4);
   return with_head(kPayload, kPictureLoss, std::move(body));
+}
+
+std::string write(const ReportWanted& wish) {
+  std::string body;
+  append(body, wish.source, 4);
+  return with_head(kTransport, kReportRequest, std::move(body));
 }
 
 std::string write(const Arrivals& arrivals, uint32_t source, uint8_t serial) {

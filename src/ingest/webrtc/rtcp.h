@@ -26,6 +26,10 @@ struct Lost {
 struct KeyframeWanted {
   uint32_t source = 0;
 };
+// RFC 6051.
+struct ReportWanted {
+  uint32_t source = 0;
+};
 struct Arrivals {
   // See Rtp::count.
   uint16_t first = 0;
@@ -52,6 +56,7 @@ struct Reception {
 std::string write(std::span<const Reception> receptions);
 std::string write(const Lost& lost);
 std::string write(const KeyframeWanted& wish);
+std::string write(const ReportWanted& wish);
 // The times must lie within 8 s of each other, and one at least must be there.
 std::string write(const Arrivals& arrivals, uint32_t source, uint8_t serial);
 

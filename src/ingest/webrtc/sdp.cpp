@@ -79,6 +79,7 @@ class TrackAnswer {
     kind = media[0] == "audio" ? kSound : kPicture;
     is_sent = !offered.has("recvonly");
     if (is_feed_ && !is_sent) refuse_offer("may only send");
+    if (offered.has("rtcp-rsize")) add("rtcp-rsize");
     format.count_extension = take_extension(kCountExtension);
     for (size_t place = 3; place < media.size() && !(is_sent && !types.empty()); ++place)
       take_codec(small_number(media[place], 127));
@@ -127,8 +128,12 @@ class TrackAnswer {
     for (const std::string& attribute : offered_.attributes) {
       const Words words = words_of(attribute);
       if (!attribute.starts_with("extmap:") || words.size() < 2 || words[1] != name) continue;
-      const uint8_t id = small_number(words[0].substr(words[0].find(':') + 1), 14);
-      if (id != 0) add(fmt::format("extmap:{} {}", id, name));
+      // A direction may follow the ID (RFC 8285).
+      const Words parts = absl::StrSplit(words[0], absl::ByAnyChar(":/"));
+      const std::string way = parts.size() > 2 ? parts[2] : "";
+      const uint8_t id = way == "inactive" ? 0 : small_number(parts[1], 14);
+      const char* own_way = way == "sendonly" ? "/recvonly" : way == "recvonly" ? "/sendonly" : "";
+      if (id != 0) add(fmt::format("extmap:{}{} {}", id, own_way, name));
       return id;
     }
     return 0;
@@ -188,13 +193,14 @@ void read_transport(const std::vector<Section>& sections, Agreement& agreement) 
   agreement.fingerprint = fingerprint[1];
   // The server picks the cipher, and browsers as servers pick a slow one.
   agreement.is_dtls_server = value_of("setup:") != "passive";
-  agreement.takes_bare_feedback = sections[1].has("rtcp-rsize");
+  // FFmpeg and Firefox say so only in the picture's track.
+  agreement.takes_bare_feedback =
+      std::ranges::any_of(sections, [](const Section& each) { return each.has("rtcp-rsize"); });
   if (!sections[1].has("rtcp-mux")) refuse_offer("lacks rtcp-mux");
 }
 
 void add_transport(TrackAnswer& track, const Agreement& agreement, const OwnSide& own, bool is_first) {
   track.add("rtcp-mux");
-  if (agreement.takes_bare_feedback) track.add("rtcp-rsize");
   track.add("ice-ufrag:" + own.ice.name);
   track.add("ice-pwd:" + own.ice.password);
   track.add("fingerprint:sha-256 " + own.fingerprint);
@@ -225,6 +231,7 @@ Agreement negotiate(std::string_view offer, const OwnSide& own) {
   const std::vector<Section> sections = sections_of(offer);
   const Words bundle = words_of(sections[0].after("group:BUNDLE ").value_or(""));
   Agreement agreement;
+  agreement.purpose = own.purpose;
   read_transport(sections, agreement);
   Words names;
   std::string tracks;

@@ -35,6 +35,7 @@ struct OwnSide {
 };
 
 struct Agreement {
+  Purpose purpose = Purpose::call;
   std::string answer;
   // Of her certificate, such as "sha-256" and "AB:...".
   std::string hash_name;

@@ -13,7 +13,7 @@ constexpr Duration kListenersLossHolds = 3s;
 // 5% turns Opus's repair on. Much more would let one listener lower her bitrate for all.
 constexpr uint8_t kMostListenersLoss = 13;
 // These keep a packet of feedback within a link's size.
-constexpr int64_t kMostHoles = 250;
+constexpr int64_t kMostHoles = Numbering::kLongestStep;
 constexpr int64_t kMostCounted = 400;
 
 }  // namespace
@@ -39,8 +39,8 @@ void Uplink::take(std::string_view packet, Time now) {
     const auto sequence = static_cast<uint16_t>(is_resent ? number_at(rtp->payload, 0, 2) : rtp->sequence);
     const std::string_view payload = part_of(rtp->payload, is_resent ? 2 : 0);
     if (is_resent && payload.empty()) return;
-    return take(layer, {codec, rtp->marker, sequence, rtp->timestamp, Bytes::copy(payload)}, rtp->source,
-                is_resent, now);
+    return take(layer, {codec, rtp->marker, sequence, rtp->timestamp, Bytes::copy(payload)},
+                is_resent ? std::nullopt : std::optional(rtp->source), now);
   }
 }
 
@@ -51,24 +51,29 @@ Uplink::Layer Uplink::layer_of(const Rtp& rtp, Kind kind, bool is_resent) {
   const uint8_t extension = is_resent ? agreement_.resent_layer_extension : agreement_.layer_extension;
   const bool is_named = rtp.extension(extension) == kCallLayer;
   if (is_named && is_resent) small.resend_source = rtp.source;
-  return is_named || rtp.source == (is_resent ? small.resend_source : small.source) ? kSmall : kCamera;
+  return is_named || rtp.source == (is_resent ? small.resend_source : small.numbering.source()) ? kSmall
+                                                                                                : kCamera;
 }
 
-void Uplink::take(Layer layer, const call::Packet& packet, uint32_t source, bool is_resent, Time now) {
+void Uplink::take(Layer layer, call::Packet packet, std::optional<uint32_t> source, Time now) {
   Stream& stream = streams_[layer];
-  if (!stream.source && !is_resent) {
-    stream.source = source;
-    stream.highest = stream.reported_highest = packet.sequence - 1;
-  }
-  if (!stream.source || (!is_resent && stream.source != source)) return;
+  if (!stream.numbering.source()) stream.highest = stream.reported_highest = packet.sequence - 1;
+  Time sent_after = kLongAgo;
+  for (const Stream& each : streams_) sent_after = std::max(sent_after, each.numbering.lag().due());
+  const Numbering::Fate fate = stream.numbering.take(packet, source, sent_after, now);
+  if (fate == Numbering::Fate::dropped) return;
   const int64_t sequence = unwrap(stream.highest, packet.sequence);
+  if (fate == Numbering::Fate::after_break) {
+    stream.holes.clear();
+    stream.highest = sequence - 1;
+    if (layer != kVoice) ask_for_keyframe(layer);
+  }
   if (sequence <= stream.highest && stream.holes.erase(sequence) == 0) return;
   const bool leaves_holes = sequence > stream.highest + 1;
-  for (int64_t hole = std::max(stream.highest + 1, sequence - kMostHoles); hole < sequence; ++hole)
-    stream.holes[hole] = {now};
+  for (int64_t hole = stream.highest + 1; hole < sequence; ++hole) stream.holes[hole] = {now};
   while (std::ssize(stream.holes) > kMostHoles) stream.holes.erase(stream.holes.begin());
   stream.highest = std::max(stream.highest, sequence);
-  if (!is_resent) ++stream.received;
+  if (source) ++stream.received;
   outlets_.on_packet(layer, packet);
   if (leaves_holes) ask_again(layer, now);
 }
@@ -84,16 +89,26 @@ void Uplink::note_arrival(uint16_t count, Time now) {
   arrivals_.try_emplace(number, now);
 }
 
-std::optional<Uplink::Layer> Uplink::take(const rtcp::SenderReport& report, Time now) {
-  const auto stream = std::ranges::find(streams_, report.source, &Stream::source);
+std::optional<Uplink::Layer> Uplink::take(rtcp::SenderReport& report, Time now) {
+  const auto stream = std::ranges::find_if(
+      streams_, [&](const Stream& each) { return each.numbering.source() == report.source; });
   if (stream == streams_.end()) return std::nullopt;
   stream->last_ntp = report.ntp;
   stream->last_report = now;
-  return static_cast<Layer>(stream - streams_.begin());
+  const auto layer = static_cast<Layer>(stream - streams_.begin());
+  // Only sound has timestamps that count samples. An encoder's reports may also pass a queue of its own for a
+  // rest, but its picture then lags as much.
+  const Duration least_lag = layer != kVoice ? Duration::max()
+                             : agreement_.purpose == Purpose::feed
+                                 ? now - streams_[kCamera].numbering.lag().due()
+                                 : 0us;
+  stream->numbering.take(report, least_lag, now);
+  return layer;
 }
 
 void Uplink::ask_for_keyframe(Layer layer) const {
-  if (const auto source = streams_[layer].source) send_feedback(rtcp::write(rtcp::KeyframeWanted{*source}));
+  if (const auto source = streams_[layer].numbering.source())
+    send_feedback(rtcp::write(rtcp::KeyframeWanted{*source}));
 }
 
 void Uplink::note_listeners_loss(uint8_t loss, Time now) {
@@ -108,11 +123,11 @@ void Uplink::ask_again(Layer layer, Time now) {
   std::erase_if(stream.holes, [now](const auto& each) { return each.second.noticed < now - kResendWithin; });
   // Sound that is sent again comes too late to be played.
   if (layer == kVoice) return;
-  rtcp::Lost lost{stream.source.value_or(0), {}};
+  rtcp::Lost lost{stream.numbering.source().value_or(0), {}};
   for (auto& [sequence, hole] : stream.holes) {
     if (now < hole.asked + kAskAgainAfter) continue;
     hole.asked = now;
-    lost.sequences.push_back(sequence);
+    lost.sequences.push_back(stream.numbering.her_sequence(sequence));
   }
   if (!lost.sequences.empty()) send_feedback(rtcp::write(lost));
 }
@@ -125,6 +140,11 @@ void Uplink::send_feedback(const std::string& part) const {
 
 void Uplink::report(Time now) {
   for (const Layer layer : {kVoice, kCamera, kSmall}) ask_again(layer, now);
+  if (const Numbering& voice = streams_[kVoice].numbering;
+      voice.wants_report(now) && now >= report_wished_ + kReceptionsEvery) {
+    report_wished_ = now;
+    send_feedback(rtcp::write(rtcp::ReportWanted{*voice.source()}));
+  }
   outlets_.send_rtcp(rtcp::write(take_receptions(now)) + (arrivals_.empty() ? "" : take_arrivals()));
 }
 
@@ -140,9 +160,10 @@ std::vector<rtcp::Reception> Uplink::take_receptions(Time now) {
         &stream == &streams_[kVoice] && now < listeners_loss_told_ + kListenersLossHolds;
     const int64_t loss = lost * 256 / expected + (tells_of_listeners ? listeners_loss_ : 0);
     stream.lost += lost;
-    receptions.push_back({*stream.source, static_cast<uint8_t>(std::min<int64_t>(loss, 255)), stream.lost,
-                          static_cast<uint32_t>(stream.highest), stream.last_ntp,
-                          stream.last_ntp == 0 ? 0us : now - stream.last_report});
+    receptions.push_back(
+        {*stream.numbering.source(), static_cast<uint8_t>(std::min<int64_t>(loss, 255)), stream.lost,
+         static_cast<uint32_t>(unwrap(stream.highest, stream.numbering.her_sequence(stream.highest))),
+         stream.last_ntp, stream.last_ntp == 0 ? 0us : now - stream.last_report});
   }
   return receptions;
 }
@@ -154,7 +175,8 @@ std::string Uplink::take_arrivals() {
     feedback.times[number - *next_count_] = time.time_since_epoch();
   *next_count_ += std::ssize(feedback.times);
   arrivals_.clear();
-  const uint32_t source = streams_[kCamera].source.value_or(streams_[kVoice].source.value_or(0));
+  const uint32_t source =
+      streams_[kCamera].numbering.source().value_or(streams_[kVoice].numbering.source().value_or(0));
   return rtcp::write(feedback, source, arrivals_sent_++);
 }
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "ingest/webrtc/rtcp.h"
+#include "ingest/webrtc/numbering.h"
 #include "ingest/webrtc/rtp.h"
 #include "ingest/webrtc/sdp.h"
 
@@ -21,15 +21,15 @@ class Uplink {
 
   struct Outlets {
     std::function<void(std::string)> send_rtcp;
-    // Each comes once.
+    // Each comes once, with the numbers of its Numbering.
     std::function<void(Layer, const call::Packet&)> on_packet;
   };
 
   Uplink(const Agreement& agreement, Outlets outlets);
 
   void take(std::string_view packet, Time now);
-  // Gives the layer of its source, if it is one of hers.
-  std::optional<Layer> take(const rtcp::SenderReport& report, Time now);
+  // Gives the layer of its source, if it is one of hers, and then rewrites it as Numbering does.
+  std::optional<Layer> take(rtcp::SenderReport& report, Time now);
   void ask_for_keyframe(Layer layer) const;
   // See call::Wish.
   void note_listeners_loss(uint8_t loss, Time now);
@@ -42,21 +42,21 @@ class Uplink {
     Time asked = kLongAgo;
   };
   struct Stream {
-    std::optional<uint32_t> source;
-    std::optional<uint32_t> resend_source;
+    Numbering numbering;
+    std::optional<uint32_t> resend_source{};
     int64_t highest = 0;
-    std::map<int64_t, Hole> holes;
+    std::map<int64_t, Hole> holes{};
     // Since the last report. A resent packet counts as lost, as it tells of the path.
     int64_t reported_highest = 0;
     int64_t received = 0;
     uint32_t lost = 0;
     uint64_t last_ntp = 0;
-    Time last_report;
+    Time last_report{};
   };
 
   void note_arrival(uint16_t count, Time now);
   Layer layer_of(const Rtp& rtp, Kind kind, bool is_resent);
-  void take(Layer layer, const call::Packet& packet, uint32_t source, bool is_resent, Time now);
+  void take(Layer layer, call::Packet packet, std::optional<uint32_t> source, Time now);
   void ask_again(Layer layer, Time now);
   void send_feedback(const std::string& part) const;
   std::vector<rtcp::Reception> take_receptions(Time now);
@@ -65,12 +65,14 @@ class Uplink {
   const Agreement& agreement_;
   Outlets outlets_;
   uint8_t count_extension_ = 0;
-  std::array<Stream, kLayers> streams_;
+  std::array<Stream, kLayers> streams_{
+      {{Numbering(call::kSound)}, {Numbering(call::kPicture)}, {Numbering(call::kPicture)}}};
   // By Rtp::count, from `next_count_` on.
   std::map<int64_t, Time> arrivals_;
   std::optional<int64_t> next_count_;
   uint8_t arrivals_sent_ = 0;
   Time receptions_sent_ = kLongAgo;
+  Time report_wished_ = kLongAgo;
   // The worst that a listener has lately told of.
   uint8_t listeners_loss_ = 0;
   Time listeners_loss_told_ = kLongAgo;

@@ -19,10 +19,8 @@ class Publishers::Publisher final : public std::enable_shared_from_this<Publishe
         owner_(owner),
         edge_(edge),
         request_(publish.request),
-        token_(publish.token),
         line_(owner.open_line_(publish.offer, *this)) {}
 
-  bool is_answered() const { return edge_ == NodeId::none; }
   bool has_ended() const { return has_ended_; }
 
   void end(const Error& why) {
@@ -78,7 +76,7 @@ class Publishers::Publisher final : public std::enable_shared_from_this<Publishe
     try {
       std::unique_ptr<ChunkSource> source = owner_.make_source_(pipe_);
       source_ = source.get();
-      owner_.senders_.take(token_, SenderProtocol::whip, std::move(source));
+      owner_.senders_.take(grant, SenderProtocol::whip, std::move(source));
       answer({.secret = secret, .sdp = terms.sdp});
     } catch (const Refusal& refusal) {
       end(refusal.error());
@@ -91,18 +89,21 @@ class Publishers::Publisher final : public std::enable_shared_from_this<Publishe
 
   void on_packet(const call::Packet& packet) override {
     for (Tapped& tapped : tapped_) {
-      if (tapped.alive.expired()) continue;
-      if (!std::exchange(tapped.is_connected, true)) {
-        tapped.caller->on_answered({.sends = true});
-        tapped.caller->on_connected();
-      }
-      tapped.caller->on_packet(packet);
+      if (tapped.alive.expired() || std::exchange(tapped.is_connected, true)) continue;
+      tapped.caller->on_answered({.sends = true});
+      tapped.caller->on_connected();
+    }
+    const Time due = clock_.take(packet, owner_.node_.now());
+    for (const auto& [battle, stand_in] : stand_ins_) {
+      if (call::Caller* caller = owner_.switchboard_.find(stand_in)) caller->say(packet, due);
     }
   }
 
   void on_connected() override {}
   void on_wish(uint8_t /*slot*/, const call::Wish& /*wish*/) override {}
   void on_ended(const Error& why) override { end(why); }
+
+  bool is_answered() const { return edge_ == NodeId::none; }
 
   void answer(call::Answer answer) {
     answer.request = request_;
@@ -122,7 +123,6 @@ class Publishers::Publisher final : public std::enable_shared_from_this<Publishe
   Publishers& owner_;
   NodeId edge_;
   const uint64_t request_;
-  const std::string token_;
   // A pipe may be closed from any thread.
   std::shared_ptr<std::atomic<bool>> is_closed_ = std::make_shared<std::atomic<bool>>();
   std::shared_ptr<QueuedPipe> pipe_ =
@@ -130,6 +130,7 @@ class Publishers::Publisher final : public std::enable_shared_from_this<Publishe
   // Its sender owns it, so it is only a name.
   const ChunkSource* source_ = nullptr;
   std::map<BattleId, call::Secret> stand_ins_;
+  call::CaptureClock clock_{owner_.node_.now()};
   std::vector<Tapped> tapped_;
   bool has_ended_ = false;
   std::unique_ptr<call::Line> line_;
@@ -151,17 +152,11 @@ Publishers::~Publishers() = default;
 void Publishers::take(NodeId edge, const call::Publish& publish) {
   try {
     if (!open_line_) throw Refusal(Code::unsupported, "no ingest node has a call_port");
-    Grant grant = senders_.gate().admit(publish.token, node_.world().wall_ms());
-    // Each offer starts a process, and counts as a sender only once that has answered.
-    for (const auto& [secret, other] : publishers_) {
-      if (!other->is_answered() && host_key(other->grant) == host_key(grant))
-        throw Refusal(Code::rate_limited, "this host's last offer has yet to be answered");
-    }
+    Grant grant = senders_.admit(publish.token);
     auto publisher = std::make_shared<Publisher>(*this, edge, publish, std::move(grant));
     publishers_.emplace(publisher->secret, publisher);
     look_.set_by(node_.now() + kLookEvery);
   } catch (const Refusal& refusal) {
-    senders_.note_refusal(refusal.what());
     node_.send(edge, call::Answer{publish.request, refusal.error()});
   }
 }
