@@ -15,8 +15,9 @@ namespace duelcast::stage {
 // The duties of a shard's leader. They live for one term, and keep nothing that the next leader needs.
 class Leader {
  public:
-  Leader(Services& services, LogNumber log, const ShardState& state, CutServer& cuts)
-      : services_(services), term_(services, log, state), cuts_(cuts) {
+  // See step::DoubtCounts.
+  Leader(Services& services, LogNumber log, const ShardState& state, CutServer& cuts, bool from_backup)
+      : services_(services), term_(services, log, state), cuts_(cuts), from_backup_(from_backup) {
     for (const auto& [serial, staged] : state.battles()) {
       for (Observer* observer : observers_) observer->on_change(staged);
     }
@@ -74,9 +75,10 @@ class Leader {
   Services& services_;
   Term term_;
   CutServer& cuts_;
+  bool from_backup_;
   Scorer scorer_{term_,
                  {services_.settings, services_.lanes, services_.choice, services_.means, services_.serials,
-                  services_.leaders, services_.from_backup}};
+                  services_.leaders, from_backup_}};
   Janitor janitor_{term_, {services_.settings, services_.archive}};
   Rewind rewind_{term_, {services_.replica, services_.archive}};
   Announcer announcer_{term_, {services_.notifier, services_.archive}};

@@ -20,15 +20,31 @@ constexpr Duration kLongestPause = deadline::kReportBatch;
 constexpr size_t kUrgentVotes = 2000;
 constexpr Duration kRemindFor = 10s;
 
+// A group in the making.
+class Gathered {
+ public:
+  void add(const Lane& lane, const LogId& shard, const LaneReport& report) {
+    wire::Writer(reports_).put(report);
+    lane.state().add_withdrawals({shard, report.serial}, withdrawals_);
+  }
+  tally::Counts::Group take(const tally::Reach& reach) {
+    return {.reach = reach, .reports = Bytes(std::move(reports_)), .withdrawals = std::move(withdrawals_)};
+  }
+
+ private:
+  std::string reports_;
+  WithdrawalsOf withdrawals_;
+};
+
 // An empty group says something too: that the lane has no votes of the shard.
 void add_all(tally::Counts& counts, const Lane& lane, std::span<const tally::Pair> pairs) {
   if (!lane.caught_up()) return;
   for (const tally::Pair& pair : pairs) {
     if (pair.lane != lane.id()) continue;
-    std::string reports;
+    Gathered all;
     lane.state().report_shard(
-        pair.shard, [&](const LogId&, const LaneReport& report) { wire::Writer(reports).put(report); });
-    counts.groups.push_back({{pair, 0, lane.applied()}, Bytes(std::move(reports))});
+        pair.shard, [&](const LogId& shard, const LaneReport& report) { all.add(lane, shard, report); });
+    counts.groups.push_back(all.take({pair, 0, lane.applied()}));
     if (lane.current()) counts.groups.back().obeyed = lane.obeyed(pair.shard);
   }
 }
@@ -197,10 +213,10 @@ void CountReporter::send_current(NodeId to, const Watcher& watcher, tally::Count
 // Gives the number of reports.
 size_t CountReporter::report_changes(Lane& lane, std::map<NodeId, tally::Counts>& messages) {
   size_t count = 0;
-  std::map<LogId, std::string> changes;
+  std::map<LogId, Gathered> changes;
   const size_t share = headroom_.battle_room();
   lane.state().take_changes([&](const LogId& shard, const LaneReport& report, uint64_t before) {
-    wire::Writer(changes[shard]).put(report);
+    changes[shard].add(lane, shard, report);
     if (position_of(report.points) > before)
       lane.held().note_rise({shard, report.serial}, before, lane.applied());
     ++count;
@@ -208,9 +224,9 @@ size_t CountReporter::report_changes(Lane& lane, std::map<NodeId, tally::Counts>
     if (!outgrown) return;
     for (const NodeId node : watchers_of(outgrown->pair)) messages[node].outgrown.push_back(*outgrown);
   });
-  for (auto& [shard, reports] : changes) {
+  for (auto& [shard, gathered] : changes) {
     const tally::Reach reach{{shard, lane.id()}, lane.held().await(shard, lane.applied()), lane.applied()};
-    const tally::Counts::Group group{reach, Bytes(std::move(reports))};
+    const tally::Counts::Group group = gathered.take(reach);
     for (const NodeId node : watchers_of(reach.pair)) messages[node].groups.push_back(group);
   }
   lane.held().reported(lane.applied());

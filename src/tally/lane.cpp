@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kStuckAfter = 500ms;
 // The log never splits an entry, and its pulses would wait behind a larger one.
 constexpr size_t kLargeEntryBytes = 64 << 10;
+// The shards' counts of roster reports go with any entry, and get one of their own no more often than this.
+constexpr Duration kRosterEntryGap = 1s;
 
 }  // namespace
 
@@ -21,7 +23,8 @@ Lane::Lane(Node& node, Tally& tally, CountReporter& reporter, LogNumber number)
       state_(node.world().random()),
       held_(node, state_),
       answered_(node.metrics().counter("tally_votes_total", "Votes decided by lanes that this node leads.")),
-      shed_(node.metrics().counter("tally_votes_shed_total", "Votes told to retry by a full backlog.")) {}
+      shed_(node.metrics().counter("tally_votes_shed_total", "Votes told to retry by a full backlog.")),
+      roster_timer_(node, [this] { tally_.gathered(0); }) {}
 
 LogId Lane::id() const { return tally_.replica().id(number_); }
 
@@ -44,7 +47,8 @@ size_t Lane::backlog() const { return leads_ ? tally_.replica().backlog(number_)
 tally::Obeyed Lane::obeyed(const LogId& shard) const {
   tally::Obeyed obeyed = state_.obeyed(shard);
   if (const auto asked = leases_.last_asked(shard)) obeyed.leased_ms_ago = (node_.now() - *asked) / 1ms;
-  obeyed.roster_reports = leases_.roster_reports(shard);
+  obeyed.roster_reports = std::max(leases_.roster_reports(shard), state_.roster_reports(shard));
+  obeyed.from_backup = from_backup_;
   if (const Boot now = node_.world().boot(); now.id != 0 && now.id == last_votes_.id)
     obeyed.without_votes_ms = now.up_ms - std::min(now.up_ms, last_votes_.up_ms);
   return obeyed;
@@ -159,6 +163,10 @@ void Lane::take(const tally::Confirm::Item& item) {
 
 void Lane::renew_lease(const LogId& shard, Time asked, uint64_t roster_reports) {
   leases_.grant(shard, asked, roster_reports);
+  if (leads_ && node_.format() >= 12 && roster_reports != state_.roster_reports(shard)) {
+    roster_reports_[shard] = roster_reports;
+    roster_timer_.set_by(std::max(node_.now(), next_roster_entry_));
+  }
   release(shard);
 }
 
@@ -195,15 +203,20 @@ void Lane::propose() {
   std::vector<Sender> senders = std::exchange(senders_, {});
   if (!std::ranges::is_sorted(senders, {}, &Sender::round))
     std::ranges::stable_sort(senders, {}, &Sender::round);
-  for (auto next = senders.begin(); next != senders.end() || !orders_.empty();) {
+  const auto rosters_due = [this] { return !roster_reports_.empty() && node_.now() >= next_roster_entry_; };
+  for (auto next = senders.begin(); next != senders.end() || !orders_.empty() || rosters_due();) {
+    if (!roster_reports_.empty()) next_roster_entry_ = node_.now() + kRosterEntryGap;
+    roster_timer_.cancel();
     const uint32_t round = next != senders.end() ? next->round : 0;
-    std::string entry = wire::encode_in(node_.format(), node_.format(),
-                                        tally::EntryHead{.orders = std::exchange(orders_, {}),
-                                                         .pause = tally_.headroom().pause_for(*this),
-                                                         .round = round,
-                                                         .reign = reign_,
-                                                         .wall_ms = node_.world().wall_ms(),
-                                                         .boot = node_.world().boot()});
+    std::string entry =
+        wire::encode_in(node_.format(), node_.format(),
+                        tally::EntryHead{.orders = std::exchange(orders_, {}),
+                                         .pause = tally_.headroom().pause_for(*this),
+                                         .round = round,
+                                         .reign = reign_,
+                                         .wall_ms = node_.world().wall_ms(),
+                                         .boot = node_.world().boot(),
+                                         .roster_reports = std::exchange(roster_reports_, {})});
     entry.reserve(entry.size() + std::min(batch_bytes_, 2 * kLargeEntryBytes));
     Proposal proposal{.made = node_.now(), .number = next_proposal_++};
     for (; next != senders.end() && next->round == round && entry.size() < kLargeEntryBytes; ++next) {
@@ -276,7 +289,8 @@ void Lane::restore(std::vector<Bytes> pieces) {
   briefing_.doubt();
 }
 
-void Lane::on_reopened() {
+void Lane::on_reopened(bool from_backup) {
+  from_backup_ = from_backup;
   if (std::exchange(founded_, true)) briefing_.doubt();
 }
 
@@ -301,6 +315,7 @@ void Lane::on_follow() {
   batch_bytes_ = 0;
   pending_ = {};
   orders_ = {};
+  roster_reports_.clear();
 }
 
 }  // namespace duelcast

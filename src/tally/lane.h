@@ -57,7 +57,7 @@ class Lane : public Machine {
   void apply(LogIndex index, const Bytes& entry) override;
   std::vector<Bytes> snapshot() override { return state_.snapshot(node_.format()); }
   void restore(std::vector<Bytes> pieces) override;
-  void on_reopened() override;
+  void on_reopened(bool from_backup) override;
   bool keep_restoring() override { return state_.keep_restoring(); }
   size_t state_bytes() const override { return state_.ids() * IdSet::kRecordBytes; }
   void on_lead() override;
@@ -108,6 +108,8 @@ class Lane : public Machine {
   // Of the last entry with votes, unless a snapshot covers that.
   Boot last_votes_;
   bool founded_ = false;
+  // Of its last election by all.
+  bool from_backup_ = false;
   bool leads_ = false;
   uint32_t reign_ = 0;
 
@@ -115,6 +117,8 @@ class Lane : public Machine {
   size_t batch_bytes_ = 0;
   std::vector<Sender> senders_;
   LaneOrders orders_;
+  std::map<LogId, uint64_t> roster_reports_;
+  Time next_roster_entry_ = kLongAgo;
   uint64_t next_proposal_ = 0;
 
   std::deque<Proposal> proposals_;
@@ -123,6 +127,7 @@ class Lane : public Machine {
   std::vector<VoteAnswer> answers_;
   uint64_t& answered_;
   uint64_t& shed_;
+  Timer roster_timer_;
 };
 
 }  // namespace duelcast

@@ -47,6 +47,9 @@ struct EntryHead {
   wire::Since<11> since11{};
   // When its leader made it.
   Boot boot{};
+  wire::Since<12> since12{};
+  // By shard, those that have changed. See Obeyed.
+  std::map<LogId, uint64_t> roster_reports{};
 };
 
 // A battle's gifts counted then, from its ID with this number on.
@@ -87,6 +90,9 @@ struct SavedLane {
   };
   absl::btree_map<LogId, uint64_t> marks;
   std::vector<Box> battles;
+  wire::Since<12> since12{};
+  std::map<LogId, uint64_t> roster_reports{};
+  std::map<Poll, Withdrawals> withdrawals{};
 };
 
 }  // namespace duelcast::tally

@@ -39,6 +39,7 @@ tally::EntryHead LaneState::apply(const Bytes& entry, std::vector<VoteAnswer>& a
   tally::EntryHead head = read_head(format, reader);
   format_ = format;
   answers.clear();
+  for (const auto& [shard, reports] : head.roster_reports) roster_reports_[shard] = reports;
   bar(head.orders.bar);
   count(format <= 4 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head, answers);
   obey(head.orders);
@@ -188,8 +189,28 @@ inline VoteAnswer LaneState::decide(const Step& step, const tally::EntryHead& he
     if (!room) return VoteAnswer{Verdict::rate_limited};
     refusals_.add(box.poll, {vote.id, vote.host, vote.objection, vote.sender});
     box.has_refusals = true;
+    if (vote.gift != 0 && format_ >= 12) note_withdrawal(box);
   }
   return VoteAnswer{verdict_on(vote.objection)};
+}
+
+// It is a change like a count, so the platform is told only once the stage has committed it.
+void LaneState::note_withdrawal(Box& box) {
+  auto& [count, reigns] = withdrawals_[box.poll];
+  if (reigns.empty() || reigns.back().id != reign_) reigns.push_back({reign_, count});
+  if (reigns.size() > kReignsKept) reigns.erase(reigns.begin());
+  ++count;
+  note_change(box);
+}
+
+void LaneState::add_withdrawals(const Poll& poll, WithdrawalsOf& to) const {
+  if (const auto found = withdrawals_.find(poll); found != withdrawals_.end())
+    to[poll.serial] = found->second;
+}
+
+uint64_t LaneState::roster_reports(const LogId& shard) const {
+  const auto found = roster_reports_.find(shard);
+  return found != roster_reports_.end() ? found->second : 0;
 }
 
 bool LaneState::has_decided(const Box& box, const Vote& vote) const {
@@ -458,6 +479,7 @@ void LaneState::drop_ids(Box& box) {
   box.ids = IdSet(key_);
   box.spent = {};
   refusals_.drop(box.poll);
+  withdrawals_.erase(box.poll);
   box.gift_times = std::vector<tally::GiftTime>();
   box.status = Status::expired;
   box.reigns = std::vector<Reign>();
@@ -574,7 +596,7 @@ bool LaneState::holds(const LogId& shard) const {
 std::vector<Bytes> LaneState::snapshot(Format format) {
   finish_restoring();
   std::vector<Bytes> pieces(1);
-  tally::SavedLane saved{marks_};
+  tally::SavedLane saved{.marks = marks_, .roster_reports = roster_reports_, .withdrawals = withdrawals_};
   for (const auto& [poll, box] : boxes_) {
     const size_t before = pieces.size();
     box.ids.share_records(pieces);
@@ -640,6 +662,8 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
       unrestored_.push_back({&box, pieces.at(next++), unknown});
   }
   marks_ = std::move(saved.marks);
+  roster_reports_ = std::move(saved.roster_reports);
+  withdrawals_ = std::move(saved.withdrawals);
 }
 
 bool LaneState::keep_restoring() {

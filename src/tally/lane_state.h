@@ -71,7 +71,10 @@ class LaneState {
   // The battle's position now, and as of its last change that was taken.
   std::pair<uint64_t, uint64_t> positions(const Poll& poll) const;
   void report_shard(const LogId& shard, const Visit& visit) const;
+  // Adds the battle's, if it has any.
+  void add_withdrawals(const Poll& poll, WithdrawalsOf& to) const;
   tally::Obeyed obeyed(const LogId& shard) const;
+  uint64_t roster_reports(const LogId& shard) const;
   std::vector<tally::Holdings> holdings(const LogId& lane) const;
   // Above every serial of that stage cell that it holds or has forgotten.
   uint64_t unused_serial(CellNumber stage) const;
@@ -169,6 +172,7 @@ class LaneState {
   VoteAnswer decide(const Step& step, const tally::EntryHead& head);
   VoteAnswer decide_limited(const Step& step, const Step& later, const tally::EntryHead& head);
   std::optional<VoteAnswer> decide_objection(const Step& step, bool spilled, uint32_t round);
+  void note_withdrawal(Box& box);
   bool has_decided(const Box& box, const Vote& vote) const;
   Verdict refuse(Box& box, uint32_t share, bool capped);
   void finish_restoring();
@@ -189,6 +193,8 @@ class LaneState {
   std::map<Poll, std::vector<Spill>> spills_;
   std::set<Poll> refused_;
   Refusals refusals_;
+  std::map<Poll, Withdrawals> withdrawals_;
+  std::map<LogId, uint64_t> roster_reports_;
   // Of the last entry.
   Format format_ = kFormat;
   uint32_t reign_ = 0;

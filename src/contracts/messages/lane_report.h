@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "base/wire.h"
@@ -45,6 +46,16 @@ struct LaneReport {
 
   bool sealed() const { return state == State::sealed || state >= State::exact; }
 };
+
+// How many gifts a lane has refused for good in one battle, as when the platform withdraws them. They change
+// no points, so only this shows that a lane which has gone back has forgotten some.
+struct Withdrawals {
+  uint64_t count = 0;
+  // The newest, with positions that count these gifts.
+  std::vector<Reign> reigns{};
+};
+// By serial, for the battles of some reports that have any.
+using WithdrawalsOf = std::map<uint64_t, Withdrawals>;
 
 // Reports travel, and lie in the stage's log, encoded one after another. Throws Refusal if they are
 // malformed.

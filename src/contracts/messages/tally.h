@@ -131,11 +131,14 @@ struct Obeyed {
   // How long ago this member asked for its last lease from the shard, if it has had one.
   std::optional<uint64_t> leased_ms_ago{};
   wire::Since<11> since11{};
-  // As that lease had it.
+  // As that lease had it, or as the lane has logged it, if that is more.
   uint64_t roster_reports = 0;
   // The lane's last vote came at least so long ago, by a boot clock. One that has stood still only makes it
   // less.
   uint64_t without_votes_ms = 0;
+  wire::Since<12> since12{};
+  // The lane was last elected by all from copies of its folders.
+  bool from_backup = false;
 
   Item of(uint64_t serial) const {
     const auto found = std::ranges::lower_bound(items, serial, {}, &Item::serial);
@@ -152,6 +155,8 @@ struct Counts {
     Bytes reports;
     // Only with all the counts of a member that leads the lane or follows its leader.
     std::optional<Obeyed> obeyed{};
+    wire::Since<12> since12{};
+    WithdrawalsOf withdrawals{};
   };
   // Many votes wait for these counts to be confirmed.
   bool urgent = false;

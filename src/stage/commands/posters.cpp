@@ -23,7 +23,6 @@ Posters::Posters(Node& node, Notifier own) : Part(node), own_(std::move(own)) {
 Notifier Posters::notifier() { return own_ ? std::bind_front(&Posters::post, this) : Notifier(); }
 
 void Posters::post(const Battle& battle, Done done) {
-  if (node_.format() < 11) return own_(battle, std::move(done));
   const std::vector<NodeId>& members = node_.fleet().find_cell(node_.self().cell)->members;
   const size_t place = std::ranges::find(members, node_.id()) - members.begin();
   size_t& turn = battle.outcome == Outcome::pending ? feeds_turn_ : finals_turn_;

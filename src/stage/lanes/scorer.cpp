@@ -56,9 +56,9 @@ std::string Scorer::blank_reports(const LogId& lane, LaneReport::State state, au
   return reports;
 }
 
-void Scorer::count(const LogId& lane, Bytes reports, Duration tick, LaneWatcher::Committed committed) {
-  term_.propose_later(step::Count{lane, std::move(reports)}, tick);
-  committed_.emplace_back(lane, std::move(committed));
+void Scorer::count(step::Count counts, Duration tick, LaneWatcher::Committed committed) {
+  committed_.emplace_back(counts.lane, std::move(committed));
+  term_.propose_later(std::move(counts), tick);
 }
 
 // Even counts that change nothing go through the log, since a deposed leader may not know their battle.
@@ -79,10 +79,13 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
       committed(std::move(orders));
     };
   }
-  count(lane, std::move(reports), urgent ? Term::kTick / 2 : Term::kTick, std::move(committed));
+  count({lane, std::move(reports), {}, group.withdrawals}, urgent ? Term::kTick / 2 : Term::kTick,
+        std::move(committed));
   if (heard && doubts_) {
     recall_closes(group);
-    term_.propose_later(step::HearLane{.lane = lane, .roster_reports = group.obeyed->roster_reports});
+    term_.propose_later(step::HearLane{.lane = lane,
+                                       .roster_reports = group.obeyed->roster_reports,
+                                       .from_backup = group.obeyed->from_backup});
   }
   if (group.reach.after == 0) close_sealed(group.reports);
   if (group.obeyed) recall_take_downs(group);
@@ -93,7 +96,6 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
 // last vote is older than the doubt, and so than the take-down.
 LaneOrders Scorer::withhold_late(const tally::Counts::Group& group, Bytes& reports) const {
   LaneOrders orders;
-  if (term_.node.format() < 11) return orders;
   const LogId& lane = group.reach.pair.lane;
   const auto may_be_late = [&](const Staged& staged) {
     return !group.obeyed || staged.doubt_proposed == kLongAgo ||
@@ -194,7 +196,7 @@ void Scorer::close_sealed(const Bytes& reports) {
 void Scorer::lose(const LogId& lane, auto chosen) {
   std::string reports = blank_reports(lane, LaneReport::State::lost, chosen);
   if (!reports.empty())
-    count(lane, Bytes(std::move(reports)), Term::kTick, [](const LaneOrders& /*none*/) {});
+    count({lane, Bytes(std::move(reports))}, Term::kTick, [](const LaneOrders& /*none*/) {});
 }
 
 void Scorer::on_lost(const LogId& lane) {

@@ -54,7 +54,7 @@ class Scorer : public Observer, public LaneWatcher::Listener {
  private:
   // A report without points for each battle of the lane that is `chosen`.
   std::string blank_reports(const LogId& lane, LaneReport::State state, auto chosen) const;
-  void count(const LogId& lane, Bytes reports, Duration tick, LaneWatcher::Committed committed);
+  void count(step::Count counts, Duration tick, LaneWatcher::Committed committed);
   void lose(const LogId& lane, auto chosen);
   void give_up_removed_lanes();
   // Takes out the reports that may have votes from after a take-down, and gives the seals that drop those.

@@ -212,6 +212,17 @@ void BattleState::trace(const LogId& id, const LaneReport& report) {
   reigns[lane] = reign_at(report.reigns, position);
 }
 
+bool BattleState::take_withdrawals(const LogId& lane, const Withdrawals& reported, bool has_new_votes) {
+  if (reported.count == 0 && !withdrawals.contains(lane)) return true;
+  auto& [count, reign] = withdrawals[lane];
+  // Without new votes, the report may only be old.
+  if (reported.count < count) return !has_new_votes;
+  if (Standing{.position = count, .reign = reign}.contradicts(reported.reigns)) return false;
+  count = reported.count;
+  reign = reign_at(reported.reigns, count);
+  return true;
+}
+
 void BattleState::take_outcome(LaneReport::State state) {
   using State = LaneReport::State;
   capped |= state == State::full || state == State::capped;

@@ -80,6 +80,11 @@ struct BattleState {
   // See ShardBooks::roster_reports and step::DoubtCounts.
   uint64_t roster_reports_at_doubt = 0;
   bool closed_by_clock = false;
+  wire::Since<12> since12{};
+  // By lane: the most that it has reported, and the Reign of the last. See Withdrawals.
+  std::map<LogId, std::pair<uint64_t, uint32_t>> withdrawals{};
+  // See step::DoubtCounts. It holds until its lanes are heard.
+  bool from_backup = false;
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }
@@ -114,6 +119,8 @@ struct BattleState {
   Standing standing(size_t lane) const;
   // Before the report raises the lane's maxima. The battle is lost if other votes have taken their place.
   void trace(const LogId& id, const LaneReport& report);
+  // False if the lane has counted votes, or taken other withdrawals, without one that it has reported.
+  bool take_withdrawals(const LogId& lane, const Withdrawals& reported, bool has_new_votes);
   // A lane that counts on is sealed only by a close that this log has lost, whose outcome then stands.
   void take_outcome(LaneReport::State state);
   // Call it around each command, so that none after the close changes who wins. A battle that closed before

@@ -45,6 +45,7 @@ struct EntryRules {
 
   // What becomes of a chunk depends on its seat's queue alone, and on nothing that an outline leaves out.
   bool goes_by_queues = format >= 12;
+  bool notices_two_backups = format >= 12;
 };
 
 }  // namespace duelcast::stage

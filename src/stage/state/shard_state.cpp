@@ -141,7 +141,7 @@ class ShardState::Applier {
         step.reports,
         [&](const LaneReport& report) {
           if (maxima[next] != nullptr) {
-            take(*battles[next], step.lane, *maxima[next], report, orders);
+            take(*battles[next], step, *maxima[next], report, orders);
           } else if (report.state == LaneReport::State::open || report.state == LaneReport::State::full) {
             decline(battles[next], step.lane, report.serial, orders);
           }
@@ -347,6 +347,8 @@ class ShardState::Applier {
         staged.doubt_proposed = proposed_;
       }
       if (step.from_backup) staged.roster.whole = false;
+      if (rules_.notices_two_backups)
+        staged.from_backup = step.from_backup || (staged.from_backup && shard_.doubts(staged));
       if (staged.battle.phase == Phase::voting) staged.unheard = staged.battle.ballot.lanes;
       if (shard_.counts_on(staged)) doubted.push_back(serial);
     }
@@ -356,9 +358,10 @@ class ShardState::Applier {
   void operator()(const step::HearLane& step) {
     for (auto& [serial, staged] : shard_.battles_) {
       if (!shard_.doubts(staged)) continue;
-      if (step.roster_reports > staged.roster_reports_at_doubt &&
-          std::ranges::count(staged.unheard, step.lane) > 0 && staged.give_up_voters())
-        changed(staged);
+      if (std::ranges::count(staged.unheard, step.lane) == 0) continue;
+      if (step.roster_reports > staged.roster_reports_at_doubt && staged.give_up_voters()) changed(staged);
+      // Nobody is left who would know of later votes or withdrawals, unless a seal shows that none came.
+      staged.forced |= step.from_backup && staged.from_backup && !staged.recalled_winners;
       hear(staged, step.lane);
     }
   }
@@ -424,8 +427,9 @@ class ShardState::Applier {
 
   // A lane's counts only grow, so of two reports one has all that the other has, unless the lane has lost
   // votes.
-  void take(Staged& staged, const LogId& lane, std::vector<Points>& maxima, const LaneReport& report,
+  void take(Staged& staged, const step::Count& step, std::vector<Points>& maxima, const LaneReport& report,
             LaneOrders& orders) {
+    const LogId& lane = step.lane;
     // A lane that format 1 left open may have taken votes since the close. Format 2 still counted those.
     if (rules_.declines_votes_after_the_close && !shard_.counts_on(staged) &&
         report.state == LaneReport::State::open) {
@@ -439,6 +443,13 @@ class ShardState::Applier {
     const bool behind = position_of(report.points) < position;
     if (behind) orders.audit.push_back({staged.battle.ballot.poll, position});
     if ((rose && behind) || report.state == LaneReport::State::lost) staged.lost = true;
+    const auto withdrawn = step.withdrawals.find(report.serial);
+    if (!staged.take_withdrawals(
+            lane, withdrawn != step.withdrawals.end() ? withdrawn->second : Withdrawals(), rose)) {
+      // A refunded gift may be among its votes. No lane reaches that position, so it answers none as counted.
+      staged.lost = true;
+      orders.audit.push_back({staged.battle.ballot.poll, UINT64_MAX});
+    }
     // The log has gone back, and forgotten that host.
     if (rules_.notices_forgotten_hosts && report.points.size() > staged.battle.hosts.size())
       staged.lost = true;

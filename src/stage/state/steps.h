@@ -112,6 +112,8 @@ struct Count {
   LogId lane;
   // See for_each_report.
   Bytes reports;
+  wire::Since<12> since12{};
+  WithdrawalsOf withdrawals{};
 };
 // Adds the lanes that the battle lacks.
 struct SpillLanes {
@@ -198,7 +200,7 @@ struct SkipSerials {
 // counts on, even after a close, until it has been heard. The final waits for that.
 struct DoubtCounts {
   wire::Since<11> since11{};
-  // The leader's folder is a copy, so the log may lack voters too.
+  // The leader came to the election on a copy of its folder, so the log may lack voters too.
   bool from_backup = false;
 };
 // The log has all that the lane had counted when this leader began.
@@ -207,6 +209,8 @@ struct HearLane {
   wire::Since<11> since11{};
   // See tally::Obeyed.
   uint64_t roster_reports = 0;
+  wire::Since<12> since12{};
+  bool from_backup = false;
 };
 // These two are only from formats 7 and 8, and do nothing.
 struct NoteVoters {
