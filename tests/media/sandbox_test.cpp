@@ -27,9 +27,9 @@ constexpr std::string_view kEndless = "an endless loop in FFmpeg";
   if (count == 2 && std::string_view(arguments[1]) == decoding::kCommand) decoding::run_decoder();
 }
 
-Bytes poisoned(const Bytes& chunk) {
+Bytes poisoned(const Bytes& chunk, std::string_view poison = kPoison) {
   auto frames = wire::decode<std::vector<std::string>>(video_track(chunk.view()));
-  frames.back() += kPoison;
+  frames.back() += poison;
   return video_chunk(wire::encode(frames));
 }
 
@@ -110,20 +110,50 @@ TEST(Sandbox, AStreamGoesOnThoughItsDecoderDiesOrIsStopped) {
   }
 }
 
-TEST(Sandbox, AFrameThatCrashesOrHangsItsDecoderIsDamageUntilTheNextKeyframe) {
-  decoding::use_decoders(1);
-  for (const std::string_view poison : {kPoison, kEndless}) {
-    const auto chunks = poisoned_stream(poison);
-    decoding::HostStream warm;
-    for (Index index = 0; index < chunks.size(); ++index) {
-      if (index >= 1 && index < 4) {
-        EXPECT_THAT([&] { last_picture(warm, chunks, index); }, is_refused(Code::malformed, "the decoder"));
-      } else {
-        decoding::HostStream cold;
-        EXPECT_TRUE(last_picture(warm, chunks, index) == last_picture(cold, poisoned_stream(""), index));
-      }
+// The stream of `poisoned_stream` fails as that matcher says, and only until its next keyframe.
+void expect_failure(std::string_view poison, decoding::HostStream& warm, const auto& failure) {
+  const auto chunks = poisoned_stream(poison);
+  for (Index index = 0; index < chunks.size(); ++index) {
+    if (index >= 1 && index < 4) {
+      EXPECT_THAT([&] { last_picture(warm, chunks, index); }, failure);
+    } else {
+      decoding::HostStream cold;
+      EXPECT_TRUE(last_picture(warm, chunks, index) == last_picture(cold, poisoned_stream(""), index));
     }
   }
+}
+
+TEST(Sandbox, AFrameThatCrashesItsDecoderIsDamageUntilTheNextKeyframe) {
+  decoding::use_decoders(1);
+  decoding::HostStream warm;
+  expect_failure(kPoison, warm, is_refused(Code::malformed, "the decoder"));
+  EXPECT_EQ(warm.pace().slow_at(), 0);
+}
+
+TEST(Sandbox, AFrameThatHangsItsDecoderGivesNothingUntilTheNextKeyframeAndIsReported) {
+  decoding::use_decoders(1);
+  decoding::HostStream warm;
+  expect_failure(kEndless, warm, testing::Throws<decoding::TooSlow>());
+  EXPECT_EQ(warm.pace().slow_at(), 1);
+}
+
+// A faster mixer would show her.
+TEST(Sandbox, AChunkThatRunsOutOfTimeGivesNoSegment) {
+  decoding::use_decoders(1);
+  Cut cut = video_battle(kSlowVideo, 2);
+  cut.tiles[0].chunk = poisoned(cut.tiles[0].chunk, kEndless);
+  EXPECT_THROW(mix_afresh(cut, kSmallGrid), std::runtime_error);
+}
+
+TEST(Pace, BlamesOnlyChunksThatKeepTakingLongerThanTheyLast) {
+  const Media media{.segment_ms = 250};
+  decoding::Pace pace;
+  for (Index index = 1; index < 100; ++index) pace.note(media, index, index % 4 == 0 ? 600ms : 100ms);
+  EXPECT_EQ(pace.slow_at(), 0);
+  for (Index index = 100; index < 110; ++index) pace.note(media, index, 300ms);
+  EXPECT_EQ(pace.slow_at(), 109);
+  pace.note(media, 110, 240ms);
+  EXPECT_EQ(pace.slow_at(), 109);
 }
 
 // Edges read headers without FFmpeg.

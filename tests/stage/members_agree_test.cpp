@@ -48,7 +48,7 @@ class RandomLog {
 
   // The leader has applied it.
   Bytes next(Format format, bool calm = false) {
-    const Bytes made = entry(format, calm ? calm_step() : any_step());
+    const Bytes made = entry(format, calm ? calm_step() : any_step(format));
     leader.apply(made);
     return made;
   }
@@ -86,7 +86,7 @@ class RandomLog {
     return turn == kHosts ? cut() : chunk(turn, {.follows = true, .has_key = one_in(4)});
   }
 
-  Step any_step() {
+  Step any_step(Format format) {
     const auto host = static_cast<HostNumber>(random_() % kHosts);
     const Staged& staged = leader.battle();
     Sender& sender = senders_[host];
@@ -96,6 +96,8 @@ class RandomLog {
     if (one_in(100)) ++sender.sequence;
     if (one_in(40)) return moderation(host);
     const auto seat = staged.battle.hosts[host].seat;
+    if (seat && format >= step::BenchSeat::kSince && one_in(300))
+      return step::BenchSeat{staged.serial(), *seat, *staged.battle.newest};
     if (const ChunkNumber shown = seat ? staged.timeline.seats[*seat].shown : 0; shown != 0 && one_in(20)) {
       std::vector<ChunkNumber> path = staged.timeline.earlier(shown);
       path.push_back(shown);

@@ -174,6 +174,17 @@ bool CutServer::damaged(const BattleId& id, Seat seat) const {
          });
 }
 
+std::array<Index, kSeats> CutServer::slow_at(const BattleId& id) const {
+  std::array<Index, kSeats> newest{};
+  const auto found = followers_.find(id);
+  if (found == followers_.end()) return newest;
+  for (const auto& [mixer, follower] : found->second) {
+    for (Seat seat = 0; follower.wishes && seat < kSeats; ++seat)
+      newest[seat] = std::max(newest[seat], follower.wishes->slow_at[seat]);
+  }
+  return newest;
+}
+
 size_t CutServer::mixers_of(const BattleId& id) const {
   const auto found = followers_.find(id);
   if (found == followers_.end()) return 0;

@@ -36,6 +36,8 @@ class CutServer : public Observer {
   uint8_t useful_rung(const BattleId& id, Seat seat) const;
   // Whether a mixer could not decode the seat's video in the newest cut that it has mixed.
   bool damaged(const BattleId& id, Seat seat) const;
+  // By seat, the newest cut that a mixer has found too slow to decode, or 0.
+  std::array<Index, kSeats> slow_at(const BattleId& id) const;
   // Those that decode its hosts.
   size_t mixers_of(const BattleId& id) const;
   // By the settings and the mixers' wishes.

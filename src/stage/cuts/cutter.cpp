@@ -39,7 +39,9 @@ Cutter::Cutter(Term& term, const Uses& uses, Scorer& scorer, const Watchers& wat
           term.node.metrics().counter("stage_missed_periods_total", "Periods in which a battle had no cut")),
       held_(term.node.metrics().counter("stage_held_tiles_total", "Tiles whose host's chunk was late")),
       stale_(term.node.metrics().counter("stage_stale_cuts_total", "Cuts whose vote bar was frozen")),
-      stopped_(term.node.metrics().counter("stage_stopped_cuts_total", "Cuts whose countdown stood still")) {}
+      stopped_(term.node.metrics().counter("stage_stopped_cuts_total", "Cuts whose countdown stood still")),
+      benched_(term.node.metrics().counter(
+          "stage_slow_hosts_total", "Times that a host was left out, as her video was too slow to decode")) {}
 
 VotingClock* Cutter::voting_clock(const BattleId& id) {
   const Staged* staged = term_.state.find(id);
@@ -109,7 +111,8 @@ void Cutter::on_chunk(const Staged& staged, Seat seat) {
     const BattleId& id = staged.battle.id;
     const auto mixers = static_cast<uint8_t>(std::min<size_t>(server_.mixers_of(id), UINT8_MAX));
     const bool watched = mixers > 0 || !watchers_.of(id).empty();
-    uses_.feeds.send(queue.feed.edge, FeedMixing{queue.feed.id, mixers, watched, server_.damaged(id, seat)});
+    const bool damaged = server_.damaged(id, seat) || queue.bench.cuts_left > 0;
+    uses_.feeds.send(queue.feed.edge, FeedMixing{queue.feed.id, mixers, watched, damaged});
   }
   if (media.frames_vary()) {
     uses_.feeds.send(queue.feed.edge,
@@ -124,6 +127,7 @@ void Cutter::propose_cut(const Staged& staged, Clock& clock) {
     if (Efforts efforts = server_.efforts_for(staged); efforts != staged.timeline.efforts)
       term_.propose(step::SetEfforts{staged.serial(), std::move(efforts)});
   }
+  if (staged.battle.spec.media.codec == CodecKind::h264) bench_slow_seats(staged);
   step::MakeCut cut{staged.serial(), scorer_.stale(staged.battle), pick_skips(staged, clock)};
   if (!clock.voting) cut.latest_ms = uses_.clocks.archive.latest_time();
   term_.propose(clock.voting ? clock.voting->stamped(cut) : cut);
@@ -149,6 +153,20 @@ bool Cutter::secure_chunks(const Staged& staged) {
     if (queue.shown != 0) check_with_earlier(queue.shown);
   }
   return secure;
+}
+
+// The seat may have another host by now.
+void Cutter::bench_slow_seats(const Staged& staged) {
+  const std::array<Index, kSeats> slow_at = server_.slow_at(staged.battle.id);
+  const Timeline& timeline = staged.timeline;
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    if (slow_at[seat] <= timeline.seats[seat].bench.began) continue;
+    const auto cut = timeline.cuts.find(slow_at[seat]);
+    const HostNumber host = cut != timeline.cuts.end() ? cut->second.header.seating[seat] : kNoHost;
+    if (host == kNoHost || staged.battle.hosts[host].seat != seat) continue;
+    ++benched_;
+    term_.propose(step::BenchSeat{staged.serial(), seat, slow_at[seat]});
+  }
 }
 
 uint8_t Cutter::pick_skips(const Staged& staged, Clock& clock) const {

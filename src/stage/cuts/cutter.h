@@ -52,6 +52,7 @@ class Cutter : public Observer {
   void propose_cut(const Staged& staged, Clock& clock);
   // Drops the lost chunks among those that the next cut could name. False while one is still sought.
   bool secure_chunks(const Staged& staged);
+  void bench_slow_seats(const Staged& staged);
   uint8_t pick_skips(const Staged& staged, Clock& clock) const;
 
   Term& term_;
@@ -66,6 +67,7 @@ class Cutter : public Observer {
   uint64_t& held_;
   uint64_t& stale_;
   uint64_t& stopped_;
+  uint64_t& benched_;
 };
 
 }  // namespace duelcast::stage

@@ -109,6 +109,10 @@ class ShardState::Applier {
                           : staged->timeline.lose_in_format11(step.chunk);
   }
 
+  void operator()(const step::BenchSeat& step) {
+    if (Staged* staged = find(step.serial)) staged->timeline.bench(staged->battle, step.seat, step.slow_at);
+  }
+
   void operator()(const step::SetEfforts& step) {
     if (Staged* staged = find(step.serial)) staged->timeline.efforts = step.efforts;
   }

@@ -274,6 +274,13 @@ struct Reserved {
   static constexpr Format kSince = 10;
   BattleId next;
 };
+// A mixer has found the seat's chunks too slow to decode, at that cut. See Bench.
+struct BenchSeat {
+  static constexpr Format kSince = 12;
+  uint64_t serial = 0;
+  Seat seat = 0;
+  Index slow_at = 0;
+};
 
 }  // namespace step
 
@@ -284,6 +291,6 @@ using Step =
                  step::BeginEra, step::SkipSerials, step::DoubtCounts, step::HearLane, step::PostAgain,
                  step::NoteVoters, step::MakeDatedCut, step::NoteSocketVoters, step::DropThrough,
                  step::NoteRoster, step::RecallClose, step::NoteUsage, step::SetEfforts, step::TakeUsage,
-                 step::RecallTime, step::Reserved>;
+                 step::RecallTime, step::Reserved, step::BenchSeat>;
 
 }  // namespace duelcast::stage

@@ -6,6 +6,8 @@ namespace duelcast::stage {
 namespace {
 
 constexpr Duration kHold = 2s;
+constexpr Duration kFirstBench = 10s;
+constexpr uint8_t kMostDoublings = 5;
 // Above the number of any chunk that a battle had in format 11.
 constexpr ChunkNumber kReunited = 1ULL << 32U;
 
@@ -46,6 +48,7 @@ Code Timeline::add_chunk(const Host& host, const Media& media, uint64_t sequence
   if (sequence <= queue.sequence) return Code::ok;
   const bool is_next = std::exchange(queue.sequence, sequence) + 1 == sequence;
   const ChunkNumber anchor = std::exchange(queue.anchor, 0);
+  if (queue.bench.cuts_left > 0) return Code::too_large;
   // Synthetic chunks show nobody.
   if (media.codec != CodecKind::h264) after = host.liftings;
   if (!host.blanked && after.picture != host.liftings.picture) return Code::superseded;
@@ -100,7 +103,11 @@ void Timeline::reunite() {
   last_chunk = kReunited;
   for (SeatQueue& queue : seats) {
     drop_waiting(queue);
-    queue = {.feed = queue.feed, .sequence = queue.sequence, .shown = queue.shown, .held = queue.held};
+    queue = {.feed = queue.feed,
+             .sequence = queue.sequence,
+             .shown = queue.shown,
+             .held = queue.held,
+             .bench = queue.bench};
   }
 }
 
@@ -117,6 +124,16 @@ void Timeline::lose_in_format11(ChunkNumber chunk) {
     ChunkNumber& anchor = seats[found->second.seat].anchor;
     if (anchor <= chunk) anchor = 0;
   }
+}
+
+void Timeline::bench(const Battle& battle, Seat seat, Index slow_at) {
+  Bench& bench = seats[seat].bench;
+  if (slow_at <= bench.began) return;
+  drop_waiting(seats[seat]);
+  seats[seat].shown = seats[seat].anchor = 0;
+  bench.began = battle.newest.value_or(0);
+  bench.cuts_left = kFirstBench * (1 << bench.times) / battle.spec.media.segment();
+  bench.times = std::min<uint8_t>(bench.times + 1, kMostDoublings);
 }
 
 void Timeline::skip(Seat seat) {
@@ -181,6 +198,7 @@ Cut Timeline::expand(const Battle& battle, const KeptCut& kept) {
 }
 
 TileState Timeline::advance(SeatQueue& queue, const Host& host, const Media& media) {
+  if (queue.bench.cuts_left > 0) --queue.bench.cuts_left;
   if (host.blanked) {
     drop_waiting(queue);
   } else if (!queue.waiting.empty()) {

@@ -17,6 +17,15 @@ namespace duelcast::stage {
 // From 1 in each battle. 0 names no chunk.
 using ChunkNumber = uint64_t;
 
+// A seat whose chunks hold up its battle's mixers takes none for a while, and twice as long each further
+// time.
+struct Bench {
+  // The newest cut when it last began.
+  Index began = 0;
+  uint32_t cuts_left = 0;
+  uint8_t times = 0;
+};
+
 struct SeatQueue {
   static constexpr size_t kLength = kWaitingChunks;
 
@@ -33,6 +42,8 @@ struct SeatQueue {
   uint8_t since_anchor = 0;
   // Those up to this one may have sound from a time in which she was muted.
   ChunkNumber last_silent = 0;
+  wire::Since<12> since12{};
+  Bench bench{};
 };
 
 // A chunk of a stream needs all such chunks of its seat from its anchor on.
@@ -104,7 +115,7 @@ struct Timeline {
   std::vector<ChunkNumber> earlier(ChunkNumber chunk) const;
   // The host has a seat. Gives `needs_key` for a chunk that cannot follow the last. None follows a chunk of a
   // time in which she was blanked. One that may have a picture of such a time is `superseded` once that is
-  // over.
+  // over. A seat on the bench gets `too_large`.
   Code add_chunk(const Host& host, const Media& media, uint64_t sequence, const Digest& digest,
                  ChunkLink link, Liftings after = {});
   // Counts the lifting if that command, which has just changed the battle, is one.
@@ -116,6 +127,8 @@ struct Timeline {
   // Members that format 11 has parted have equal queues within 2 s of this, and equal cuts from then on. Each
   // stream has to start anew. It does nothing the second time.
   void reunite();
+  // For the chunk of the cut at `slow_at`. It does nothing if the seat has been on the bench since.
+  void bench(const Battle& battle, Seat seat, Index slow_at);
   // Drops the older of two waiting chunks.
   void skip(Seat seat);
   void vacate(Seat seat);

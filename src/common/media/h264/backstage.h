@@ -23,6 +23,11 @@ class VideoBackstage final : public Backstage {
     for (Seat seat = 0; seat < kSeats; ++seat) seats |= newest_[seat] % 2 << seat;
     return seats;
   }
+  std::array<Index, kSeats> slow_at() const override {
+    std::array<Index, kSeats> indexes{};
+    for (Seat seat = 0; seat < kSeats; ++seat) indexes[seat] = streams_[seat].pace().slow_at();
+    return indexes;
+  }
 
  private:
   std::array<decoding::HostStream, kSeats> streams_;

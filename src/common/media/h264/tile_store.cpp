@@ -44,7 +44,14 @@ std::vector<Scene::Chore> TileStore::chores() {
 
 const Clip& TileStore::source_for(Seat seat, Rect rect) {
   Source& source = sources_[seat];
-  std::call_once(source.made, [&] { source.levels = decode(seat); });
+  std::call_once(source.made, [&] {
+    try {
+      source.levels = decode(seat);
+    } catch (const decoding::TooSlow&) {
+      source.too_slow = true;
+    }
+  });
+  if (source.too_slow) throw decoding::TooSlow();
   const auto covers = [&](const Clip& clip) {
     return clip[0].width() >= rect.width && clip[0].height() >= rect.height;
   };

@@ -28,6 +28,8 @@ class TileStore {
     std::once_flag made;
     // As sent, and then each half the size of the one before.
     std::vector<Clip> levels;
+    // No layout tries it again.
+    bool too_slow = false;
     std::once_flag searched;
     lean::Motion motion;
   };

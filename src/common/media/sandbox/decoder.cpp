@@ -14,6 +14,7 @@
 #include "common/media/h264/chunk.h"
 #include "common/media/h264/stream_decoder.h"
 #include "common/media/sandbox/desk.h"
+#include "common/media/sandbox/pace.h"
 #include "common/media/sandbox/sandbox.h"
 #include "common/media/sound/host_track.h"
 
@@ -23,11 +24,12 @@ namespace {
 // A worker's exit status for a failure that its input has not caused.
 constexpr int kUnfit = 3;
 
-// The dearest frame that the format allows takes a fifth of this. One that takes more hangs the decoder, and
-// the timer's signal makes that a crash. It counts only the time on a core.
-void allow_time_for_a_frame() {
-  const itimerval limit{.it_value = {.tv_sec = 1}};
-  setitimer(ITIMER_PROF, &limit, nullptr);
+// The worker dies after so much time on a core. Gives what was left of the time before.
+Duration allow_time(Duration time) {
+  const itimerval limit{.it_value = {.tv_sec = time / 1s, .tv_usec = time % 1s / 1us}};
+  itimerval left{};
+  setitimer(ITIMER_PROF, &limit, &left);
+  return 1s * left.it_value.tv_sec + 1us * left.it_value.tv_usec;
 }
 
 class Worker {
@@ -35,17 +37,19 @@ class Worker {
   explicit Worker(const Desk& desk) : desk_(desk) {}
 
   Outcome do_job() {
-    allow_time_for_a_frame();
     const std::string message = desk_.message();
     const auto job = wire::decode<Job>(std::string_view(message));
     lent_.reset();
     for (const uint16_t slot : job.lent) lent_.set(slot);
+    const Duration allowed = Pace::most_for_a_chunk(job.media);
+    allow_time(allowed);
     Outcome outcome;
     try {
       decode(job, outcome);
     } catch (const Refusal& refusal) {
-      return {refusal.what()};
+      outcome = {.damage = refusal.what()};
     }
+    outcome.cost_us = std::max<Duration>(allowed - allow_time(0s), 0s) / 1us;
     return outcome;
   }
 
@@ -70,7 +74,6 @@ class Worker {
 
   // The lowest, so that few pages are ever touched.
   std::shared_ptr<uint8_t[]> free_slot() {
-    allow_time_for_a_frame();
     for (size_t slot = 0; slot < kSlots; ++slot) {
       if (lent_[slot] || used_[slot]) continue;
       used_.set(slot);
@@ -124,8 +127,10 @@ Word run_worker(const Desk& desk, const Descriptor& changes) {
     if (!WIFSTOPPED(status)) break;
     kill(worker, SIGKILL);
   }
-  const bool blameless = WIFSIGNALED(status) ? WTERMSIG(status) == SIGKILL : WEXITSTATUS(status) == kUnfit;
-  return blameless ? Word::killed : Word::crashed;
+  if (!WIFSIGNALED(status)) return WEXITSTATUS(status) == kUnfit ? Word::killed : Word::crashed;
+  if (WTERMSIG(status) == SIGPROF) return Word::slow;
+  // The second comes for a slot that the kernel has no memory for.
+  return WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGBUS ? Word::killed : Word::crashed;
 }
 
 Descriptor watch_children() {

@@ -8,11 +8,12 @@
 namespace duelcast::decoding {
 namespace {
 
-h264::Clip lone_pictures(const Media& media, std::string_view chunk, size_t frames, bool held) {
+h264::Clip lone_pictures(const Media& media, std::string_view chunk, size_t frames, bool held,
+                         const Lease::Spent& spent) {
   if (uses_decoders()) {
     Lease lease;
     return lease.pictures(
-        lease.run({held ? Job::Kind::held_picture : Job::Kind::pictures, media, frames, chunk}));
+        lease.run({held ? Job::Kind::held_picture : Job::Kind::pictures, media, frames, chunk}, spent));
   }
   h264::Clip clip;
   h264::decode_chunk(media, chunk, frames, held,
@@ -24,9 +25,10 @@ h264::Clip lone_pictures(const Media& media, std::string_view chunk, size_t fram
 
 h264::Clip pictures_of(const Media& media, const Tile& tile, size_t frames, HostStream& stream, Index index) {
   const bool held = tile.state == TileState::held;
+  const auto spent = [&](Duration cost) { stream.pace().note(media, index, cost); };
   const h264::Clip all = link_of(media, tile.chunk.view()).in_stream()
                              ? stream.pictures(media, tile, index)
-                             : lone_pictures(media, tile.chunk.view(), frames, held);
+                             : lone_pictures(media, tile.chunk.view(), frames, held, spent);
   if (held) return {all.back()};
   h264::Clip clip(std::min(frames, all.size()));
   for (size_t k = 0; k < clip.size(); ++k) clip[k] = all[k * all.size() / clip.size()];

@@ -11,8 +11,8 @@ namespace duelcast::decoding {
 // From now on decoders do the work. So many start at once, and more as they are taken.
 void use_decoders(size_t count);
 
-// Both throw Refusal for damage. What crashes or hangs a fresh decoder counts as that. They throw other
-// exceptions if no decoder runs.
+// Both throw Refusal for damage. What crashes a fresh decoder counts as that. They throw TooSlow for what
+// takes too long, and other exceptions if no decoder runs.
 //
 // Gives the pictures that a segment of `frames` needs: at most that many, or for a held tile the last. They
 // have one size, and depend on the tile alone. `stream` only saves work, and `index` is the cut's.

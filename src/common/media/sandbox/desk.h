@@ -44,6 +44,8 @@ struct Placed {
 };
 
 struct Outcome {
+  // The job's time on a core.
+  uint32_t cost_us = 0;
   // Empty unless the input is damaged.
   std::string damage;
   std::vector<Placed> pictures;
@@ -52,12 +54,14 @@ struct Outcome {
 
 // Each is one byte, so a process that dies leaves none half said.
 enum class Word : uint8_t {
-  // From the node. After `crashed` or `killed`, jobs are ignored until `restart`.
+  // From the node. After `crashed`, `slow` or `killed`, jobs are ignored until `restart`.
   job,
   restart,
   // From the decoder.
   done,
   crashed,
+  // The job has used up Pace::most_for_a_chunk.
+  slow,
   // Or stopped, or out of memory, which says nothing about the input either.
   killed,
   // The other end has closed.

@@ -45,10 +45,10 @@ std::vector<Bytes> path_of(const Tile& tile) {
 
 class HostStream::Cursor {
  public:
-  h264::Clip pictures(const Media& media, const Path& path) {
+  h264::Clip pictures(const Media& media, const Path& path, const Lease::Spent& spent) {
     const std::scoped_lock lock(mutex_);
     const auto is_its = [&](const Shown& shown) { return same(shown.path, path); };
-    if (std::ranges::none_of(recent_, is_its)) walk(media, path);
+    if (std::ranges::none_of(recent_, is_its)) walk(media, path, spent);
     const Result<h264::Clip>& clip = std::ranges::find_if(recent_, is_its)->clip;
     if (!clip) throw Refusal(clip.error().code, clip.error().message);
     return *clip;
@@ -60,36 +60,43 @@ class HostStream::Cursor {
     Result<h264::Clip> clip;
   };
 
-  void walk(const Media& media, const Path& path) {
-    // The stream would crash each further decoder too, until its next keyframe.
+  void walk(const Media& media, const Path& path, const Lease::Spent& spent) {
+    // The stream would crash or hold up each further decoder too, until its next keyframe.
     if (!fatal_.empty() && fatal_.size() <= path.size() && same(fatal_, Chunks(path).first(fatal_.size())))
-      throw Refusal(Code::malformed, "its stream has crashed or hung the decoder");
+      std::rethrow_exception(failure_);
     size_t done = walked_of(media, path, std::exchange(walked_, {}));
     size_t reached = 0;
+    const auto give_up = [&] {
+      fatal_.assign(path.begin(), path.begin() + static_cast<ptrdiff_t>(reached) + 1);
+      failure_ = std::current_exception();
+    };
     try {
       Lease::persist([&] {
         for (reached = std::exchange(done, 0); reached < path.size(); ++reached) {
           const bool kept = reached + cuts_kept(media) + 1 >= path.size();
-          if (const Word word = step(media, Chunks(path).first(reached + 1), kept); word != Word::done)
+          if (const Word word = step(media, Chunks(path).first(reached + 1), kept, spent); word != Word::done)
             return word;
         }
         return Word::done;
       });
     } catch (const Refusal&) {
-      fatal_.assign(path.begin(), path.begin() + static_cast<ptrdiff_t>(reached) + 1);
+      give_up();
+      throw;
+    } catch (const TooSlow&) {
+      give_up();
       throw;
     }
     walked_ = path;
   }
 
   // Decodes the path's last chunk.
-  Word step(const Media& media, Chunks path, bool kept) {
+  Word step(const Media& media, Chunks path, bool kept, const Lease::Spent& spent) {
     const auto kind = path.size() == 1 ? Job::Kind::first_of_stream : Job::Kind::next_of_stream;
     const Job job{kind, media, kept ? 1U : 0U, path.back().view()};
     if (kept && recent_.size() > cuts_kept(media)) recent_.pop_front();
     if (uses_decoders()) {
       if (!lease_) lease_.emplace();
-      if (const Word word = lease_->try_job(job); word != Word::done) return word;
+      if (const Word word = lease_->try_job(job, spent); word != Word::done) return word;
     }
     Result<h264::Clip> clip = outcome_of(job);
     if (kept) recent_.push_back({{path.begin(), path.end()}, std::move(clip)});
@@ -114,8 +121,9 @@ class HostStream::Cursor {
   std::optional<h264::StreamDecoder> in_process_;
   // Empty while its decoder's state is unknown.
   Path walked_;
-  // A path whose last chunk has crashed a fresh decoder.
+  // A path whose last chunk has crashed a fresh decoder or run out of time, and what that has thrown.
   Path fatal_;
+  std::exception_ptr failure_;
   std::deque<Shown> recent_;
 };
 
@@ -140,7 +148,7 @@ h264::Clip HostStream::pictures(const Media& media, const Tile& tile, Index inde
   place.idle_cuts = 0;
   const std::shared_ptr<Cursor> cursor = place.cursor;
   lock.unlock();
-  return cursor->pictures(media, path);
+  return cursor->pictures(media, path, [&](Duration cost) { pace_.note(media, index, cost); });
 }
 
 bool HostStream::is_behind(const Media& media, const Tile& tile, Index index) const {

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "common/media/h264/picture.h"
+#include "common/media/sandbox/pace.h"
 #include "contracts/model/cut.h"
 
 namespace duelcast::decoding {
@@ -21,6 +22,9 @@ class HostStream {
   bool is_behind(const Media& media, const Tile& tile, Index index) const;
   // Call it for every cut. It lets go of the cursors that are no longer used.
   void age();
+  // Of all the seat's chunks, also those that stand alone.
+  Pace& pace() { return pace_; }
+  const Pace& pace() const { return pace_; }
 
  private:
   class Cursor;
@@ -36,6 +40,7 @@ class HostStream {
   // Its number among `places_`.
   std::optional<size_t> place_for(const Media& media, Index index) const;
 
+  Pace pace_;
   mutable std::mutex mutex_;
   std::vector<Place> places_;
 };

@@ -8,6 +8,7 @@
 
 #include "base/wire.h"
 #include "common/media/sandbox/decoding.h"
+#include "common/media/sandbox/pace.h"
 #include "common/media/sandbox/sandbox.h"
 
 namespace duelcast::decoding {
@@ -34,7 +35,8 @@ class Decoder {
       if (waits == kMostWaits) return Word::gone;
     }
     const Word word = desk.hear();
-    if (word != Word::crashed && word != Word::killed) return word == Word::done ? word : Word::gone;
+    if (word != Word::crashed && word != Word::slow && word != Word::killed)
+      return word == Word::done ? word : Word::gone;
     desk.say(Word::restart);
     return word;
   }
@@ -120,21 +122,27 @@ Lease::~Lease() {
 
 void Lease::persist(const std::function<Word()>& attempt) {
   const Word first = attempt();
-  Word word = first == Word::done ? first : attempt();
+  Word word = first == Word::done || first == Word::slow ? first : attempt();
   // That first word may have been the last of a dead decoder, so no fresh process has had the job yet.
   if (word == Word::gone && first != Word::gone) word = attempt();
-  if (word == Word::crashed) throw Refusal(Code::malformed, "it crashes or hangs the decoder");
+  if (word == Word::slow) throw TooSlow();
+  if (word == Word::crashed) throw Refusal(Code::malformed, "it crashes the decoder");
   if (word != Word::done)
     throw std::runtime_error("the decoder's process does not answer, was killed, or cannot use seccomp");
 }
 
-Word Lease::try_job(Job job) {
+Word Lease::try_job(Job job, const Spent& spent) {
   static std::atomic<uint64_t> failures = 0;
   if (!decoder_) decoder_ = std::make_unique<Decoder>();
   for (size_t slot = 0; slot < kSlots; ++slot) {
     if (!decoder_->readers[slot].expired()) job.lent.push_back(slot);
   }
   const Word word = decoder_->try_job(wire::encode(job));
+  if (word == Word::slow && spent) spent(Pace::most_for_a_chunk(job.media));
+  if (word == Word::done && spent) {
+    const std::string answer = decoder_->desk.message();
+    spent(1us * wire::decode<decltype(Outcome::cost_us)>(std::string_view(answer)));
+  }
   if (word == Word::done) return word;
   if (word == Word::gone) decoder_.reset();
   if (const uint64_t count = ++failures; std::has_single_bit(count))
@@ -142,8 +150,8 @@ Word Lease::try_job(Job job) {
   return word;
 }
 
-Outcome Lease::run(const Job& job) {
-  persist([&] { return try_job(job); });
+Outcome Lease::run(const Job& job, const Spent& spent) {
+  persist([&] { return try_job(job, spent); });
   return outcome();
 }
 

@@ -15,6 +15,9 @@ bool uses_decoders();
 // A decoder that one thread at a time has to itself.
 class Lease {
  public:
+  // Gets a job's time on a core.
+  using Spent = std::function<void(Duration)>;
+
   // Throws std::system_error.
   Lease();
   Lease(const Lease&) = delete;
@@ -24,12 +27,13 @@ class Lease {
   // Calls `attempt` until it gives `done`. It must start from the beginning each time but the first.
   //
   // Every mixer must make the same bytes, so only the crash of a fresh process is blamed on the input. That
-  // throws Refusal. If no decoder runs, it throws another exception.
+  // throws Refusal. A job that runs out of time throws TooSlow. If no decoder runs, it throws another
+  // exception.
   static void persist(const std::function<Word()>& attempt);
   // Unless it gives `done`, the decoder has forgotten all that it had.
-  Word try_job(Job job);
+  Word try_job(Job job, const Spent& spent = {});
   // The same, with `persist`. Gives the outcome.
-  Outcome run(const Job& job);
+  Outcome run(const Job& job, const Spent& spent = {});
 
   // Both are for the last job, and throw Refusal if its input is damaged.
   Outcome outcome() const;

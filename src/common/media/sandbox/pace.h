@@ -1,0 +1,44 @@
+#pragma once
+
+#include <mutex>
+#include <stdexcept>
+
+#include "contracts/model/cut.h"
+
+namespace duelcast::decoding {
+
+// A chunk has used up its time on a core. Another mixer may be faster, so that is no damage: the segment is
+// refused.
+struct TooSlow : std::runtime_error {
+  TooSlow() : runtime_error("a host's chunk takes too long to decode") {}
+};
+
+// Whether one seat's chunks take longer to decode than they last. Only time on a core counts, so a mixer that
+// is short of CPU blames no host. Thread-safe.
+class Pace {
+ public:
+  static Duration most_for_a_chunk(const Media& media) { return std::max<Duration>(1s, 3 * media.segment()); }
+
+  // One chunk has been decoded, or given up, for the cut at that index.
+  void note(const Media& media, Index index, Duration cost) {
+    const std::scoped_lock lock(mutex_);
+    const Duration excess = cost - media.segment();
+    arrears_ = std::clamp<Duration>(arrears_ + excess, 0s, kMostArrears);
+    if (excess > 0s && arrears_ == kMostArrears) slow_at_ = std::max(slow_at_, index);
+  }
+  // The newest cut at which they had fallen too far behind, or 0.
+  Index slow_at() const {
+    const std::scoped_lock lock(mutex_);
+    return slow_at_;
+  }
+
+ private:
+  // Its battle's pictures are then close to being bridged.
+  static constexpr Duration kMostArrears = 500ms;
+
+  mutable std::mutex mutex_;
+  Duration arrears_{};
+  Index slow_at_ = 0;
+};
+
+}  // namespace duelcast::decoding
