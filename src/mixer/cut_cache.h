@@ -22,7 +22,7 @@ class CutCache : private CutSource::Listener {
   // A battle is followed while it is held or waited for, and a moment longer. Its chunks come unasked only
   // while they are held.
   void change_hold(const BattleId& battle, Hold from, Hold to);
-  // It adds the seats whose video is damaged.
+  // It adds the seats whose video is damaged or too slow to decode.
   void wish(stage::Wishes wishes);
   // Null until the first has come.
   const MixInput* newest(const BattleId& battle) const;
