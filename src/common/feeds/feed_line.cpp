@@ -33,6 +33,8 @@ std::string explain(Code code) {
       return "the battle's stage is overloaded";
     case Code::superseded:
       return "the chunk may be from the time in which the host was blanked";
+    case Code::too_large:
+      return "the host's video takes too long to decode, so it is left out for a while";
     case Code::needs_key:
       return "the chunk cannot follow the last: send one that begins with a keyframe";
     default:
