@@ -4,6 +4,7 @@
 
 #include "base/wire.h"
 #include "stage/rig.h"
+#include "stage/state/shard_state.h"
 
 namespace duelcast::test {
 namespace {
