@@ -137,7 +137,7 @@ TEST_P(MembersAgree, FromASnapshotOrAnOutlineAfterAnyEntry) {
   std::list<Restarted> others;
   size_t compared = 0;
   for (size_t count = 0; count < 600; ++count) {
-    for (Outline outline : {log.leader.state.outline(), Outline{log.leader.state.snapshot()}})
+    for (const Outline& outline : {log.leader.state.outline(), Outline{log.leader.state.snapshot()}})
       others.emplace_back(count, outline.ripe).member.state.restore(outline.pieces, Time());
     const Bytes entry = log.next(kFormat);
     const Bytes whole = log.leader.snapshot();
