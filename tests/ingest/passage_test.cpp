@@ -142,17 +142,17 @@ TEST_P(Unpassable, StreamsAreTranscodedForTheirCause) {
   EXPECT_EQ(passage.hindrance(), GetParam().hindrance);
 }
 
-INSTANTIATE_TEST_SUITE_P(Passage, Unpassable,
-                         testing::Values(Hindered{"-c:v mpeg2video -qp -1", Hindrance::codec},
-                                         Hindered{"-vf scale=1920:64", Hindrance::format},
-                                         Hindered{"-pix_fmt yuv420p10le", Hindrance::format},
-                                         Hindered{"-flags +ildct", Hindrance::format},
-                                         Hindered{"-vf fps=60", Hindrance::frame_rate},
-                                         Hindered{"-vf scale=320:320,noise=alls=40:allf=t -preset ultrafast",
-                                                  Hindrance::bitrate},
-                                         Hindered{"-g 300", Hindrance::long_groups},
-                                         Hindered{"-intra-refresh 1", Hindrance::long_groups},
-                                         Hindered{"-x264-params open-gop=1 -g 62", Hindrance::long_groups}));
+INSTANTIATE_TEST_SUITE_P(
+    Passage, Unpassable,
+    testing::Values(
+        Hindered{"-c:v mpeg2video -qp -1", Hindrance::codec},
+        Hindered{"-vf scale=1920:64", Hindrance::format}, Hindered{"-pix_fmt yuv420p10le", Hindrance::format},
+        Hindered{"-flags +ildct", Hindrance::format}, Hindered{"-vf fps=60", Hindrance::frame_rate},
+        Hindered{"-vf scale=320:320,noise=alls=40:allf=t -preset ultrafast", Hindrance::bitrate},
+        Hindered{"-g 300", Hindrance::long_groups}, Hindered{"-intra-refresh 1", Hindrance::long_groups},
+        Hindered{"-bf 8", Hindrance::frame_order}, Hindered{"-bf 16", Hindrance::frame_order},
+        Hindered{"-s 64x640 -slices 20", Hindrance::slices},
+        Hindered{"-x264-params open-gop=1 -g 62", Hindrance::long_groups}));
 
 TEST_F(PassageTest, FramesThatAreStampedInTheOrderOfDecodingAreTranscoded) {
   film("-bf 2");

@@ -154,6 +154,37 @@ TEST(SoundDecoder, RefusesAPacketWithMinutesOfSound) {
   EXPECT_THROW(decoder.decode(*many), Refusal);
 }
 
+TEST(SoundDecoder, KeepsTheSilencesThatOpusLeavesOut) {
+  Demuxer demuxer(std::make_shared<BytesPipe>(encoded("-map 1 -c:a libopus -pes_payload_size 0 -muxdelay 0")),
+                  "mpegts");
+  std::optional<SoundDecoder> decoder;
+  int decoded = 0;
+  for (int count = 0; const auto packet = demuxer.next();) {
+    const AVStream* track = demuxer.format().streams[packet->stream_index];
+    if (track != demuxer.first_track(AVMEDIA_TYPE_AUDIO) || count++ % 20 >= 8) continue;
+    if (!decoder) decoder.emplace(*track);
+    for (const SoundPiece& piece : decoder->decode(*packet)) {
+      EXPECT_LT(std::chrono::abs(time_of(piece.place) - *time_of(packet->pts, track->time_base)), 10ms);
+      ++decoded;
+    }
+  }
+  EXPECT_GT(decoded, 8);
+}
+
+TEST(SenderClock, TellsThatAConnectionHasBegunWithABacklog) {
+  for (const int percent : {100, 115, 150, 10'000}) {
+    SenderClock clock(0us);
+    const Duration backlog = percent == 100 ? 0s : 6s;
+    for (Duration made{}; made < 60s; made += 33ms) {
+      const Duration arrival = std::max<Duration>(made, backlog + made * 100 / percent) + made % 7ms;
+      clock.note(made, Time(1h) + arrival, 1);
+      const bool says_so = clock.is_catching_up(Time(1h) + arrival);
+      ASSERT_TRUE(says_so || arrival - made < 100ms) << percent << "% at " << made / 1ms;
+      ASSERT_TRUE(!says_so || made < 50s) << percent << "%";
+    }
+  }
+}
+
 TEST(Arrivals, CountTheTimeThatTheTransportKeepsAPacket) {
   Demuxer demuxer(std::make_shared<BytesPipe>(encoded("", "flv")), "flv");
   ASSERT_TRUE(demuxer.next());

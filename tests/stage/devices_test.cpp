@@ -67,6 +67,44 @@ TEST_F(HerDevices, ItStaysOffInALaterBattleOfAnotherShardThoughEveryIngestNodeRe
   EXPECT_TRUE(comes_on(later, "obs"));
 }
 
+TEST_F(HerDevices, AnEncoderThatSheTookOffTheAirInItsNodesOutageIsInNoVotingThatStartsLater) {
+  for (const bool is_frozen : {false, true}) {
+    const BattleId first = open_battle();
+    const BattleId lobby = open_battle(true);
+    must(first, command::NameNext{lobby});
+    obs.switch_off();
+    SimEncoder& camera = encoder("camera");
+    ASSERT_TRUE(comes_on(lobby, "camera"));
+    const NodeId node = camera.node;
+    is_frozen ? sim.pause(node, true) : sim.isolate(node, true);
+    sim.run_for(2s);
+    ASSERT_EQ(pick(first, nullptr), Code::ok);
+    const Time left = sim.now();
+    sim.run_for(2s);
+    must(first, command::TakeDown{});
+    must(lobby, command::Start{});
+    const BattleId other = open_battle();
+    sim.run_for(1s);
+    is_frozen ? sim.pause(node, false) : sim.isolate(node, false);
+    sim.run_for(10s);
+    EXPECT_EQ(shown_since(lobby, left) + shown_since(other, left), "") << is_frozen;
+    camera.switch_off();
+    for (const BattleId& id : {lobby, other}) must(id, command::TakeDown{});
+  }
+}
+
+TEST_F(HerDevices, ABattleWhoseShardStaysSilentKeepsHerOutOfNoOtherForLong) {
+  const BattleId lobby = open_battle(true, battle.shard.log);
+  ASSERT_TRUE(comes_on(lobby, "obs"));
+  BattleId other = open_battle(true);
+  while (leader(other) == leader(battle)) other = open_battle(true, other.shard.log + 1);
+  ASSERT_TRUE(comes_on(other, "obs"));
+  for (const NodeId node : ingests) sim.block(node, leader(battle), true);
+  sim.run_for(8s);
+  EXPECT_TRUE(comes_on(other, "obs", 500ms));
+  EXPECT_TRUE(comes_on(open_battle(true, other.shard.log), "obs"));
+}
+
 TEST_F(HerDevices, ItIsNewAgainOnAnotherEvening) {
   turn_to_phone();
   end_battle(battle);

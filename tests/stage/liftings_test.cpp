@@ -315,6 +315,40 @@ TEST_P(Lifting, KeepsAnEncoderOutOfTheNextBattleThoughTheFirstOnesShardIsSilent)
   EXPECT_KNOWN_BUG(expect_nothing_barred_on_air(next), "before the lifting");
 }
 
+// The bar and the battle's end both fall into the outage, and her links come back one by one.
+TEST_P(Lifting, KeepsAnEncodersBacklogOutOfTheNextBattleAfterItsNodesOutage) {
+  BattleId next = open_battle(true);
+  while (leader(next) == leader(battle)) next = open_battle(true, next.shard.log + 1);
+  must(battle, command::NameNext{next});
+  SimEncoder& obs = encoder("obs");
+  ASSERT_TRUE(comes_on(next, "obs"));
+  sim.isolate(ingests[0], true);
+  sim.block(ingests[0], leader(battle), true);
+  sim.run_for(300ms);
+  bar();
+  sim.run_for(7s);
+  must(battle, command::TakeDown{});
+  bars.back().second = sim.now();
+  obs.held_up = 6s;
+  sim.isolate(ingests[0], false);
+  sim.run_for(3s);
+  sim.block(ingests[0], leader(battle), false);
+  sim.run_for(3s);
+  obs.held_up = {};
+  ASSERT_TRUE(comes_on(next, "obs"));
+  expect_nothing_barred_on_air(next);
+}
+
+TEST_P(Lifting, AirsNothingOfAnEncoderThatIsStillCatchingUp) {
+  bar();
+  sim.run_for(6s);
+  lift();
+  SimEncoder& obs = encoder("obs");
+  for (obs.unseen_lag = 6s; obs.unseen_lag > 0s; obs.unseen_lag -= 500ms) sim.run_for(1s);
+  ASSERT_TRUE(is_back_within(1s));
+  expect_nothing_barred_on_air();
+}
+
 TEST_P(Lifting, LeavesASpareASpareInTheNextBattle) {
   const BattleId next = open_battle(true);
   must(battle, command::NameNext{next});

@@ -63,12 +63,17 @@ class SimEncoder::Source final : public ingest::ChunkSource {
         run.permit.number != 0 && group > 0 && kSegment * group <= run.permit.longest_group_ms * 1ms;
     const ChunkLink link = may_pass ? ChunkLink{run.running, number_ % group == 0} : ChunkLink();
     run.running = link.in_stream();
-    const Time captured = encoder_->studio_.sim.now() - encoder_->held_up - encoder_->encoding;
-    return {number_, now() - encoder_->held_up, chunk_of(encoder_->name, captured, number_, link),
+    const Time captured =
+        encoder_->studio_.sim.now() - encoder_->held_up - encoder_->encoding - encoder_->unseen_lag;
+    return {number_,
+            now() - encoder_->held_up,
+            chunk_of(encoder_->name, captured, number_, link),
             run.running ? Hindrance::none
             : may_pass  ? Hindrance::keyframe
                         : Hindrance::no_permit,
-            run.permit.number};
+            run.permit.number,
+            now() - encoder_->held_up,
+            encoder_->unseen_lag == 0s};
   }
 
   void hang_up() {

@@ -42,6 +42,8 @@ class SimEncoder {
   // From a frame's capture to its sending, and from then on.
   Duration encoding{};
   Duration held_up{};
+  // Of a backlog with which its connection began.
+  Duration unseen_lag{};
   int dials = 0;
   // Of its last dial.
   NodeId node = NodeId::none;

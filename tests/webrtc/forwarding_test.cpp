@@ -98,7 +98,10 @@ class Downlink : public testing::Test {
       for (const std::string& packet : std::exchange(sent, {})) {
         const webrtc::Rtp rtp = *webrtc::read_rtp(packet, agreement.received[0][0].count_extension);
         free_at = std::max(free_at, now) + from_seconds((packet.size() + 44) / 125.0 / kbit_per_s);
-        under_way.emplace_back(*rtp.count, free_at);
+        // A starved device reads its socket only now and then.
+        const Duration unread =
+            reads_every == 0us ? 0us : reads_every - free_at.time_since_epoch() % reads_every;
+        under_way.emplace_back(*rtp.count, free_at + unread);
         carried.longest_wait = std::max(carried.longest_wait, free_at - now);
         if (rtp.payload.size() > 64) carried.sources.insert(rtp.source);
       }
@@ -127,6 +130,7 @@ class Downlink : public testing::Test {
        [this](uint8_t, const call::Wish& wish) { keyframes_wished += wish.keyframe ? 1 : 0; }}};
   uint16_t tick = 0;
   Time free_at;
+  Duration reads_every{};
   std::deque<std::pair<uint16_t, Time>> under_way;
 };
 
@@ -174,6 +178,16 @@ TEST_F(Downlink, OnANarrowPathOnlyThePicturesThatFitGoAndAllComeBackWithTheRoom)
   EXPECT_LT(talk_for(120s, 700).longest_wait, 150ms);
   talk_for(130s, 2000);
   EXPECT_EQ(talk_for(1s, 2000).sources.size(), 5);
+}
+
+TEST_F(Downlink, PicturesAreSoonBackAfterTheListenersDeviceHasStalled) {
+  talk_for(5s, 20'000);
+  reads_every = 290ms;
+  talk_for(2s, 20'000);
+  EXPECT_LT(talk_for(100ms, 20'000).sources.size(), 5);
+  reads_every = {};
+  talk_for(7s, 20'000);
+  EXPECT_EQ(talk_for(1s, 20'000).sources.size(), 5);
 }
 
 TEST(Uplink, AsksForAMissingPacketUntilItComesAndPassesEachOnOnce) {

@@ -308,9 +308,13 @@ void FeedLine::keep_seat() {
   if (open() && offer_) lines_.caller_.send(Ask{battle(), id(), *offer_});
 }
 
-void FeedLine::give_way() {
+void FeedLine::drop_chunks() {
+  while (!unsaved_.empty()) supersede(unsaved_.begin());
+}
+
+void FeedLine::give_way(uint64_t turned_away) {
   if (!open()) return;
-  giving_way_ = true;
+  turned_away_ = std::min(turned_away, turned_away_.value_or(UINT64_MAX));
   read_battle();
 }
 
@@ -377,7 +381,9 @@ void FeedLine::on_battle(const Answer& answer) {
   seen_not_voting_ = not_voting ? lines_.node_.now() : kLongAgo;
   seen_started_ |= answer.battle && answer.battle->started();
   seen_voting_ |= answer.battle && !not_voting;
-  if (giving_way_ && not_voting) end({Code::displaced, explain(Code::displaced)});
+  if (turned_away_ && answer.battle &&
+      (not_voting || std::max(answer.battle->created_ms, answer.battle->started_ms) > *turned_away_))
+    end({Code::displaced, explain(Code::displaced)});
   if (state_ != State::reading && state_ != State::offering) return;
   asked_ = kNever;
   if (!answer.battle) return end(answer.error);

@@ -127,8 +127,11 @@ class FeedLine {
   void read_battle();
   // In place of a chunk that is kept back, so that no spare takes an encoder for silent.
   void keep_seat();
-  // If it is open: reads the battle again, and ends as displaced unless that is voting.
-  void give_way();
+  // Gives up the chunks that the stage has yet to take.
+  void drop_chunks();
+  // If it is open: reads the battle again, and ends as displaced unless that is in a voting which had started
+  // when she turned away. That time is a Feed::since, or the highest if it is unknown.
+  void give_way(uint64_t turned_away);
 
   bool idle() const { return state_ == State::idle; }
   bool open() const { return state_ == State::open; }
@@ -153,6 +156,10 @@ class FeedLine {
   bool seen_started() const { return seen_started_; }
   // She is blanked or muted. Once the line is over, that also holds if it may have missed the news.
   bool under_a_bar() const { return is_under_a_bar_ || (over() && may_lack_news_); }
+  // It is open, and has no way to the stage or no answer.
+  bool is_cut_off() const { return open() && (unanswered() || !lines_.reaches(battle().shard)); }
+  // That, or it has had no word of its bars since its way was last broken.
+  bool may_lack_news() const { return is_cut_off() || (open() && may_lack_news_); }
 
  private:
   friend class FeedLines;
@@ -199,7 +206,7 @@ class FeedLine {
   bool barred_ = false;
   bool only_looks_ = false;
   std::optional<command::OfferEncoder> offer_;
-  bool giving_way_ = false;
+  std::optional<uint64_t> turned_away_;
   Time seen_not_voting_ = kLongAgo;
   bool seen_voting_ = false;
   Media media_;

@@ -41,8 +41,8 @@ const std::string& offer_in(const HttpRequest& request) {
   return request.message.body();
 }
 
-// `folder` has the connection. It is relative, since a proxy may serve the edge below a path.
-call::Dialler::Answered respond_with_sdp(const Respond& respond, const char* folder) {
+// `folder` has the connection.
+call::Dialler::Answered respond_with_sdp(const Respond& respond, const std::string& folder) {
   return [respond, folder](NodeId from, const call::Answer& answer) {
     if (answer.error.code != Code::ok) return respond(HttpResponse::error(answer.error));
     respond(HttpResponse{.status = 201, .content_type = "application/sdp", .body = Bytes(answer.sdp)}
@@ -86,8 +86,9 @@ void hang_up(const Call& call) { ask_connection(call, {.hangs_up = true}); }
 void publish(const Call& call) {
   const Grant& grant = call.claims->grant;
   const call::Publish publish{.token = call.credential(), .offer = offer_in(call.request)};
+  // OBS takes a relative address for a path from the root.
   dialler_of(call.node).publish(publish, hash64(grant.host, hash64(grant.room)),
-                                respond_with_sdp(call.respond, "whip/"));
+                                respond_with_sdp(call.respond, call.node.self().url + "/v1/whip/"));
 }
 
 void unpublish(const Call& call) {

@@ -26,10 +26,21 @@ void SenderClock::note(Duration place, Time now, size_t held) {
   if (last_ && place >= last_->place) {
     const Duration held_up = late - last_->late + last_->lag;
     behind = held_up >= 0us ? held_up : std::min(behind, -held_up);
+    note_gain(std::max(0us, -held_up), now);
   }
+  if (!last_) gained_at_ = now;
   before_ = std::exchange(last_, Packet{place, late, behind});
   lags_.push_back(behind);
   while (lags_.size() > held + 1) lags_.pop_front();
+}
+
+void SenderClock::note_gain(Duration gain, Time now) {
+  constexpr Duration kMostGain = 60ms;
+  if (now < tried_from_ + kTrial) gained_ += gain;
+  if (now < tried_from_ + kTrial && gained_ < kMostGain) return;
+  if (gained_ >= kMostGain || gain >= kMostGain) gained_at_ = now;
+  tried_from_ = now;
+  gained_ = {};
 }
 
 void Slip::note(Duration place, Duration length) {

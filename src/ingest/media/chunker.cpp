@@ -13,6 +13,7 @@ std::optional<Bytes> Chunker::next(protocol::FeedSize size, const std::stop_toke
   std::optional<Take> take = source_.take({media_, frames, {size.short_side, size.long_side}, beat_}, stop);
   if (!take) return std::nullopt;
   sound_sent_ = std::min(take->sound_sent, steady_now());
+  is_dated_ = take->is_dated;
   Bytes chunk = encoder_.encode(*take, size);
   if (!source_.live()) return chunk;
 

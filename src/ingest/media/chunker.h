@@ -22,6 +22,7 @@ class Chunker {
   uint32_t number() const { return made_ - 1; }
   // Likewise. It is as in Take, but no later than its making.
   Time sound_sent() const { return sound_sent_; }
+  bool is_dated() const { return is_dated_; }
 
  private:
   Source& source_;
@@ -30,6 +31,7 @@ class Chunker {
   ChunkEncoder encoder_;
   uint32_t made_ = 0;
   Time sound_sent_;
+  bool is_dated_ = true;
   std::atomic<Index> offset_ = 0;
   Time beat_ = steady_now();
   std::atomic<Duration> spare_{};

@@ -104,9 +104,16 @@ Hindrance CodedFrames::fill(CodedFrame& frame, const Units& units, const Timing&
   try {
     check_stream_frame(frame.bytes);
   } catch (const Refusal&) {
-    return Hindrance::format;
+    constexpr size_t kMostSlices = 16;
+    return of_types(units, {kIdrUnit, kSliceUnit}).size() > kMostSlices ? Hindrance::slices
+                                                                        : Hindrance::format;
   }
   if (!timing.shown_at) return Hindrance::frame_order;
+  // No chunk can name a frame that so many have overtaken.
+  const auto is_out_of_reach = [&](const TimedFrame& earlier) {
+    return earlier.place > *timing.shown_at && earlier.coded->number + Showing::kReach <= frame.number;
+  };
+  if (std::ranges::any_of(unordered_, is_out_of_reach)) return Hindrance::frame_order;
   const bool is_latest = is_key || *timing.shown_at >= latest_shown_at_;
   if (is_latest) latest_shown_at_ = *timing.shown_at;
   // Some muxers stamp the frames in the order of decoding, and only a decoder then finds their true order.

@@ -123,6 +123,7 @@ class LiveStream::Reader {
     const auto place = time_of(packet->dts != AV_NOPTS_VALUE ? packet->dts : packet->pts, track.time_base);
     const Arrivals::Arrival arrival = video_arrivals_.note_frame(demuxer_, place, sound_arrivals_, now);
     const std::scoped_lock lock(stream_.mutex_);
+    note_pace(now);
     const bool behind = (packet->flags & AV_PKT_FLAG_KEY) != 0 &&
                         stream_.decoding_since_ < now - kLongestDecoding && !stream_.waiting_.empty();
     if (behind || stream_.waiting_bytes_ > kMostWaitingBytes) {
@@ -141,6 +142,10 @@ class LiveStream::Reader {
     stream_.waiting_bytes_ += size_of(*packet);
     stream_.waiting_.push_back({std::move(packet), video_codec_, arrival, oldest, starts_afresh});
     if (!stream_.has_rested_ || !stream_.may_rest()) stream_.queued_.notify_one();
+  }
+
+  void note_pace(Time now) {
+    stream_.is_catching_up_ = video_arrivals_.is_catching_up(now) || sound_arrivals_.is_catching_up(now);
   }
 
   void drop_waiting() {
@@ -172,6 +177,7 @@ class LiveStream::Reader {
     const Duration place = time_of(packet.pts, track.time_base).value_or(time_of(pieces[0].place));
     const Arrivals::Arrival arrival = sound_arrivals_.note_sound(demuxer_, place, length, now);
     const std::scoped_lock lock(stream_.mutex_);
+    note_pace(now);
     for (Playout* playout : stream_.playouts_) playout->hear(pieces, arrival.sent, now);
     stream_.changed_.notify_all();
   }

@@ -224,12 +224,13 @@ std::optional<Take> Playout::take(const Order& order, const std::stop_token& sto
   if (!frames.empty() && frames[0].decoded) taken_.oldest = oldest_in(*frames[0].decoded);
   const Time sound_sent = sound_sent_.empty() ? kNever : sound_sent_.begin()->second;
   taken_.oldest = std::min(taken_.oldest, sound_sent);
+  const bool is_dated = !stream_->is_catching_up_;
   lock.unlock();
 
   span_.resize(sound::span_size(order.media));
   std::shift_left(span_.begin(), span_.end(), length);
   std::ranges::copy(stretched(heard, length), span_.end() - length);
-  Take take{{}, span_, *beat, leeway, std::move(passed), sound_sent};
+  Take take{{}, span_, *beat, leeway, std::move(passed), sound_sent, is_dated};
   // The pictures that lead into her own frames have their size.
   const Bounds bounds = take.passed ? Bounds() : order.bounds;
   for (const TimedFrame& frame : frames)

@@ -34,7 +34,8 @@ double weight_of(AVChannel channel, int number) {
 }  // namespace
 
 SoundDecoder::SoundDecoder(const AVStream& track)
-    : decoder_(open_decoder(*track.codecpar, track.time_base)) {}
+    : decoder_(open_decoder(*track.codecpar, track.time_base)),
+      is_exact_(track.codecpar->codec_id == AV_CODEC_ID_OPUS) {}
 
 std::vector<SoundPiece> SoundDecoder::decode(const AVPacket& packet) {
   std::vector<SoundPiece> pieces;
@@ -94,7 +95,9 @@ void SoundDecoder::follow(int64_t stamped) {
   const int64_t ahead = stamped - place_.value_or(stamped);
   least_ahead_ = std::min(least_ahead_, ahead);
   most_ahead_ = std::max(most_ahead_, ahead);
-  if (!place_ || std::abs(ahead) > (after_loss_ ? kMostDrift : kMostJitter)) {
+  is_exact_ &= ahead > -kRounding || ahead < -kMostJitter;
+  if (!place_ || (is_exact_ && ahead > kRounding) ||
+      std::abs(ahead) > (after_loss_ ? kMostDrift : kMostJitter)) {
     place_ = stamped;
   } else if (*place_ - judged_from_ >= kJudged) {
     const int64_t lasting = std::clamp<int64_t>(0, least_ahead_, most_ahead_);

@@ -34,6 +34,8 @@ class SoundDecoder {
   void follow(int64_t stamped);
 
   av::Ptr<AVCodecContext> decoder_;
+  // Opus leaves out silences, and counts them in its timestamps. Each gap is real until one has shown jitter.
+  bool is_exact_;
   av::Ptr<SwrContext> resampler_;
   // Its rate, format, channels and their mask.
   std::array<uint64_t, 4> form_{};

@@ -66,6 +66,8 @@ struct Take {
   std::optional<Passed> passed{};
   // A live source's sender sent none of its sound sooner. kNever if it has none.
   Time sound_sent = kNever;
+  // Otherwise she may have captured it any time before she sent it.
+  bool is_dated = true;
 };
 
 // A picture of another size replaces those before it, since a chunk has one size.

@@ -32,6 +32,8 @@ class ChunkSource {
     uint32_t permit = 0;
     // As `sent`, for its sound alone.
     Time sound_sent = sent;
+    // Otherwise her encoder is working off a backlog, so it may be from under any bar.
+    bool is_dated = true;
   };
   // It hears nothing from within a call of the source, nor after `close`.
   class Listener {

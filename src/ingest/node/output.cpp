@@ -64,12 +64,14 @@ void Output::deliver(const ChunkSource::Chunk& chunk) {
   // A spare time counts for one chunk.
   advised_.spare = {};
   if (std::exchange(picture_sent_, chunk.sent) != chunk.sent) picture_changed_ = now;
+  using Captured = stage::FeedLine::Captured;
+  const Captured captured = chunk.is_dated ? Captured{chunk.sound_sent, chunk.sent} : Captured();
   // A starved line leaves the map.
   for (const auto& [line, wishes] : std::map(lines)) {
     const Media& media = line->media();
     const size_t most_bytes = is_passed ? media.max_stream_chunk_bytes() : media.max_chunk_bytes();
     if (chunk.sent >= wishes.since && chunk.bytes.size() <= most_bytes)
-      line->send(chunk.number, chunk.bytes, {chunk.sound_sent, chunk.sent});
+      line->send(chunk.number, chunk.bytes, captured);
     const Time wanted = std::max(wishes.since, wishes.unblanked);
     if (chunk.sent < wanted && now >= std::max(wanted, picture_changed_ + kStillAfter)) wishes.on_starved();
   }

@@ -15,6 +15,9 @@ using How = command::LeaveSeat::How;
 // Her desks answer within this time of her dial. What they tell later may be of a later device.
 constexpr Duration kDesksAnswer = 2s;
 constexpr Duration kOfferAgain = 500ms;
+// Her other battles wait so long for one that is silent. A node that alone cannot reach it has let her go by
+// then.
+constexpr Duration kLongestDoubt = 5s;
 
 }  // namespace
 
@@ -31,6 +34,9 @@ class Sender::Airing final : stage::FeedLine::Listener {
   const Time offered;
   // By another battle.
   Time barred_until = kLongAgo;
+  // While the line may lack news: until when her other battles wait for that, and new ones.
+  std::optional<Time> doubted_until;
+  Time holds_offers_until;
 
  private:
   bool on_offer_answered(const SeatDevices& seat, const Battle& battle) override {
@@ -47,6 +53,12 @@ class Sender::Airing final : stage::FeedLine::Listener {
                                                  .since = opened,
                                                  .on_starved = [this] { take_own_output(); }});
     output_->follow_wishes();
+  }
+
+  void hold_until(Time until) {
+    barred_until = std::max(barred_until, until);
+    Time& since = output_->lines.at(&line).since;
+    since = std::max(since, until);
   }
 
   // A new one has no picture yet, so it airs her voice under a black one.
@@ -137,7 +149,11 @@ void Sender::on_chunk(uint64_t output, const ChunkSource::Chunk& chunk) {
   apply_bars();
   for (const auto& airing : airings_) {
     const bool is_for_it = airing->output_ && airing->output_->number == output;
-    if (is_for_it && chunk.sent < airing->barred_until) airing->line.keep_seat();
+    if (!is_for_it || airing->barred_until == kLongAgo) continue;
+    if (!chunk.is_dated) airing->hold_until(chunk.sent + 1us);
+    if (chunk.sent >= airing->barred_until) continue;
+    airing->line.drop_chunks();
+    airing->line.keep_seat();
   }
   const auto found = std::ranges::find_if(
       airings_, [&](const auto& airing) { return airing->output_ && airing->output_->number == output; });
@@ -150,16 +166,31 @@ void Sender::note_bar(const stage::FeedLine& line, Duration may_last) {
   bars_.note(line, source_->now() + may_last + kEncodingTime);
 }
 
+// A battle that it has lost touch with may have barred her, or taken her off the air.
+void Sender::note_doubts() {
+  Node& node = surroundings_.node;
+  const bool is_in_touch = std::ranges::any_of(
+      airings_, [](const auto& airing) { return airing->line.open() && !airing->line.is_cut_off(); });
+  for (const auto& airing : airings_) {
+    std::optional<Time>& until = airing->doubted_until;
+    if (!airing->line.may_lack_news()) {
+      until.reset();
+      continue;
+    }
+    if (!until || node.hearing().deaf()) airing->holds_offers_until = node.now() + kLongestDoubt;
+    // The wait runs only while another battle could get her.
+    if (!until || !is_in_touch) until = node.now() + kLongestDoubt;
+    if (node.now() < *until) note_bar(airing->line);
+  }
+}
+
 void Sender::apply_bars() {
+  note_doubts();
   for (const auto& airing : airings_) {
     if (!airing->line.over() && airing->line.under_a_bar()) note_bar(airing->line);
   }
   for (const auto& airing : airings_) {
-    if (!airing->output_) continue;
-    airing->barred_until =
-        std::max(airing->barred_until, bars_.until(airing->line, surroundings_.node.now()));
-    Time& since = airing->output_->lines.at(&airing->line).since;
-    since = std::max(since, airing->barred_until);
+    if (airing->output_) airing->hold_until(bars_.until(airing->line, surroundings_.node.now()));
   }
 }
 
@@ -201,7 +232,11 @@ void Sender::offer(const BattleId& battle) {
   for (const auto& airing : airings_) since_ = std::max(since_, airing->line.since());
   std::erase_if(airings_, [](const auto& airing) { return airing->line.over(); });
   if (ending_ || std::ranges::count(battles(), battle) > 0) return;
-  const bool may_air = has_picture_ && source_->silence() < devices::kSilence;
+  note_doubts();
+  const bool is_sure = node.now() >= offers_from_ && std::ranges::none_of(airings_, [&](const auto& airing) {
+                         return airing->doubted_until && node.now() < airing->holds_offers_until;
+                       });
+  const bool may_air = has_picture_ && source_->silence() < devices::kSilence && is_sure;
   if ((!may_air && !grant_.battle) || !is_time_to_offer(battle)) return;
   stage::FeedLine& line = airings_.emplace_back(std::make_shared<Airing>(*this))->line;
   // A token for one battle must not outlast that.
@@ -244,6 +279,7 @@ void Sender::on_feed_ended(const stage::FeedLine& line, const Error& why) {
   if (why.code == Code::displaced && line.since() != 0) {
     // It has dialled another node, as it was asked to.
     is_spare_ |= moving_;
+    if (!is_left()) offers_from_ = surroundings_.node.now() + kDesksAnswer;
     give_way();
   }
   if (grant_.battle && (line.barred() || why.code == Code::ended || why.code == Code::unsupported))
@@ -252,7 +288,10 @@ void Sender::on_feed_ended(const stage::FeedLine& line, const Error& why) {
 }
 
 void Sender::give_way() {
-  for (const auto& airing : airings_) airing->line.give_way();
+  const KnownEncoder* own = devices::find(known_, dial_.encoder);
+  const uint64_t newest = devices::newest(known_);
+  const bool knows_when = own != nullptr && own->since != 0 && newest > own->since;
+  for (const auto& airing : airings_) airing->line.give_way(knows_when ? newest : UINT64_MAX);
 }
 
 void Sender::look_after() {

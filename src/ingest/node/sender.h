@@ -69,6 +69,7 @@ class Sender final : ChunkSource::Listener {
   bool take_verdict(const SeatDevices& seat, const Battle& battle);
   void give_way();
   void note_bar(const stage::FeedLine& line, Duration may_last = {});
+  void note_doubts();
   void apply_bars();
   void read_battles();
   void end_if_replaced();
@@ -96,6 +97,8 @@ class Sender final : ChunkSource::Listener {
   bool moving_ = false;
   std::map<BattleId, Time> next_offers_;
   Bars bars_;
+  // Until then, she may have left this encoder without its knowing.
+  Time offers_from_ = kLongAgo;
   std::optional<Error> ending_;
   std::unique_ptr<ChunkSource> source_;
   uint64_t outputs_ = 0;

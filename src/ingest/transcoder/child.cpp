@@ -72,7 +72,7 @@ class Encoder {
         const Playout::Taken& taken = playout_.taken();
         const auto us = [this](Time sent) { return static_cast<uint64_t>((sent - began_).count()); };
         node_.send(Report(Made{start_.encoder, chunker_.number(), us(taken.oldest), *chunk, taken.hindrance,
-                               taken.permit, us(chunker_.sound_sent())}));
+                               taken.permit, us(chunker_.sound_sent()), chunker_.is_dated()}));
       }
     } catch (const Refusal& refusal) {
       stream_->end(refusal.error());

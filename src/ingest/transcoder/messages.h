@@ -67,6 +67,7 @@ struct Made {
   uint32_t permit = 0;
   // As `oldest_us`, for its sound alone.
   uint64_t sound_us = 0;
+  bool is_dated = true;
 };
 // The Troubles since the last Counts.
 struct Counts {

@@ -87,7 +87,7 @@ void TranscodedSource::take(const transcoding::Made& made) {
     return began + Duration(std::min<uint64_t>(us, (now() - began).count()));
   };
   listener_->on_chunk(made.encoder, {made.number, at(made.oldest_us), made.chunk, made.hindrance, made.permit,
-                                     at(made.sound_us)});
+                                     at(made.sound_us), made.is_dated});
 }
 
 void TranscodedSource::take(const transcoding::Counts& counts) {

@@ -19,6 +19,7 @@ namespace {
 
 constexpr Duration kLookEvery = 100ms;
 constexpr Duration kNodeSilence = 250ms;
+constexpr Duration kPathSilence = 1s;
 constexpr size_t kMostPaths = 8;
 
 Time child_now() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
@@ -115,7 +116,11 @@ class Child {
   bool take(const PathPtr& path, std::optional<std::string> bytes) {
     if (!bytes) return false;
     for (std::string& packet : path->packets_in(std::move(*bytes))) {
-      if (is_on()) peer_->take(path, std::move(packet), now_);
+      if (!is_on()) continue;
+      const bool is_check = is_stun(packet);
+      peer_->take(path, std::move(packet), now_);
+      // She has begun another connection from the same port, and only the node can tell whose that is.
+      if (is_check && now_ > path->proved.value_or(now_) + kPathSilence) return false;
     }
     return true;
   }
@@ -189,7 +194,7 @@ void run_child() {
   // When its node has died it tells her so, since an encoder may dial again only then. But one that hangs
   // must not keep the port from the node's next life.
   std::signal(SIGUSR1, [](int /*signal*/) {
-    constexpr itimerval kTimeToSayGoodbye{.it_interval = {}, .it_value = {0, 100'000}};
+    constexpr itimerval kTimeToSayGoodbye{.it_interval = {}, .it_value = {1, 0}};
     setitimer(ITIMER_REAL, &kTimeToSayGoodbye, nullptr);
   });
   prctl(PR_SET_PDEATHSIG, SIGUSR1);

@@ -22,6 +22,10 @@ constexpr Duration kRest = 1s;
 constexpr Duration kFirstHold = 15s;
 constexpr Duration kLongestHold = 60s;
 constexpr double kSafeShare = 0.8;
+// No path delivers faster than it carries, so a burst shows that the listener's device had stalled. A radio's
+// bursts can look the same, so that is believed only so many times in a row.
+constexpr Duration kMoment = 40ms;
+constexpr int kMostBelieved = 3;
 
 }  // namespace
 
@@ -58,15 +62,30 @@ void PathGauge::note_arrival(const Sent& sent, Duration arrived, Time now) {
   const Duration waited = way - std::min(quickest_[0], quickest_[1]);
   if (waited < kWaited) return spell_.reset();
   if (!spell_) return void(spell_.emplace(Spell{arrived, arrived}));
-  spell_->last = arrived;
-  spell_->bytes += sent.bytes;
+  spell_->add(arrived, sent.bytes);
   const Duration length = spell_->last - spell_->first;
   if (waited >= kLongQueue && length >= kStanding) narrow(spell_->bytes / to_seconds(length), now);
+  if (now < narrowed_ + kRest && in_a_row_ <= kMostBelieved) peak_ = std::max(peak_, spell_->peak);
+}
+
+void PathGauge::Spell::add(Duration arrived, size_t count) {
+  constexpr size_t kMostInAMoment = 256;
+  last = arrived;
+  bytes += count;
+  moment.emplace_back(arrived, count);
+  while (moment.front().first < arrived - kMoment || moment.size() > kMostInAMoment) moment.pop_front();
+  size_t sum = 0;
+  for (const auto& [time, size] : moment) sum += size;
+  peak = std::max(peak, static_cast<double>(sum - moment.front().second) / to_seconds(kMoment));
 }
 
 void PathGauge::narrow(double bytes_per_s, Time now) {
-  if (now >= narrowed_ + kRest)
-    hold_ = now < narrowed_ + 3 * hold_ ? std::min(2 * hold_, kLongestHold) : kFirstHold;
+  if (now >= narrowed_ + kRest) {
+    const bool is_again = now < narrowed_ + 3 * hold_;
+    hold_ = is_again ? std::min(2 * hold_, kLongestHold) : kFirstHold;
+    in_a_row_ = is_again ? in_a_row_ + 1 : 1;
+    peak_ = 0;
+  }
   narrowed_ = now;
   carried_ = bytes_per_s;
 }
@@ -75,7 +94,9 @@ double PathGauge::room(Time now) const {
   constexpr int kEnoughDoublings = 6;
   if (now < narrowed_ + kRest) return 0;
   const int64_t holds = narrowed_ == kLongAgo ? kEnoughDoublings : (now - narrowed_) / hold_;
-  return holds >= kEnoughDoublings ? HUGE_VAL : std::ldexp(kSafeShare * carried_, static_cast<int>(holds));
+  return holds >= kEnoughDoublings
+             ? HUGE_VAL
+             : std::ldexp(kSafeShare * std::max(carried_, peak_), static_cast<int>(holds));
 }
 
 }  // namespace duelcast::webrtc

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 
 #include "ingest/webrtc/rtcp.h"
 
@@ -31,6 +32,11 @@ class PathGauge {
     Duration first{};
     Duration last{};
     size_t bytes = 0;
+    // The arrivals of its last moment with their bytes, and the highest rate of any moment.
+    std::deque<std::pair<Duration, size_t>> moment{};
+    double peak = 0;
+
+    void add(Duration arrived, size_t count);
   };
 
   void note_arrival(const Sent& sent, Duration arrived, Time now);
@@ -50,7 +56,10 @@ class PathGauge {
   // Of the last narrow moment.
   Time narrowed_ = kLongAgo;
   double carried_ = 0;
+  double peak_ = 0;
   Duration hold_{};
+  // Narrow moments that have followed each other closely.
+  int in_a_row_ = 0;
 };
 
 }  // namespace duelcast::webrtc

@@ -42,10 +42,9 @@ Peer::Peer(const DtlsIdentity& identity, const Begin& begin, std::function<void(
   report_(call::Line::Terms{agreement_.answer, static_cast<uint8_t>(agreement_.slots()), sends});
 }
 
-// RFC 7983 tells the protocols apart by their first byte.
 void Peer::take(const std::shared_ptr<Path>& path, std::string packet, Time now) {
   const uint32_t first = number_at(packet, 0, 1);
-  if (first < 4) return take_check(path, packet, now);
+  if (is_stun(packet)) return take_check(path, packet, now);
   if (!path->proved) return;
   if (first >= 20 && first < 64) {
     if (dtls_.ciphers() == nullptr) path_ = path;

@@ -33,6 +33,22 @@ udp::socket shared_socket(asio::io_context& io, const udp::endpoint& endpoint) {
   return socket;
 }
 
+// The machine's own address to which that packet was sent, if the kernel has told it.
+std::optional<asio::ip::address> destination_of(msghdr& message) {
+  const cmsghdr* head = CMSG_FIRSTHDR(&message);
+  if (head == nullptr) return std::nullopt;
+  if (head->cmsg_level == IPPROTO_IP) {
+    in_pktinfo info{};
+    std::memcpy(&info, CMSG_DATA(head), sizeof info);
+    return asio::ip::address_v4(ntohl(info.ipi_addr.s_addr));
+  }
+  in6_pktinfo info{};
+  std::memcpy(&info, CMSG_DATA(head), sizeof info);
+  asio::ip::address_v6 address(std::bit_cast<asio::ip::address_v6::bytes_type>(info.ipi6_addr));
+  if (address.is_link_local()) address.scope_id(info.ipi6_ifindex);
+  return address;
+}
+
 // TCP's port is opened first, since it tells if another node has the same.
 tcp::acceptor listen_for_callers(asio::io_context& io, const udp::endpoint& endpoint) {
   try {
@@ -67,6 +83,10 @@ Port::Port(asio::io_context& io, Node& node, const udp::endpoint& endpoint, std:
       public_address_(std::move(public_address)),
       tcp_(listen_for_callers(io, endpoint)),
       udp_(shared_socket(io, endpoint)) {
+  const bool is_v4 = endpoint.address().is_v4();
+  const int yes = 1;
+  setsockopt(udp_.native_handle(), is_v4 ? IPPROTO_IP : IPPROTO_IPV6, is_v4 ? IP_PKTINFO : IPV6_RECVPKTINFO,
+             &yes, sizeof yes);
   receive();
   accept();
 }
@@ -89,25 +109,37 @@ SandboxedLine* Port::line_named_in(std::string_view bytes) const {
 }
 
 void Port::receive() {
-  udp_.async_receive_from(asio::buffer(packet_), sender_, [this](error_code error, size_t size) {
-    if (error == asio::error::operation_aborted) return;
-    connect_to_sender({packet_.data(), size});
-    receive();
-  });
+  // It takes no byte, and only says that a packet waits.
+  udp_.async_receive(asio::mutable_buffer(), udp::socket::message_peek,
+                     [this](error_code error, size_t /*size*/) {
+                       if (error == asio::error::operation_aborted) return;
+                       take_first_packet();
+                       receive();
+                     });
 }
 
-void Port::connect_to_sender(std::string_view packet) {
+// Her socket must have the address that she has dialled, or the kernel would answer from its default one.
+void Port::take_first_packet() {
+  std::array<char, 1500> room{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in6_pktinfo))> control{};
+  udp::endpoint sender;
+  iovec piece{room.data(), room.size()};
+  msghdr message{
+      sender.data(), static_cast<socklen_t>(sender.capacity()), &piece, 1, control.data(), control.size(), 0};
+  const std::string_view packet(room.data(),
+                                std::max<ssize_t>(0, recvmsg(udp_.native_handle(), &message, MSG_DONTWAIT)));
   SandboxedLine* line = line_named_in(packet);
   if (line == nullptr || !line->admit_path()) return;
   try {
-    udp::socket socket = shared_socket(io_, endpoint_);
+    udp::socket socket =
+        shared_socket(io_, {destination_of(message).value_or(endpoint_.address()), endpoint_.port()});
     // An encoder may send a whole keyframe at once.
     socket.set_option(udp::socket::receive_buffer_size(2 << 20));
-    socket.connect(sender_);
+    socket.connect(sender);
     // Until it was connected, it may have been given other callers' packets.
     std::array<char, 1> unused{};
     while (recv(socket.native_handle(), unused.data(), unused.size(), MSG_DONTWAIT) >= 0) continue;
-    line->hand_over(Descriptor(socket.release()), {false, address_of(sender_), std::string(packet)});
+    line->hand_over(Descriptor(socket.release()), {false, address_of(sender), std::string(packet)});
   } catch (const boost::system::system_error& error) {
     spdlog::warn("cannot open a socket for a WebRTC caller: {}", error.code().message());
   }

@@ -31,7 +31,7 @@ class Port {
 
   SandboxedLine* line_named_in(std::string_view bytes) const;
   void receive();
-  void connect_to_sender(std::string_view packet);
+  void take_first_packet();
   void accept();
   void greet(const std::shared_ptr<Stranger>& stranger);
 
@@ -41,8 +41,6 @@ class Port {
   std::string public_address_;
   boost::asio::ip::tcp::acceptor tcp_;
   boost::asio::ip::udp::socket udp_;
-  std::array<char, 1500> packet_{};
-  boost::asio::ip::udp::endpoint sender_;
   // The oldest first.
   std::list<std::shared_ptr<Stranger>> strangers_;
   Timer accept_again_{node_, [this] { accept(); }};

@@ -17,6 +17,11 @@ struct PeerAddress {
   uint16_t port = 0;
 };
 
+// RFC 7983 tells the protocols apart by their first byte.
+inline bool is_stun(std::string_view packet) {
+  return !packet.empty() && static_cast<uint8_t>(packet[0]) < 4;
+}
+
 // Nothing unless the packet is a binding request that proves these secrets.
 std::optional<std::string> answer_check(std::string_view packet, const IceSecrets& secrets,
                                         const PeerAddress& from);
