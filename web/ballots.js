@@ -67,12 +67,6 @@ export class Ballots {
     return ballot;
   }
 
-  /** No vote was sent for it. */
-  noteMissedTap() {
-    this.#missed++;
-    [this.lastTapAt, this.#drawnAt, this.#outdated] = [performance.now(), Infinity, false];
-  }
-
   /**
    * Of the votes that the tab has kept, it gives those of this battle or room, once. It sends the others itself.
    * @param {string} edge

@@ -2,7 +2,7 @@
 import { GRID, LEADER, seatFocus } from "./client/layouts.js";
 import { placeVotes } from "./places.js";
 import { sidesOf } from "./show.js";
-import { figure, t } from "./words.js";
+import { figure, minutesAndSeconds, t } from "./words.js";
 
 /**
  * @typedef {import("./client/messages.js").Segment} Segment
@@ -19,6 +19,8 @@ const RESULT_SHOWN_MS = 4000;
 
 /** @type {Map<string, string>} */
 const drawn = new Map();
+/** @type {(battle: string, host: number) => void} A button can outlast the show that it was drawn for. */
+let voteOf = () => {};
 
 /**
  * Replacing a button under a finger would lose the tap, and a screen reader repeats a text that is set again.
@@ -102,10 +104,10 @@ function drawTiles(show) {
   for (const [id, focus] of Object.entries({ grid: GRID, leader: LEADER })) {
     element(id).hidden = show?.offers(id) === false;
     element(id).ariaPressed = String(wanted === focus);
-    element(id).disabled = !show?.viewer.wantedLayout;
+    element(id).disabled = !show?.mayLook;
     onTap(id, () => show?.look(focus));
   }
-  onTap("tiles", (focus) => show?.viewer.wantedLayout && show.look(focus));
+  onTap("tiles", (focus) => show?.mayLook && show.look(focus));
 }
 
 /**
@@ -130,17 +132,19 @@ function drawVotes(show) {
     const style = `${paintOf(show, host, seat)}; grid-area: ${places[seat].join(" / ")}`;
     return { host, seat, name, label: t("Vote for {name}", { name }), style, disabled: !show.takesVotes(seat) };
   });
-  fill("votes", hosts, () =>
+  const battle = show?.id ?? "";
+  fill("votes", [battle, hosts], () =>
     hosts.map(({ host, seat, name, label, style, disabled }) => {
       const made = Object.assign(button(label, seat), { value: host, disabled });
       made.append(span("", name));
       made.dataset.drum = "true";
       made.style.cssText = style;
+      made.onclick = () => voteOf(battle, host);
       return made;
     }),
   );
   element("votes").style.cssText = show?.mayVote ? `--rows: ${rows}; --columns: ${columns}` : "";
-  onTap("votes", (host) => show?.vote(host));
+  voteOf = (id, host) => show?.vote(id, host);
 }
 
 /**
@@ -189,7 +193,7 @@ export function finalOf(battle) {
 function clockOf(show, { stale, overtime }) {
   const { stopped, leftMs } = show.viewer.countdown;
   const left = Math.ceil((stopped ? leftMs : show.leftMs) / 1000);
-  const time = `${Math.floor(left / 60)}:${String(left % 60).padStart(2, "0")}`;
+  const time = minutesAndSeconds(left);
   if (stopped) return t("Clock stopped at {time}", { time });
   if (left === 0) return t("Time is up");
   const clock = overtime ? t("Overtime: {time} left", { time }) : t("{time} left", { time });
@@ -244,6 +248,8 @@ export function lastResultOf(show) {
 
 /** @param {Show | undefined} show */
 export function draw(show) {
+  // Before the clock, so that they are on in every frame in which that shows time.
+  drawVotes(show);
   write("trouble", show ? show.trouble : t("The address needs #battle=ID&token=TOKEN."));
   drawStatus(show);
   write("notice", show ? [lastResultOf(show), show.notice].filter(Boolean).join("\n") : "");
@@ -257,5 +263,4 @@ export function draw(show) {
     video.muted = !video.muted;
   });
   drawTiles(show);
-  drawVotes(show);
 }

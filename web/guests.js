@@ -3,6 +3,8 @@ import { t } from "./words.js";
 
 /** @typedef {import("./client/call.js").Guest} Guest */
 
+const NAME_HERE = "\0";
+
 class Tile {
   element = document.createElement("figure");
   #sound = Object.assign(document.createElement("audio"), { autoplay: true });
@@ -23,9 +25,13 @@ class Tile {
   /** @param {Guest} guest */
   draw({ name, inCall, muted, blanked, hasPicture }) {
     this.element.className = hasPicture() ? "" : "covered";
-    const present = muted ? t("{name}, muted", { name }) : name;
-    const words = blanked ? t("{name}, hidden", { name }) : inCall ? present : t("{name}, not in the call", { name });
-    if (this.#caption.textContent !== words) this.#caption.textContent = words;
+    const place = { name: NAME_HERE };
+    const present = muted ? t("{name}, muted", place) : NAME_HERE;
+    const words = blanked ? t("{name}, hidden", place) : inCall ? present : t("{name}, not in the call", place);
+    if (this.#caption.textContent === words.replace(NAME_HERE, () => name)) return;
+    const [before, after = ""] = words.split(NAME_HERE);
+    const named = Object.assign(document.createElement("span"), { className: "name", dir: "auto", textContent: name });
+    this.#caption.replaceChildren(before, named, after);
   }
 }
 

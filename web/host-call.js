@@ -1,8 +1,8 @@
-// A page's place in the hosts' call, and what it says of that.
+// A page's place in the hosts' call.
 import { Call, canCall } from "./client/call.js";
 import { claimsOf } from "./client/claims.js";
 import { Guests } from "./guests.js";
-import { t } from "./words.js";
+import { knownEdges } from "./known-edges.js";
 
 // A change of node takes less, and is not worth a word.
 const NOTICEABLE_MS = 2000;
@@ -15,17 +15,16 @@ export class HostCall {
   /** @type {Call | undefined} It outlasts its end. */
   #last;
   #connectedAt = 0;
-  #edge;
+  /** @type {Call | undefined} The one that waits for another token. */
+  #tokenless;
   #link;
   #guests;
 
   /**
-   * @param {string} edge
    * @param {import("./link.js").Link} link
    * @param {HTMLElement} element For the other hosts.
    */
-  constructor(edge, link, element) {
-    this.#edge = edge;
+  constructor(link, element) {
     this.#link = link;
     this.#guests = new Guests(element);
   }
@@ -41,16 +40,19 @@ export class HostCall {
     this.leave();
     let token = this.#link.token;
     this.#connectedAt = performance.now();
-    this.#last = this.call = new Call(this.#edge, token, battle, options, {
+    const call = new Call(knownEdges.urls, token, battle, options, {
       guests: (guests) => this.#guests.show(guests),
       ended: (code) => {
         [this.call, this.ending] = [undefined, code];
       },
       token: async () => {
+        this.#tokenless = call;
         token = await this.#link.insteadOf(token);
+        if (this.#tokenless === call) this.#tokenless = undefined;
         return token;
       },
     });
+    this.#last = this.call = call;
   }
 
   /** @param {string} [battle] Their names, if the last call has seen that battle's result. */
@@ -64,14 +66,20 @@ export class HostCall {
     [this.call, this.ending] = [undefined, ""];
   }
 
-  /** Call it for every frame. It gives what is wrong, if anything is. */
+  /**
+   * Call it for every frame.
+   * @returns {import("./host-words.js").CallState}
+   */
   draw() {
     this.#guests.draw();
-    if (this.call?.connected) this.#connectedAt = performance.now();
-    if (this.ending === "displaced") return t("You are in the call on another device.");
-    if (!this.call || performance.now() < this.#connectedAt + NOTICEABLE_MS) return "";
-    return this.call.blocked
-      ? t("Your network blocks the call. The others cannot hear you.")
-      : t("The call is connecting.");
+    const { call, ending } = this;
+    if (!call) return { stage: "out", ending };
+    if (call.connected) this.#connectedAt = performance.now();
+    return {
+      stage: call.connected ? "connected" : "connecting",
+      isLate: performance.now() >= this.#connectedAt + NOTICEABLE_MS,
+      blocked: call.blocked,
+      tokenTrouble: this.#tokenless === call ? this.#link.trouble : "",
+    };
   }
 }

@@ -1,9 +1,10 @@
-// The host's camera and microphone, and her mute, which holds in every later stream and tab of this browser.
-import { t } from "./words.js";
+// The host's camera and microphone, and her mute, which holds in every stream and tab of this browser.
+
+/** @typedef {import("./host-words.js").DeviceFault} DeviceFault */
 
 const MUTED = "duelcast.host.muted";
 const SIZE = { width: { ideal: 1280 }, height: { ideal: 720 } };
-export const lost = () => t("Your camera or microphone has stopped.");
+const FRONT = { facingMode: "user" };
 const MICROPHONE = { echoCancellation: true };
 
 /** Nothing if the browser denies the page its storage. */
@@ -29,8 +30,11 @@ function keepMute(muted) {
 export class Devices {
   /** @type {MediaStream | undefined} */
   stream;
-  /** What was wrong when they were last opened. */
-  trouble = "";
+  /** @type {DeviceFault | undefined} Why there is no stream, or why it has no sound. */
+  #fault;
+  #turnFailed = false;
+  /** A mute reaches her other tabs at once. Each is unmuted only by a tap of its own. */
+  #tabs = new BroadcastChannel(MUTED);
   /** A page that cannot tell whether she has muted herself must not let her be heard. */
   #muted = readMute() ?? true;
   /** Whether she has another camera to turn to. It is known once one is open. */
@@ -38,24 +42,37 @@ export class Devices {
   /** Hears of a track that has ended by itself. They are closed by then. */
   onLost = () => {};
   /** @type {MediaTrackConstraints} */
-  #camera = { facingMode: "user" };
+  #camera = FRONT;
   #isTurning = false;
   #openings = 0;
-  #ask;
+  #hasCamera;
 
   /** @param {"audio"} [only] */
   constructor(only) {
-    this.#ask = only ? askForMicrophone : ask;
+    this.#hasCamera = !only;
+    this.#tabs.onmessage = () => {
+      this.#muted = true;
+      this.#applyMute();
+    };
   }
 
   get muted() {
     return this.#muted;
   }
 
-  set muted(muted) {
-    this.#muted = muted;
-    keepMute(muted);
+  toggleMute() {
+    this.#muted = !this.#muted;
     this.#applyMute();
+    keepMute(this.#muted);
+    if (this.#muted) this.#tabs.postMessage(true);
+  }
+
+  /** @returns {DeviceFault[]} */
+  get faults() {
+    return [
+      ...(this.#fault ? [this.#fault] : []),
+      ...(this.#turnFailed ? [/** @type {const} */ ("otherCameraBusy")] : []),
+    ];
   }
 
   /** The kinds of her tracks that the system has taken for now, as it does for a phone call. */
@@ -63,24 +80,13 @@ export class Devices {
     return (this.stream?.getTracks() ?? []).filter(({ muted }) => muted).map(({ kind }) => kind);
   }
 
-  /** The same in words, if it has taken any. */
-  get interruption() {
-    const [camera, microphone] = ["video", "audio"].map((kind) => this.interrupted.includes(kind));
-    if (camera && microphone)
-      return t("The system has taken your camera and microphone, as it does for a call. You are back when that ends.");
-    if (camera) return t("The system has taken your camera, as it does for a call. You are back when that ends.");
-    return microphone
-      ? t("The system has taken your microphone, as it does for a call. You are back when that ends.")
-      : "";
-  }
-
   /** Gives nothing if there is no camera, or if they were closed or opened again meanwhile. */
   async open() {
     this.close();
     const opening = this.#openings;
-    const { stream, trouble } = await this.#ask(this.#camera);
+    const { stream, fault } = await (this.#hasCamera ? this.#askForBoth() : askForMicrophone());
     if (opening !== this.#openings) return void release(stream);
-    [this.stream, this.trouble] = [stream, trouble];
+    [this.stream, this.#fault] = [stream, fault];
     // She may have muted herself in another tab.
     this.#muted ||= readMute() ?? false;
     this.#applyMute();
@@ -89,6 +95,14 @@ export class Devices {
       this.canTurn = ids.length > 1;
     });
     return stream;
+  }
+
+  /** The camera that she had turned to may be gone. */
+  async #askForBoth() {
+    const answer = await ask(this.#camera);
+    if (answer.fault !== "noCamera" || this.#camera === FRONT) return answer;
+    this.#camera = FRONT;
+    return ask(FRONT);
   }
 
   /** Only her own face looks right in a mirror. */
@@ -110,7 +124,7 @@ export class Devices {
     if (stream !== this.stream) return track?.stop();
     if (!track) return this.#lose();
     if (other) this.#camera = wanted;
-    this.trouble = other ? "" : t("Your other camera is not free.");
+    this.#turnFailed = !other;
     stream.addTrack(track);
     stream.removeTrack(old);
     this.#watch(track);
@@ -124,14 +138,13 @@ export class Devices {
   #lose() {
     this.close();
     this.onLost();
-    // A camera that she had picked may be the one that has gone.
-    [this.trouble, this.#camera] = [lost(), { facingMode: "user" }];
+    this.#fault = this.#hasCamera ? "lost" : "microphoneLost";
   }
 
   close() {
     this.#openings++;
     release(this.stream);
-    [this.stream, this.trouble] = [undefined, ""];
+    [this.stream, this.#fault, this.#turnFailed] = [undefined, undefined, false];
   }
 
   #applyMute() {
@@ -143,38 +156,36 @@ export class Devices {
 const isRefusal = (error) => error instanceof Error && error.name === "NotAllowedError";
 
 /** @param {unknown} error */
-const microphoneTrouble = (error) =>
-  error instanceof Error && error.name === "NotReadableError"
-    ? t("Another app has your microphone, so nobody can hear you.")
-    : t("No microphone was found, so nobody can hear you.");
+const microphoneFault = (error) =>
+  error instanceof Error && error.name === "NotReadableError" ? "microphoneBusy" : "noMicrophone";
 
 /** @returns {ReturnType<typeof ask>} */
 async function askForMicrophone() {
   try {
-    return { stream: await navigator.mediaDevices.getUserMedia({ audio: MICROPHONE }), trouble: "" };
+    return { stream: await navigator.mediaDevices.getUserMedia({ audio: MICROPHONE }) };
   } catch (error) {
-    return { trouble: isRefusal(error) ? t("Allow the microphone.") : microphoneTrouble(error) };
+    return { fault: isRefusal(error) ? "microphoneNotAllowed" : microphoneFault(error) };
   }
 }
 
 /**
  * @param {MediaTrackConstraints} camera
- * @returns {Promise<{stream?: MediaStream, trouble: string}>}
+ * @returns {Promise<{stream?: MediaStream, fault?: DeviceFault}>}
  */
 async function ask(camera) {
   const [{ mediaDevices }, video] = [navigator, { ...SIZE, ...camera }];
-  const refused = { trouble: t("Allow the camera and the microphone.") };
-  let trouble = "";
+  /** @type {DeviceFault} */
+  let fault;
   try {
-    return { stream: await mediaDevices.getUserMedia({ video, audio: MICROPHONE }), trouble };
+    return { stream: await mediaDevices.getUserMedia({ video, audio: MICROPHONE }) };
   } catch (error) {
-    if (isRefusal(error)) return refused;
-    trouble = microphoneTrouble(error);
+    if (isRefusal(error)) return { fault: "notAllowed" };
+    fault = microphoneFault(error);
   }
   try {
-    return { stream: await mediaDevices.getUserMedia({ video }), trouble };
+    return { stream: await mediaDevices.getUserMedia({ video }), fault };
   } catch (error) {
-    return isRefusal(error) ? refused : { trouble: t("No free camera was found.") };
+    return { fault: isRefusal(error) ? "notAllowed" : "noCamera" };
   }
 }
 

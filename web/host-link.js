@@ -3,19 +3,9 @@ import { claimsOf } from "./client/claims.js";
 import { Refusal } from "./client/dialer.js";
 import { Edges } from "./client/edges.js";
 import { callOnDevices } from "./host-others.js";
-import { t } from "./words.js";
+import { knownEdges, learnEdges } from "./known-edges.js";
 
 const ASK_AGAIN_MS = 2000;
-/** @param {string} code Of a verdict or an ending. What a host is told if it leaves her no way on air, or else nothing. */
-export const deadLink = (code) =>
-  ({
-    ended: t("The battle has ended."),
-    taken_down: t("The battle was taken down."),
-    forbidden: t("You have no seat in this battle."),
-    unknown_battle: t("There is no such battle."),
-    malformed: t("This link is incomplete. Open the whole link."),
-    unsupported: t("This battle takes no real video."),
-  })[code] ?? "";
 
 /**
  * @typedef {import("./show.js").Battle} Battle
@@ -23,6 +13,7 @@ export const deadLink = (code) =>
  * @property {string} code "ok", or the code with which a Host would end.
  * @property {string} [name] Hers.
  * @property {string} [seatedIn] The running battle that seats her.
+ * @property {import("./host-words.js").Bar} [bar] Hers in that battle.
  * @property {string} [start] Where a Host must begin, if it is beyond a battle that has removed her.
  * @property {Battle} [decided] The last battle of hers that has a result.
  * @property {boolean} [isPast] Another battle has followed that one.
@@ -31,17 +22,16 @@ export const deadLink = (code) =>
 /**
  * The battle, or only the next one if it has removed her.
  * @param {Edges} edges
- * @param {string} edge
  * @param {string} id
  * @returns {Promise<Battle | {removed: true, next?: string | null}>}
  */
-async function read(edges, edge, id) {
+async function read(edges, id) {
   try {
     return await (await edges.get(`battles/${id}`)).json();
   } catch (error) {
     if (!(error instanceof Refusal) || error.code !== "forbidden") throw error;
     const token = edges.lastToken;
-    const { removed, next } = await callOnDevices(edge, { battle: id, host: claimsOf(token).sub ?? "", token });
+    const { removed, next } = await callOnDevices({ battle: id, host: claimsOf(token).sub ?? "", token });
     if (!removed) throw error;
     return { removed, next };
   }
@@ -50,18 +40,17 @@ async function read(edges, edge, id) {
 /**
  * Goes on to the battle that is running, as a Host does.
  * @param {Edges} edges
- * @param {string} edge
  * @param {string} first
  * @returns {Promise<Verdict>}
  */
-async function judge(edges, edge, first) {
+async function judge(edges, first) {
   const passed = new Set();
   /** @type {Verdict} It holds if no later battle has her among its hosts. */
   let sofar = { code: "forbidden" };
   let id = first;
   try {
     while (!passed.has(id)) {
-      const battle = await read(edges, edge, id);
+      const battle = await read(edges, id);
       passed.add(id);
       if ("removed" in battle) {
         sofar = { code: "forbidden", start: battle.next ?? undefined };
@@ -92,30 +81,32 @@ async function judge(edges, edge, first) {
  */
 function judgeOne(sofar, battle, id, sub) {
   const { phase, taken_down, outcome, media, hosts } = battle;
-  const own = /** @type {{name: string, seat?: number | null} | undefined} */ (hosts.find((host) => host.id === sub));
+  const own = /** @type {Battle["hosts"][0] & {seat?: number | null} | undefined} */ (
+    hosts.find((host) => host.id === sub)
+  );
   if (!own) return sofar;
   const { start } = sofar;
   const decided = outcome === "pending" || taken_down ? undefined : battle;
   if (phase === "ended") return { code: taken_down ? "taken_down" : "ended", start, decided };
   if (own.seat === null) return { code: "forbidden", start };
   const code = media.codec === "h264" ? "ok" : "unsupported";
-  return { code, name: own.name, seatedIn: id, start, decided: decided ?? sofar.decided, isPast: !decided };
+  return { code, name: own.name, seatedIn: id, bar: own, start, decided: decided ?? sofar.decided, isPast: !decided };
 }
 
 /**
  * Gives a verdict every few seconds, since a battle can be created or ended, and a host seated or removed.
- * @param {string} edge
  * @param {string} battle
  * @param {string} token
  * @param {(verdict: Verdict) => void} tell
  * @param {boolean} atOnce Or else it first gives the edges the time to learn what her feed has just been told.
  * @returns {() => void} Stops it.
  */
-export function watchLink(edge, battle, token, tell, atOnce) {
-  const edges = new Edges([edge], token);
+export function watchLink(battle, token, tell, atOnce) {
+  const edges = new Edges(knownEdges.urls, token);
   let stopped = false;
   const look = async () => {
-    const verdict = await judge(edges, edge, battle);
+    const verdict = await judge(edges, battle);
+    if (!stopped && verdict.seatedIn) await learnEdges(edges, verdict.seatedIn);
     if (stopped) return;
     timer = setTimeout(look, ASK_AGAIN_MS);
     tell(verdict);

@@ -1,8 +1,12 @@
 // The host's other devices in her battle, and her choice among them.
+import { knownEdges } from "./known-edges.js";
 import { t } from "./words.js";
 
 const TIME_LIMIT_MS = 4000;
 const FAILURE_SHOWN_MS = 4000;
+
+/** Each call without an answer leaves the next to another edge. */
+let failures = 0;
 
 /**
  * @typedef {{id: string, kind: string, state: "live" | "spare" | "off"}} Device
@@ -11,18 +15,19 @@ const FAILURE_SHOWN_MS = 4000;
 
 /**
  * One call about her devices. Its answer is empty if no edge gave one.
- * @param {string} edge
  * @param {{battle: string, host: string, token: string}} seat
  * @param {RequestInit} [change]
  * @returns {Promise<Answer>}
  */
-export async function callOnDevices(edge, { battle, host, token }, change) {
+export async function callOnDevices({ battle, host, token }, change) {
+  const edge = knownEdges.urls[failures % knownEdges.urls.length].replace(/\/$/, "");
   const path = `v1/battles/${battle}/hosts/${encodeURIComponent(host)}/${change ? "live-device" : "devices"}`;
   try {
     const signal = AbortSignal.timeout(TIME_LIMIT_MS);
-    const response = await fetch(`${edge}${path}?token=${token}`, { cache: "no-store", signal, ...change });
+    const response = await fetch(`${edge}/${path}?token=${token}`, { cache: "no-store", signal, ...change });
     return { ...(await response.json()), tag: response.headers.get("ETag") ?? "" };
   } catch {
+    failures++;
     return {};
   }
 }
@@ -40,12 +45,6 @@ export class OtherDevices {
   #waits = false;
   #seat = { battle: "", host: "", token: "" };
   #ownId = "";
-  #edge;
-
-  /** @param {string} edge */
-  constructor(edge) {
-    this.#edge = edge;
-  }
 
   /** Nothing while no recent answer is at hand, since the page must then claim nothing of them. */
   get all() {
@@ -94,7 +93,7 @@ export class OtherDevices {
   async #call(change) {
     const call = ++this.#calls;
     [this.#waits, this.#askedAt] = [true, performance.now()];
-    const answer = await callOnDevices(this.#edge, this.#seat, change);
+    const answer = await callOnDevices(this.#seat, change);
     if (call !== this.#calls) return answer;
     this.#waits = false;
     if (!answer.devices) return answer;

@@ -1,15 +1,17 @@
 // The host's page: it sends the camera and the microphone to the battle that its address names, as
 // #battle=ID&token=TOKEN, and shows that battle without sound, which would echo. She hears the others in the call.
 import { Ballots } from "./ballots.js";
+import { drawButton, isSettling, noteChange, onSettledTap } from "./buttons.js";
 import { canHost } from "./client/camera.js";
 import { claimsOf } from "./client/claims.js";
 import { Host } from "./client/host.js";
 import { element, fill, finalOf, lastResultOf, statusOf, write } from "./controls.js";
-import { EDGE } from "./edge.js";
 import { HostCall } from "./host-call.js";
-import { Devices, lost } from "./host-devices.js";
-import { deadLink, watchLink } from "./host-link.js";
+import { Devices } from "./host-devices.js";
+import { watchLink } from "./host-link.js";
 import { OtherDevices } from "./host-others.js";
+import { callTroubleWords, deadLink, hostPageWords } from "./host-words.js";
+import { knownEdges } from "./known-edges.js";
 import { Link } from "./link.js";
 import { canPlay } from "./screen.js";
 import { Show } from "./show.js";
@@ -19,16 +21,9 @@ import { t, takeWords } from "./words.js";
 const NOT_THROUGH_MS = 5000;
 // A view that has not been current for so long is more than a hiccup.
 const STALLED_MS = 3000;
-// A tap that comes sooner after a button has changed was meant for what it was before.
-const SETTLING_MS = 600;
 // How often it asks for her other devices. A page that is live hears at once if another takes over.
 const OTHERS_EVERY_MS = { offAir: 1500, live: 5000 };
 const UNCHECKED = { code: "unchecked" };
-
-/** @param {string} code */
-const endingOf = (code) =>
-  ({ displaced: t("This page was stopped from another device."), no_camera: lost() })[code] ??
-  t("You cannot go live ({code}).", { code });
 
 // The battle's picture is only for her to check, so it leaves her downlink to the call.
 const smallestSize = () => (matchMedia("(orientation: landscape)").matches ? "landscape0" : "portrait0");
@@ -42,8 +37,8 @@ const seat = () => JSON.stringify([given("battle"), claimsOf(given("token")).sub
 
 const link = new Link();
 const devices = new Devices();
-const others = new OtherDevices(EDGE);
-const hosts = new HostCall(EDGE, link, element("guests"));
+const others = new OtherDevices();
+const hosts = new HostCall(link, element("guests"));
 /**
  * @typedef {object} Live
  * @property {Host} host
@@ -52,6 +47,7 @@ const hosts = new HostCall(EDGE, link, element("guests"));
  * @property {number} liveAt When her picture last got through, or had a reason not to.
  * @property {number} viewAt When her view of the battle was last current, or she was last not sending.
  * @property {boolean} [wasBlanked] In the last view that was current.
+ * @property {string} [refusal] Of her last chunk.
  */
 /** @type {Live | undefined} */
 let live;
@@ -64,7 +60,8 @@ let starting = false;
 let show;
 /** Of the last battle that the show has left for a next one. */
 let lastResult = "";
-let trouble = "";
+/** The code with which her feed has ended by itself. */
+let ending = "";
 /**
  * On her link, while she is off air.
  * @type {import("./host-link.js").Verdict}
@@ -72,15 +69,15 @@ let trouble = "";
 let verdict = UNCHECKED;
 let followedSeat = "";
 let stopWatchingLink = () => {};
-/** When each button last changed its meaning or its place. */
-const changedAt = { live: -Infinity, look: -Infinity, turn: -Infinity, microphone: -Infinity, others: -Infinity };
 /** @type {Promise<WakeLockSentinel | undefined> | undefined} */
 let wakeLock;
 
 /** @param {string} battle */
 function openShow(battle) {
   closeShow();
-  show = canPlay() ? new Show(video("picture"), EDGE, battle, link, new Ballots(), smallestSize()) : undefined;
+  show = canPlay()
+    ? new Show(video("picture"), knownEdges.urls, battle, link, new Ballots(), smallestSize())
+    : undefined;
 }
 
 /** @param {boolean} atOnce */
@@ -93,11 +90,11 @@ function checkLink(atOnce) {
     // The show has kept her battle's last picture. It would go on to battles that are not hers.
     if (verdict.code !== "unauthorized" && (verdict.code !== "ended" || verdict.isPast)) closeShow();
   };
-  stopWatchingLink = watchLink(EDGE, given("battle"), link.token, take, atOnce);
+  stopWatchingLink = watchLink(given("battle"), link.token, take, atOnce);
 }
 
 async function goLive() {
-  trouble = "";
+  ending = "";
   starting = true;
   const stream = await devices.open();
   starting = false;
@@ -106,7 +103,7 @@ async function goLive() {
   let token = link.token;
   const first = verdict.start ?? given("battle");
   let fed = first;
-  const host = new Host(EDGE, token, fed, stream, {
+  const host = new Host(knownEdges.urls, token, fed, stream, {
     started: (battle) => {
       fed = battle;
       own.waits = false;
@@ -116,11 +113,10 @@ async function goLive() {
         takeTokenFor(battle);
         openShow(battle);
       }
-      if (hosts.ending !== "displaced") hosts.join(battle, { stream, feed: host.since });
+      if (hosts.ending !== "displaced") joinCall();
     },
     answered: (code, message) => {
-      trouble =
-        code === "ok" || code === "superseded" ? "" : t("Your picture cannot be shown: {reason}", { reason: message });
+      own.refusal = code === "ok" || code === "superseded" ? undefined : message;
     },
     // If the next battle has no seat for her, it is her own that has ended.
     ended: (code) => leaveAir(code === "forbidden" && host.battle !== fed ? "ended" : code),
@@ -131,10 +127,15 @@ async function goLive() {
       return token;
     },
   });
+  /** @type {Live} */
   const own = { host, sub: claimsOf(token).sub, waits: false, liveAt: performance.now(), viewAt: performance.now() };
   live = own;
   if (!show || !verdict.seatedIn) openShow(first);
   keepAwakeWhileLive();
+}
+
+function joinCall() {
+  if (live && devices.stream) hosts.join(live.host.battle, { stream: devices.stream, feed: live.host.since });
 }
 
 /** A browser takes the lock away whenever the page is hidden. */
@@ -149,12 +150,12 @@ function closeShow() {
 }
 
 function stop() {
-  if (live) changedAt.live = changedAt.look = performance.now();
+  if (live) noteChange("live", "look");
   live?.host.close();
   hosts.leave();
   devices.close();
   stopWatchingLink();
-  [live, trouble] = [undefined, ""];
+  [live, ending] = [undefined, ""];
   keepAwakeWhileLive();
 }
 
@@ -165,7 +166,7 @@ function leaveAir(code) {
   const isDead = !!deadLink(code);
   if (isDead && code !== "ended") closeShow();
   verdict = isDead ? { code } : { code: "ok", name: verdict.name, start: verdict.start, seatedIn: battle };
-  if (code !== verdict.code) trouble = endingOf(code);
+  if (code !== verdict.code) ending = code;
   // If this device had her seat to the last, no other is on air.
   others.assume(hadSeat && !isDead && code !== "displaced" ? [] : undefined);
   checkLink(!isDead);
@@ -233,62 +234,40 @@ function observe(live) {
   if (seen) live.wasBlanked = seen.blanked;
 }
 
-/**
- * @param {Live} live
- * @returns {[status: string, notice: string]}
- */
-function wordsWhile({ host, sub, waits, liveAt, viewAt, wasBlanked }) {
-  const now = performance.now();
-  if (!host.feeding) {
-    if (devices.interrupted.length > 0) return [t("Connecting"), devices.interruption];
-    if (waits) return [t("Waiting for a valid link"), link.trouble];
-    if (show?.viewer.awaitsToken || show?.awaitingNext) return [t("Connecting"), show.trouble];
-    return [t("Connecting"), now - liveAt > NOT_THROUGH_MS ? t("Your picture is not getting through.") : ""];
-  }
-  const stalled = now - viewAt > STALLED_MS;
-  const known = host.moderation ?? (stalled ? undefined : show?.hostWithId(host.battle, sub));
-  if (known?.blanked) return [t("Nobody sees or hears you"), t("A moderator has hidden you.")];
-  if (devices.interrupted.length > 0) return wordsWhileInterrupted();
-  const muted = known?.muted ? t("A moderator has muted you.") : "";
-  if (stalled) {
-    const cause = show?.viewer.awaitsToken ? link.trouble : t("The battle's picture has stalled.");
-    const doubt = known ? "" : t("This page cannot tell if you are seen and heard.");
-    return [t("You are sending"), `${muted} ${cause} ${doubt}`.trim()];
-  }
-  return !known && wasBlanked ? [t("You are sending"), ""] : [t("You are live"), muted];
-}
-
-/** @returns {[status: string, notice: string]} */
-function wordsWhileInterrupted() {
-  const kinds = devices.interrupted;
-  const status =
-    kinds.length > 1
-      ? t("Nobody sees or hears you")
-      : kinds[0] === "video"
-        ? t("Nobody sees you")
-        : t("Nobody hears you");
-  return [status, devices.interruption];
-}
-
 const liveElsewhere = () => (live ? undefined : others.all?.find(({ state }) => state === "live"));
 
-/** @returns {[status: string, notice: string]} */
-function wordsOffAir() {
-  const [{ name }, elsewhere] = [verdict, liveElsewhere()];
-  if (elsewhere?.kind === "app") {
-    return [
-      name ? t("{name}, you are live on another device", { name }) : t("You are live on another device"),
-      t("Viewers get the picture and sound of another device. Muting this page does not mute it."),
-    ];
-  }
-  if (elsewhere) {
-    return [
-      name ? t("{name}, you are live on your encoder", { name }) : t("You are live on your encoder"),
-      t("Viewers get the picture and sound of your encoder. Muting this page does not mute it."),
-    ];
-  }
-  const offAir = name ? t("{name}, you are off air", { name }) : t("You are off air");
-  return [others.all ? offAir : t("This device is off air"), linkTrouble() || trouble];
+/**
+ * @param {Live} live
+ * @returns {Pick<import("./host-words.js").HostPage, "feed" | "bar">}
+ */
+function stateWhile({ host, sub, waits, liveAt, viewAt, wasBlanked, refusal }) {
+  const now = performance.now();
+  const viewStalls = now - viewAt > STALLED_MS;
+  const viewWaits = show?.viewer.awaitsToken || (show?.awaitingNext && !host.feeding);
+  return {
+    bar: host.moderation ?? (viewStalls ? undefined : show?.hostWithId(host.battle, sub)),
+    feed: {
+      isTaken: host.feeding,
+      refusal,
+      awaitsToken: waits,
+      isOverdue: now - liveAt > NOT_THROUGH_MS,
+      viewTrouble: viewWaits ? show?.trouble : "",
+      viewStalls,
+      wasBlanked,
+    },
+  };
+}
+
+/** @returns {Omit<import("./host-words.js").HostPage, "devices">} */
+function stateOffAir() {
+  const kind = liveElsewhere()?.kind;
+  return {
+    name: verdict.name,
+    bar: show?.hostWithId(verdict.seatedIn ?? "", claimsOf(link.token).sub) ?? verdict.bar,
+    elsewhere: kind ? (kind === "app" ? kind : "encoder") : others.all && "none",
+    linkTrouble: linkTrouble(),
+    ending,
+  };
 }
 
 /** The clock or the result. Her own battle's result stays when the show goes on without her. */
@@ -322,7 +301,7 @@ function drawOthers() {
   }));
   if (liveElsewhere()) choices.push({ id: "", label: t("Take me off air") });
   fill("others", choices, () => {
-    changedAt.others = performance.now();
+    noteChange("others");
     return choices.map(({ id, label }) =>
       Object.assign(document.createElement("button"), { type: "button", value: id, textContent: label }),
     );
@@ -330,38 +309,27 @@ function drawOthers() {
   for (const button of element("others").children) button.ariaDisabled = String(isSettling("others"));
 }
 
-/** @param {keyof typeof changedAt} id */
-const isSettling = (id) => performance.now() - changedAt[id] < SETTLING_MS;
-
-/**
- * @param {keyof typeof changedAt} id
- * @param {string} label
- */
-function drawButton(id, label) {
-  write(id, label);
-  element(id).ariaDisabled = String(isSettling(id));
-}
-
 function draw() {
   if (live) observe(live);
   drawOthers();
   // The page now says where she is live, and stops saying so when she is not.
-  if (liveElsewhere()) trouble = "";
-  const [status, notice] = live ? wordsWhile(live) : wordsOffAir();
+  if (liveElsewhere()) ending = "";
+  const state = live ? stateWhile(live) : stateOffAir();
+  const [status, notice] = hostPageWords({
+    ...state,
+    devices,
+    tokenTrouble: link.trouble,
+    pickTrouble: others.trouble,
+  });
   write("title", t("Host a Duelcast battle"));
   write("status", status);
   write("battle", battleLine());
   write("clock", !live && verdict.decided && verdict.isPast && show ? statusOf(show) : "");
   element("stage").className = (show?.seen?.layout.size ?? 0) < 4 ? "" : "landscape";
-  write("call-trouble", hosts.draw());
-  write(
-    "notice",
-    others.trouble ||
-      (live && trouble) ||
-      notice ||
-      devices.trouble ||
-      (devices.muted ? t("Your microphone is off.") : ""),
-  );
+  write("call-trouble", callTroubleWords(hosts.draw()));
+  write("notice", notice);
+  drawButton("rejoin", t("Join the call"));
+  element("rejoin").hidden = !live || hosts.ending !== "displaced";
   drawButton("live", live ? t("Stop") : t("Go live"));
   element("live").disabled = !live && !mayGoLive();
   drawButton("look", devices.stream ? t("Camera off") : t("Check my camera"));
@@ -381,18 +349,10 @@ function draw() {
 }
 
 /**
- * The second tap of a double tap must not undo the first.
- * @param {keyof typeof changedAt} id
+ * @param {string} id
  * @param {(tapped: HTMLButtonElement) => unknown} act
  */
-function onTap(id, act) {
-  element(id).onclick = ({ target }) => {
-    if (isSettling(id) || !(target instanceof HTMLButtonElement)) return;
-    changedAt[id] = performance.now();
-    act(target);
-    draw();
-  };
-}
+const onTap = (id, act) => onSettledTap(id, act, draw);
 
 function keepDrawing() {
   requestAnimationFrame(keepDrawing);
@@ -406,9 +366,8 @@ onTap("turn", async () => {
   if (devices.stream) await hosts.call?.setStream(devices.stream);
 });
 devices.onLost = () => live && leaveAir("no_camera");
-onTap("microphone", () => {
-  devices.muted = !devices.muted;
-});
+onTap("microphone", () => devices.toggleMute());
+onTap("rejoin", joinCall);
 onTap("others", ({ value }) => others.pick(value));
 // A page that comes back from the browser's cache must not go on sending by itself.
 addEventListener("pagehide", () => live && leaveAir("ok"));

@@ -35,7 +35,8 @@ function lift(event) {
     // The button may have been drawn anew under the finger.
     const under = buttonAt(document.elementFromPoint(clientX, clientY));
     const same = under?.ariaLabel && under.ariaLabel === pressed.ariaLabel && under.value === pressed.value;
-    if (under === pressed || same) under.click();
+    // A vote stands if its button was on when the finger came down.
+    if (under === pressed || same) (under.disabled && pressed.dataset.drum ? pressed : under).click();
   }
 }
 

@@ -28,6 +28,10 @@ const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 /** @param {number} value */
 export const figure = (value) => value.toLocaleString(language.lang);
 
+/** @param {number} seconds */
+export const minutesAndSeconds = (seconds) =>
+  `${figure(Math.floor(seconds / 60))}:${(seconds % 60).toLocaleString(language.lang, { minimumIntegerDigits: 2 })}`;
+
 /**
  * @param {Language} from
  * @param {string} phrase
@@ -45,11 +49,13 @@ function lookUp({ lang, words }, phrase, count) {
  * @param {Record<string, string | number>} values They take the places of `{key}`.
  */
 export function t(phrase, values = {}) {
-  const text = lookUp(language, phrase, values.count) || lookUp(ENGLISH, phrase, values.count) || phrase;
-  return text.replace(/{(\w+)}/g, (place, key) => {
+  const translation = lookUp(language, phrase, values.count);
+  const text = (translation || lookUp(ENGLISH, phrase, values.count) || phrase).replace(/{(\w+)}/g, (place, key) => {
     const value = values[key] ?? place;
     return typeof value === "number" ? figure(value) : isolated(value);
   });
+  // A phrase that has stayed English keeps its own direction.
+  return language.dir === "rtl" && (!translation || translation === phrase) ? `\u2066${text}\u2069` : text;
 }
 
 /** @param {string} text A name whose script runs the other way must not pull the figures beside it along. */

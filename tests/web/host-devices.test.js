@@ -91,7 +91,7 @@ test("a second tab says that she is live elsewhere, claims no mute, and can take
   await sees("Ana, you are live on another device", second);
   await tap("Mute this page", second);
   await sees("Unmute this page", second);
-  assert.match((await words(second))[2], /Muting this page does not mute it/);
+  assert.match((await words(second))[2], /This page mutes only this browser/);
   await screenshot("host-elsewhere", second);
   await tap("Take me off air", second);
   await sees("Ana, you are off air", second);

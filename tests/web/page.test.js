@@ -859,3 +859,36 @@ test("a viewer whose Leave and beacon are both lost counts as unheard", async ()
   await page.addInitScript(() => Object.defineProperty(navigator, "sendBeacon", { value: () => true }));
   assert.deepEqual(await leaveAsInFirefox(), [1, 1]);
 });
+
+test("in a later battle a reload keeps her view, and after a ban it shows no other battle's result", async () => {
+  const later = await cluster.create(["Ana", "Bo", "Cy"], LIGHT);
+  const first = await cluster.create(["Ana", "Bo"], { ...LIGHT, next: later });
+  await gift(first, "host0", 5);
+  await finish(first);
+  await open(first, viewer({ sub: "val" }));
+  await page.tap("#leader");
+  await page.waitForFunction(() => Object.keys(sessionStorage).some((key) => key.includes("focus")));
+  await page.reload();
+  await page.waitForSelector("#tiles button");
+  assert.equal(await page.getAttribute("#leader", "aria-pressed"), "true");
+  await cluster.call("PUT", `battles/${later}/bans/val`);
+  await sees("This link does not open this battle.");
+  await page.reload();
+  await sees("This link does not open this battle.");
+  assert.equal(await page.textContent("#status"), "");
+  await takeDown(later);
+});
+
+test("a viewer in line is offered no view", async () => {
+  await page.routeWebSocket(/watch/, (socket) =>
+    socket.onMessage(
+      (message) =>
+        message[0] === JOIN && socket.send(Buffer.of(JOIN_REFUSED, message[1], message[2], OVERLOADED, 0, 1)),
+    ),
+  );
+  const id = await cluster.create(["Ana", "Bo"], LIGHT);
+  await visit(id);
+  await sees("Too many are watching");
+  assert.deepEqual([await page.isDisabled("#grid"), await page.isDisabled("#leader")], [true, true]);
+  await takeDown(id);
+});

@@ -177,20 +177,34 @@ test("a vote counts that is tapped on the picture's last moment of voting time",
   await takeDown(id);
 });
 
-test("a tap between zero and the page's next frame is said not to have counted", async () => {
+/** Runs in the page, whose time then runs out while it draws nothing. */
+function passZero() {
+  const [now, wallNow] = [performance.now.bind(performance), Date.now];
+  [performance.now, Date.now] = [() => now() + 200_000, () => wallNow() + 200_000];
+}
+
+const pointsOfAna = async (id) => (await cluster.call("GET", `battles/${id}`)).hosts[0].points;
+
+test("a tap between zero and the page's next frame counts", async () => {
   const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, voting_s: 120 });
   await visit(id);
   await page.locator("#votes button:enabled").first().waitFor();
-  const said = await page.evaluate(async () => {
-    // The time runs out for the page while it draws nothing.
-    const now = performance.now.bind(performance);
-    const wallNow = Date.now;
-    [performance.now, Date.now] = [() => now() + 200_000, () => wallNow() + 200_000];
-    document.querySelector("#votes button").click();
-    await new Promise(requestAnimationFrame);
-    return ["status", "notice"].map((part) => document.getElementById(part).textContent);
-  });
-  assert.deepEqual(said, ["Time is up", "1 vote did not count."]);
+  await page.evaluate(`(${passZero})(); document.querySelector("#votes button").click();`);
+  await until("her vote", async () => (await pointsOfAna(id)) === 1, 10_000);
+  await takeDown(id);
+});
+
+test("a finger that came down while the clock showed time counts, though it lifts after zero", async () => {
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, voting_s: 120 });
+  await visit(id);
+  await page.locator("#votes button:enabled").first().waitFor();
+  const { x, y } = await page.locator("#votes button").first().boundingBox();
+  const screen = await page.context().newCDPSession(page);
+  await screen.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [{ x: x + 30, y: y + 20 }] });
+  await page.evaluate(passZero);
+  await page.getByText("Time is up").waitFor();
+  await screen.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [] });
+  await until("her vote", async () => (await pointsOfAna(id)) === 1, 10_000);
   await takeDown(id);
 });
 

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
-import { speak, t, takeWords } from "../../web/words.js";
+import { figure, minutesAndSeconds, speak, t, takeWords } from "../../web/words.js";
 
 const folder = new URL("../../web/", import.meta.url);
 const read = (name) => readFileSync(new URL(name, folder), "utf8");
@@ -50,8 +50,15 @@ test("a language has its own order, plural forms and numbers, and what it lacks 
 test("a name keeps its direction to itself", () => {
   speak({ lang: "en", words: {} });
   assert.equal(t("{name} wins with {points}", { name: "نور", points: 5 }), "\u2068نور\u2069 wins with 5");
-  speak({ lang: "he", dir: "rtl", words: {} });
-  assert.equal(t("Vote for {name}", { name: "Bo" }), "Vote for \u2068Bo\u2069");
+  speak({ lang: "he", dir: "rtl", words: { "Vote for {name}": "הצבעה עבור {name}" } });
+  assert.equal(t("Vote for {name}", { name: "Bo" }), "הצבעה עבור \u2068Bo\u2069");
+});
+
+test("a page from right to left keeps an English phrase in its order, and has one kind of digits", () => {
+  speak({ lang: "ar-EG", dir: "rtl", words: { Mute: "Mute" } });
+  assert.equal(t("The battle has ended."), "\u2066The battle has ended.\u2069");
+  assert.equal(t("Mute"), "\u2066Mute\u2069");
+  assert.deepEqual([minutesAndSeconds(65), figure(15)], ["١:٠٥", "١٥"]);
 });
 
 test("a file that is no language is refused with its fault, and changes nothing", () => {

@@ -78,7 +78,7 @@ main(
     const alone = await lab.open(ana.context().browser(), "host", rematch, tokenOf("ana", 0), record);
     await alone.goto(alone.url().replace("/host/", "/host/call"));
     await alone.tap("#join");
-    await ana.getByText("You are in the call on another device").waitFor();
+    await ana.getByText("You joined the call on another device").waitFor();
     await Promise.all([comesTo(alone, ALL), comesTo(bo, "sound")]);
     assert.equal((await pathOf(alone)).protocol, "tcp");
     assert.deepEqual((await lab.read(rematch)).feeding, ["ana", "bo"]);
