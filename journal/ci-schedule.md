@@ -80,3 +80,9 @@ That run showed two mistakes:
 - **A long idle job can take two or three times its CPU time.** One took 13 of the 20 minutes after which it is killed. Its waits for a core no longer count. Splitting the seeds further would have dropped the check that 31 of them try every promise.
 
 The weights from that run may be low where a job was starved. So a timed job's peak fell only as far as its CPU time did.
+
+## A slower processor
+
+On 32 otherwise idle Xeon cores the builds took 12 minutes where they take 4.5, and two cases with browsers failed while their threads waited for cores. Jobs booked what they need on the fast machine.
+A run now begins by timing one compile on every core at once, which also sees two threads that share a core, and timed jobs book that many times their recorded cores. It costs about 2 s.
+The builds' own CPU time was not taken as the gauge, since a run of one case builds nothing. No slow machine was at hand, so only the arithmetic is tested.
