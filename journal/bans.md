@@ -36,3 +36,18 @@ A socket that only votes is not closed, since it belongs to no battle. Its votes
 With the next battle's cell down, a moderator cannot get a viewer out of the running battle: 15 s of repeats changed nothing. Once `next` was cleared, the ban held within 3 s.
 Banning here first would bring back the battle that shows a ban which its next lacks. A fix needs a second list, of those who are kept out here and not yet shown as banned.
 That list is now `banned_here`. An edge adds to it when the next battle's cell has not answered for 3 s, and still fails the call. `Bans.NeedNoOtherCellThanTheirBattles` holds.
+
+## Long chains and waves of bans
+
+Model-made tests found [a walk whose work grew with the cube of the chain](bugs/ban-in-a-long-chain-stalls-the-edge.md), and [a naming that never came through](bugs/bans-starve-the-next-battle.md).
+
+| For the long chain | Why not, or why |
+|---|---|
+| Always ban `here_only` first | Every ban would have two events and a further commit, and one that a full list refuses would hold all the same |
+| **One walk with a stack, and `here_only` after 1 s** | Chosen |
+
+| For the naming | Why not, or why |
+|---|---|
+| Record the coming `next`, so that later bans go there too | It is the hidden `next` above, and a ban would have two heirs |
+| Take the naming, and move the newer bans to `banned_here` | They were confirmed, and nobody would pass them on if the edge died |
+| **After a round in vain, the leader has new bans wait** | Chosen. Nothing is stored, so nobody has to finish or undo it. The wait ends with the naming, or after 2 s, which doubles until it outlasts a walk |

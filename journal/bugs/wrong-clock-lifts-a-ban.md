@@ -8,3 +8,7 @@
 - **Test:** `BansAhead.*` in `tests/stage/early_bans_test.cpp`. Two of the four fail without the fix, and the others guard the wrong guess and an upgrade.
 - **Cost:** a shard keeps the bans of up to 4,096 battles that were never created. The fix acts from `finalize` on, since members of 0.9.0 apply the same entries.
 - **Left:** if a shard has 4,096 such battles from the last two days, a fast clock makes the oldest lapse, where a right one refuses the ban. A wrong clock can also still end a [reservation](../../src/stage/state/reservations.h) early, which gives a `conflict` and loses nothing. Both come from reading the code.
+
+## In a shard that is full of early bans
+
+With 4,096 of them, one fast leader still made the oldest lapse. The leader now proposes a further one only if most members' clocks agree that the oldest is two days old. `Chain.OneFastClockLiftsNoEarlyBanThoughTheShardHasNoRoomForMore` failed without that.

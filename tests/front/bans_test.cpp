@@ -196,6 +196,17 @@ TEST_F(Bans, OneWaitsForNoNextBattleOfARemovedCell) {
   EXPECT_EQ(ok("PUT", at(id) + "/bans/troll").at("banned_viewers"), 1);
 }
 
+TEST_F(Bans, OneAfterTheEndDoesNotClaimToKnowWhatFollowsARemovedCell) {
+  const std::string id = mint();
+  BattleId gone = parse_battle_id(mint());
+  gone.shard.cell = 7;
+  create_at(id, to_string(gone));
+  ok("POST", at(id) + "/take-down");
+  sim.change_fleet(edited(sim.fleet(), [](Draft& draft) { draft.highest_removed = 7; }));
+  EXPECT_THAT(refusal("PUT", at(id) + "/bans/troll"),
+              testing::HasSubstr("ban the viewer in the running battle"));
+}
+
 TEST_F(Bans, ADrainingCellCreatesTheNextBattlesThatWereNamedBeforeAndNoOthers) {
   const std::string first = mint();
   const std::string named = mint();

@@ -117,5 +117,65 @@ TEST_P(Bans, NeedNoOtherCellThanTheirBattles) {
       "the ban without a next battle", [this] { return confirmed.contains(2); }, 3s);
 }
 
+class BansInAChain : public Bans {
+ protected:
+  // Gives the first of so many lobbies that name each other.
+  BattleId chain(size_t length) {
+    BattleSpec spec = thin_battle();
+    spec.manual_start = true;
+    std::optional<BattleId> next;
+    for (uint64_t nonce = 1; nonce <= length; ++nonce) {
+      const BattleId id{first.shard, nonce};
+      EXPECT_TRUE(cluster.command(id, command::Create{.spec = spec, .next = next}));
+      next = id;
+    }
+    return *next;
+  }
+  BattlePtr read(const BattleId& id) { return *cluster.command(id, command::Read{}); }
+  StageClient& stage(const char* edge) { return cluster.edge(node_id(edge))->edge.stage(); }
+};
+INSTANTIATE_TEST_SUITE_P(Seed, BansInAChain, testing::Values(0, 1));
+
+TEST_P(BansInAChain, KeepTheViewerOutBeforeTheyHaveReachedItsEnd) {
+  ASSERT_TRUE(cluster.command(first, command::NameNext{chain(200)}));
+  cluster.lag(5ms);
+  bool answered = false;
+  api::run_passing_bans(stage("edge0"), first, command::Ban{{1}}, {},
+                        [&](const auto& ruling) { answered = ruling.result().has_value(); });
+  cluster.run_for(1500ms);
+  ASSERT_FALSE(answered);
+  EXPECT_TRUE(read(first)->bans(1));
+  cluster.await(
+      "the whole ban", [&] { return answered; }, 60s);
+  for (const BattleId& id : {first, BattleId{first.shard, 1}})
+    EXPECT_THAT(read(id)->banned, testing::ElementsAre(1));
+}
+
+TEST_P(BansInAChain, LetItBeNamedAmidAWaveOfThem) {
+  const bool by_creation = GetParam() == 1;
+  const BattleId next = chain(5);
+  // The wave reaches that one before it exists.
+  const BattleId naming = by_creation ? BattleId{first.shard, 100} : first;
+  if (by_creation) {
+    ASSERT_TRUE(cluster.command(first, command::NameNext{naming}));
+  }
+  constexpr int kWave = 400;
+  for (int person = 1; person <= kWave; ++person)
+    cluster.sim().after(20ms * person, [person, this] { ban(person); });
+  cluster.lag(2ms);
+  cluster.run_for(500ms);
+  const command::Command command =
+      by_creation ? command::Command(command::Create{.spec = thin_battle(), .next = next})
+                  : command::NameNext{next};
+  bool named = false;
+  api::run_passing_bans(stage("edge1"), naming, command, {},
+                        [&](const auto& ruling) { named = ruling.result().has_value(); });
+  cluster.await(
+      "the naming", [&] { return named; }, 2s);
+  cluster.await(
+      "the bans", [&] { return confirmed.size() == kWave; }, 30s);
+  EXPECT_THAT(read({first.shard, 1})->banned, testing::ElementsAreArray(confirmed));
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -168,7 +168,7 @@ class StageClient::Calls {
 
   void receive(const Overdrawn& overdrawn) { watcher_.on_overdrawn(overdrawn); }
 
-  const Node& node() const { return node_; }
+  Node& node() const { return node_; }
 
   Minter minter;
 
@@ -431,6 +431,8 @@ void StageClient::tell(const std::variant<Spent, Used, roster::Report>& notice) 
 bool StageClient::is_removed(const BattleId& battle) const {
   return calls_->node().fleet().removed(battle.shard.cell);
 }
+
+Node& StageClient::node() { return calls_->node(); }
 
 bool StageClient::has_leader(const BattleId& battle) { return calls_->has_leader(battle); }
 

@@ -67,6 +67,7 @@ class StageClient {
   void tell(const std::variant<stage::Spent, stage::Used, roster::Report>& notice);
   // Whether its cell has been removed from the fleet.
   bool is_removed(const BattleId& battle) const;
+  Node& node();
   bool has_leader(const BattleId& battle);
   void unwatch(const BattleId& battle);
 

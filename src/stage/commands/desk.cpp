@@ -134,6 +134,17 @@ void Desk::run(const BattleId& id, command::Command command, Answered answered,
           0);
     };
   }
+  if (const auto* ban = std::get_if<command::Ban>(&command);
+      ban != nullptr && !ban->here_only && namings_.hold_bans_of(id, term_.node.now()))
+    return answered(Error{Code::unavailable, "the battle's bans are on their way to a new next battle"}, 0);
+  if (passed && next_named_by(command)) {
+    answered = [this, id, answered = std::move(answered)](const Result<const Battle*>& result,
+                                                          uint64_t ticket) {
+      !result&& result.error().code == kLegacyFirst ? namings_.note_in_vain(id, term_.node.now())
+                                                    : namings_.note_end(id);
+      answered(result, ticket);
+    };
+  }
   if (std::holds_alternative<command::TakeDown>(command)) {
     answered = [this, answered = std::move(answered)](const Result<const Battle*>& result, uint64_t ticket) {
       answered(result ? confirm_take_down(**result) : result, ticket);
@@ -235,6 +246,9 @@ void Desk::search(step::RunCommand step, Answered answered) {
         return turn_away(step, answered);
       } else if (const auto* create = std::get_if<command::Create>(&step.command)) {
         admit(admitted, create->spec);
+      } else if (const auto* ban = std::get_if<command::Ban>(&step.command); ban != nullptr && ban->ahead) {
+        // The entry has only this member's clock, which may be fast.
+        term_.state.books().early_bans.require_room(step.battle, uses_.archive.reached_time());
       }
     } catch (const Refusal& refusal) {
       return answered(refusal.error(), 0);

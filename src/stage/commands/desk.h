@@ -1,5 +1,6 @@
 #pragma once
 
+#include "stage/commands/namings.h"
 #include "stage/lanes/bars.h"
 
 namespace duelcast::stage {
@@ -58,6 +59,7 @@ class Desk : public Observer {
   Uses uses_;
   Bars& bars_;
   absl::flat_hash_map<uint64_t, Answered> waiting_;
+  Namings namings_;
   uint64_t last_request_ = 0;
   // Counts the battles that were given lanes.
   uint64_t turn_ = term_.state.books().last_serial;

@@ -13,22 +13,28 @@ WallMs median_change(const absl::btree_map<BattleId, EarlyBans::Entry>& battles)
   return *middle;
 }
 
+bool is_old(const EarlyBans::Entry& entry, WallMs now) {
+  return entry.changed_ms + EarlyBans::kKept / 1ms < now;
+}
+
+auto oldest_of(auto& battles) {
+  return std::ranges::min_element(battles, {}, [](const auto& entry) { return entry.second.changed_ms; });
+}
+
 }  // namespace
+
+void EarlyBans::require_room(const BattleId& battle, WallMs now) const {
+  if (battles.size() >= kMostBattles && !battles.contains(battle) && !is_old(oldest_of(battles)->second, now))
+    throw Refusal(Code::overloaded, "its shard holds the bans of too many battles that were never created");
+}
 
 // `now` is one leader's clock, which may be days off. So an entry lapses only to make room, and where room is
 // getting short, a new one is never among the older half.
 void EarlyBans::add(const BattleId& battle, std::span<const uint64_t> people, WallMs now, Format format) {
   if (format >= 10 && battles.size() > kMostBattles / 2) now = std::max(now, median_change(battles));
-  const auto is_old = [now](const auto& entry) { return entry.second.changed_ms + kKept / 1ms < now; };
-  if (format < 10) {
-    absl::erase_if(battles, is_old);
-  } else if (battles.size() >= kMostBattles && !battles.contains(battle)) {
-    const auto oldest =
-        std::ranges::min_element(battles, {}, [](const auto& entry) { return entry.second.changed_ms; });
-    if (is_old(*oldest)) battles.erase(oldest);
-  }
-  if (battles.size() >= kMostBattles && !battles.contains(battle))
-    throw Refusal(Code::overloaded, "its shard holds the bans of too many battles that were never created");
+  if (format < 10) absl::erase_if(battles, [now](const auto& entry) { return is_old(entry.second, now); });
+  require_room(battle, now);
+  if (battles.size() >= kMostBattles && !battles.contains(battle)) battles.erase(oldest_of(battles));
   Entry& entry = battles[battle];
   entry.changed_ms = now;
   add_bans(entry.people, people, format);

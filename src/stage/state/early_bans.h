@@ -17,8 +17,9 @@ struct EarlyBans {
     WallMs changed_ms = 0;
   };
 
-  // Throws Refusal if there is no room.
+  // Both throw Refusal if there is no room.
   void add(const BattleId& battle, std::span<const uint64_t> people, WallMs now, Format format);
+  void require_room(const BattleId& battle, WallMs now) const;
   std::vector<uint64_t> take(const BattleId& battle);
   // As stage::legacy_of, for a battle that does not exist yet.
   std::optional<command::Legacy> legacy_of(const BattleId& battle, const command::Command& command) const;

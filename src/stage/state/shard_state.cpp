@@ -577,6 +577,7 @@ class ShardState::Applier {
         std::holds_alternative<command::End>(command) && (!staged.battle.next || !rules_.end_waits_for_next);
     const bool hastens = ends && !staged.ending && staged.battle.phase != Phase::ended;
     staged.ending |= ends;
+    if (rules_.late_next_keeps_the_result && amended && next_named_by(command)) staged.ending = false;
     return amended || (hastens && rules_.records_every_change);
   }
 
