@@ -35,7 +35,7 @@ class CutCache : private CutSource::Listener {
     std::weak_ptr<Scene> scene;
     Time arrived;
     Time cut_at;
-    Duration doubt{};
+    PeerClocks::Doubt doubt{};
     Index kept_from = 0;
     ClockStamp dated{};
     // As in MixInput.
@@ -61,7 +61,7 @@ class CutCache : private CutSource::Listener {
     absl::btree_map<Index, std::vector<Waiter>> waiting;
   };
 
-  void on_cut(const BattleId& battle, CutPtr cut, Time cut_at, Duration doubt, Index kept_from,
+  void on_cut(const BattleId& battle, CutPtr cut, Time cut_at, PeerClocks::Doubt doubt, Index kept_from,
               bool live) override;
   void on_cut_refused(const BattleId& battle, std::optional<Index> index, Code code) override;
   void follow(const BattleId& battle, Followed& followed);

@@ -3,6 +3,7 @@
 #include "contracts/messages/stage.h"
 #include "contracts/model/cut.h"
 #include "runtime/log/leaders.h"
+#include "runtime/node/peer_clocks.h"
 
 namespace duelcast {
 
@@ -15,9 +16,8 @@ class CutSource : public Part {
     virtual ~Listener() = default;
     // `live` if it comes from `follow`. The same cut may come twice. `cut_at` is on this node's clock, and is
     // kLongAgo or earlier for a cut from before a restart, or one that is more than a few seconds old.
-    // The cut may be younger by `doubt`.
-    virtual void on_cut(const BattleId& battle, CutPtr cut, Time cut_at, Duration doubt, Index kept_from,
-                        bool live) = 0;
+    virtual void on_cut(const BattleId& battle, CutPtr cut, Time cut_at, PeerClocks::Doubt doubt,
+                        Index kept_from, bool live) = 0;
     // With an index it answers fetches with and without chunks alike: ended (past the last index),
     // out_of_window, or timeout if they have lapsed. Without one it ends the following: unknown_battle,
     // taken_down, ended, or unavailable if this node's fleet lacks the battle's shard.

@@ -179,5 +179,50 @@ TEST_F(TwoClocks, ALastingDelayIsNotTakenForAChangeOfClock) {
   EXPECT_THAT(at_b.errors_ms, Each(Le(5)));
 }
 
+TEST(BothClocks, AreOfOneMomentThoughTheirReaderLosesItsCoreInBetween) {
+  struct {
+    Time now() { return std::exchange(time, time + std::exchange(stall, 0us)); }
+    WallMs wall_ms() const { return time.time_since_epoch() / 1ms; }
+    Time time{1h};
+    Duration stall = 400ms;
+  } world;
+  const auto [now, wall_ms] = both_clocks(world);
+  EXPECT_EQ(wall_ms, now.time_since_epoch() / 1ms);
+}
+
+struct Passed {
+  static constexpr uint16_t kType = 2;
+  Aged aged;
+  uint64_t older_us = 0;
+};
+
+// Each link is opened while a queue stands on its way down, so no message shows that wait.
+TEST(ManyClocks, HideNoMoreOfAnAgeThanOneLinkMay) {
+  constexpr size_t kNodes = 5;
+  Sim sim(make_fleet({.edges = kNodes}));
+  const auto ids = sim.fleet().with_role(Role::edge);
+  sim.latency = [&](NodeId from, NodeId to) {
+    return std::ranges::find(ids, from) < std::ranges::find(ids, to) ? Duration(250ms) : Duration(1ms);
+  };
+  std::vector<PeerClocks*> clocks;
+  for (const NodeId id : ids) clocks.push_back(&sim.start<PeerClocks>(id));
+  Time placed = kNever;
+  for (size_t i = 1; i < kNodes; ++i) {
+    Node& node = sim.node(ids[i]);
+    node.on<Passed>([&, i](NodeId from, const Passed& passed) {
+      const Time moment = clocks[i]->place(from, passed.aged, Duration(passed.older_us));
+      if (i + 1 == kNodes) return void(placed = moment);
+      const auto older_us = static_cast<uint64_t>(clocks[i]->doubt().older.count());
+      node.send(ids[i + 1], Passed{aged_moment(moment, node), older_us});
+    });
+    sim.after(0us, ids[i], [&, i] { clocks[i]->meet(ids[i - 1]); });
+  }
+  sim.run_for(2s);
+  const Time sent = sim.now();
+  sim.node(ids[0]).send(ids[1], Passed{aged_moment(sent, sim.node(ids[0]))});
+  ASSERT_TRUE(sim.run_until([&] { return placed != kNever; }));
+  EXPECT_LE(placed - sent, deadline::kUnseenWait);
+}
+
 }  // namespace
 }  // namespace duelcast::test

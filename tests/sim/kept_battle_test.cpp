@@ -101,6 +101,18 @@ TEST_F(InLine, ViewersLearnOfTheEnd) {
   for (const SimViewer* viewer : people) EXPECT_THAT(viewer->run_ends, testing::ElementsAre(Code::ended));
 }
 
+TEST_F(InLine, ViewersGetTheFinalWhileTheResultIsShown) {
+  fill(1, thin_battle(2, 300s, 60s));
+  const auto people = line_up(3);
+  ASSERT_TRUE(cluster->vote(*seated.front(), 1).saved());
+  ASSERT_TRUE(cluster->command(battle, command::Close{}));
+  cluster->run_for(6s);
+  for (const SimViewer* viewer : people) {
+    ASSERT_TRUE(viewer->final);
+    EXPECT_THAT(viewer->final->counts, testing::ElementsAre(0, 1));
+  }
+}
+
 TEST_F(InLine, ViewersLearnOfATakeDown) {
   fill(1);
   const auto people = line_up(3);

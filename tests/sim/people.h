@@ -46,6 +46,8 @@ class SimViewer final : private client::ViewerListener {
   // As the last of those named it.
   std::optional<BattleId> next_battle;
   std::map<VoteId, VoteAnswer> answers;
+  // As it was told in line.
+  std::optional<protocol::Final> final;
   size_t lost_connections = 0;
   // When the last real segment came.
   Time last_picture;
@@ -56,6 +58,7 @@ class SimViewer final : private client::ViewerListener {
 
  private:
   void on_segment(Time now, const client::Arrival& segment) override;
+  void on_final(Time /*now*/, const protocol::Final& told) override { final = told; }
   void on_run_ended(Time now, Code code, std::optional<BattleId> next) override;
   void on_switched(Time now, const client::Tap& tap, Code code) override;
   void on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) override;

@@ -31,7 +31,7 @@ StageEdge::StageEdge(Node& node)
       feeds(node, leaders, [](const BattleId& /*battle*/) { return std::vector<std::string>{"elsewhere"}; }),
       votes(node, leaders) {}
 
-void CutRecorder::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, Duration /*doubt*/,
+void CutRecorder::on_cut(const BattleId& battle, CutPtr cut, Time cut_at, PeerClocks::Doubt /*doubt*/,
                          Index /*kept_from*/, bool is_live) {
   if (!is_live) return fetched.push_back(cut);
   std::vector<Seen>& seen = live[battle];

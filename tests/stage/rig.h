@@ -47,8 +47,8 @@ struct CutRecorder : CutSource::Listener {
   explicit CutRecorder(Node& own_node) : node(own_node), leaders(node), source(node, leaders, *this) {}
   // Fails the test if the live cuts repeat an index, skip one that could still be shown,
   // or their counts fall.
-  void on_cut(const BattleId& battle, CutPtr cut, Time cut_at, Duration /*doubt*/, Index /*kept_from*/,
-              bool is_live) override;
+  void on_cut(const BattleId& battle, CutPtr cut, Time cut_at, PeerClocks::Doubt /*doubt*/,
+              Index /*kept_from*/, bool is_live) override;
   void on_cut_refused(const BattleId& /*battle*/, std::optional<Index> index, Code code) override {
     refusals.emplace_back(index, code);
   }

@@ -361,6 +361,14 @@ void Witness::time_join(Time now, Code code) {
   if ((intent->marks & kAfterEnd) != 0) add(own_timings().join_after_end);
 }
 
+void Witness::on_final(Time now, const protocol::Final& final) {
+  auto& finals = battle_record_->finals;
+  if ((final.flags & CutHeader::kLost) == 0 && std::ranges::count(finals, final.counts) == 0)
+    finals.push_back(final.counts);
+  if (std::exchange(awaits_final_, false))
+    battle_record_->finals_shown.add(recorder_.wall(now), sides_.viewer, 1);
+}
+
 void Witness::on_run_ended(Time now, Code code, std::optional<BattleId> /*next*/) {
   const bool over = code == Code::ok || code == Code::ended || code == Code::taken_down;
   time_join(now, over ? Code::ended : code);

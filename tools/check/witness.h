@@ -54,6 +54,7 @@ class Witness final : public client::ViewerListener {
   void on_joined(Time now, Layout layout, const Media& media) override;
   void on_segment(Time now, const client::Arrival& segment) override;
   void on_ignored(Time now, const client::Arrival& segment) override;
+  void on_final(Time now, const protocol::Final& final) override;
   void on_run_ended(Time now, Code code, std::optional<BattleId> next) override;
   void on_tap(Time now, const client::Tap& tap) override;
   void on_switched(Time now, const client::Tap& tap, Code code) override;

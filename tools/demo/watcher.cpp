@@ -150,6 +150,14 @@ void Watcher::show() {
   screen_.draw(lines);
 }
 
+void Watcher::on_final(Time /*now*/, const protocol::Final& final) {
+  if ((final.flags & CutHeader::kLost) != 0) return screen_.say("No result: votes were lost");
+  std::string line = (final.flags & CutHeader::kInexact) != 0 ? "Final, but not exact" : "Final";
+  for (size_t host = 0; host < final.counts.size(); ++host)
+    line += fmt::format(" | {} {}", view_.name_of(static_cast<HostNumber>(host)), final.counts[host]);
+  screen_.say(line);
+}
+
 void Watcher::on_run_ended(Time /*now*/, Code code, std::optional<BattleId> next) {
   if (reading_names_ && next_index_ && view_.header.phase >= Phase::result && !view_.winners) {
     after_names_ = [=, this] { end_run(code, next); };

@@ -46,6 +46,7 @@ class Watcher final : client::ViewerListener {
  private:
   void on_joined(Time now, Layout layout, const Media& media) override;
   void on_segment(Time now, const client::Arrival& arrival) override;
+  void on_final(Time now, const protocol::Final& final) override;
   void on_run_ended(Time now, Code code, std::optional<BattleId> next) override;
   void on_switched(Time now, const client::Tap& tap, Code code) override;
   void on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) override;

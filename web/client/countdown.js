@@ -31,7 +31,7 @@ export class Countdown {
   }
 
   get leftMs() {
-    return Math.max(this.#shownMs - Math.max(this.#now() - this.#dueAt - this.#heldMs, 0), 0);
+    return Math.max(this.#shownMs - Math.max(this.now() - this.#dueAt - this.#heldMs, 0), 0);
   }
 
   /** The battle cannot take votes just now, and its segments keep setting the clock back. */
@@ -47,7 +47,7 @@ export class Countdown {
   lateMs({ cutMs }, segmentMs) {
     // The stage's clock may be set back.
     const apartMs = Math.max(cutMs - this.#cutMs, segmentMs);
-    return Math.max(this.#now() - (this.#dueAt + apartMs + DRIFT * segmentMs), 0);
+    return Math.max(this.now() - (this.#dueAt + apartMs + DRIFT * segmentMs), 0);
   }
 
   /**
@@ -57,7 +57,7 @@ export class Countdown {
   set(segment, segmentMs) {
     const { phase, cutMs, countdown, clockStopped } = segment;
     const lateMs = this.lateMs(segment, segmentMs);
-    this.#dueAt = this.#now() - Math.max(lateMs - this.#steppedMs(segment), 0);
+    this.#dueAt = this.now() - Math.max(lateMs - this.#steppedMs(segment), 0);
     this.#cutMs = cutMs;
     this.#shownMs = phase === "voting" ? countdown * segmentMs : 0;
     this.#heldMs = clockStopped ? segmentMs : 0;
@@ -78,7 +78,7 @@ export class Countdown {
   }
 
   /** performance.now() stops while a phone sleeps, and Date.now() can be set back. This does neither. */
-  #now() {
+  now() {
     const wallAheadMs = Date.now() - performance.now();
     const jumpMs = wallAheadMs - this.#wallAheadMs;
     if (jumpMs > LEAST_SLEEP_MS) {

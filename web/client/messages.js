@@ -37,7 +37,7 @@ const PHASES = ["voting", "counting", "result", "ended"];
 const CODECS = /** @type {const} */ (["synthetic", "h264"]);
 const NO_HOST = 255;
 const NO_LAST_SEGMENT = 65535;
-const REPORTS_AND_PASSES = 2;
+const REPORTS_PASSES_AND_DATES = 3;
 const VOTES_IN_MESSAGE = 7;
 const MOST_PASS_BYTES = 64;
 
@@ -62,7 +62,7 @@ const clock = (ms) => [...u16(Math.floor(ms) % 65536), ...u16(Math.floor(ms / 65
 export function encodeJoin(request, battle, layout, nextIndex, lastSegmentAgeMs, more = {}) {
   const { chains = false, chain, visit = 0, stance = STANCES.votes, goesOn = false } = more;
   const resume = nextIndex === undefined ? [0] : [1, ...varint(nextIndex)];
-  const able = [REPORTS_AND_PASSES, Number(chains), ...(chains && chain ? [1, chain.focus, chain.size] : [0])];
+  const able = [REPORTS_PASSES_AND_DATES, Number(chains), ...(chains && chain ? [1, chain.focus, chain.size] : [0])];
   const run = [...id(battle), layout.focus, layout.size, ...resume, ...age(lastSegmentAgeMs)];
   return Uint8Array.of(
     16,
@@ -193,9 +193,8 @@ function readSegment(reader) {
     phase: flags & 64 ? "lobby" : phase,
     overtime: !!(flags & 128),
     stale: !!(flags & 1),
-    lost: !!(flags & 4),
+    ...resultFlags(flags),
     clockStopped: !!(flags & 8) && !(flags & 64),
-    inexact: !!(flags & (16 | 32)),
     cutMs,
     countdown,
     version,
@@ -222,6 +221,9 @@ function readMedia(reader) {
   reader.uint(4);
   return { codec, segmentMs, fps, topBitsPerS, takesStreams };
 }
+
+/** @param {number} flags */
+const resultFlags = (flags) => ({ lost: !!(flags & 4), inexact: !!(flags & (16 | 32)) });
 
 /** @param {ArrayBuffer} message */
 export function decode(message) {
@@ -294,6 +296,12 @@ function read(reader) {
       return /** @type {const} */ ({ type: "pass", pass: reader.take(reader.varint()).slice(0, MOST_PASS_BYTES) });
     case 31:
       return /** @type {const} */ ({ type: "tokenAnswer", code: code() });
+    case 42:
+      return /** @type {const} */ ({ type: "fresh", untilMs: reader.varint() });
+    case 43: {
+      const result = resultFlags(reader.uint(1));
+      return /** @type {const} */ ({ type: "final", final: { ...result, counts: reader.list(() => reader.varint()) } });
+    }
     case 34:
       return /** @type {const} */ ({
         type: "feedStarted",

@@ -111,6 +111,9 @@ struct Deliver {
   Bytes frame;
   // See CutSent.
   Index kept_from = 0;
+  wire::Since<12> since12{};
+  // See PeerClocks::Doubt.
+  uint16_t older_ms = 0;
 };
 // A fetch has waited too long for its turn, and is void.
 struct Lapsed {

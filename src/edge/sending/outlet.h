@@ -90,6 +90,8 @@ class Outlet {
   // The same, for a process that may be stopped between `now` and the write.
   Time flush(Time now, absl::FunctionRef<Time()> clock);
   void say_ready(Time now);
+  // Not paced, as there is no run, and it may be too long to be queued.
+  void say_final(const protocol::Final& final) { socket_.send(protocol::framed(final)); }
   // When Ready was said, or else when the connection opened.
   Time ready_at() const { return ready_at_; }
   // The client may have left another edge on the strength of a Ready.

@@ -75,6 +75,7 @@ class Run {
   bool turned_away() const { return turned_away_; }
   // What it asked for, if its viewer was told to wait in line.
   std::optional<WaitingLine::Wish> wish() const;
+  bool takes_dates() const { return join_.takes_dates; }
   // Null until the stage has answered.
   const Battles::Held& held_battle() const { return battle_; }
   // Its viewer seemed gone, and others have taken its place.
@@ -134,9 +135,7 @@ class Run {
   Need need_to_go_on() const { return next_ ? Need::running : Need::joining; }
   bool can_shrink(Layout layout, bool automatic) const;
   bool resumes_in_stride() const;
-  protocol::Joined joined(Layout layout) const {
-    return {join_.request, layout, media(), join_.takes_passes};
-  }
+  protocol::Joined joined(Layout layout) const { return {join_.request, layout, media(), join_.takes_dates}; }
   bool waits_out_trouble() const { return next_ || in_outage_; }
   Time rests_until() const;
   static bool holds_chained(const delivery::Stored& segment);
@@ -173,7 +172,7 @@ class Run {
   Time ask_for_bridges(Time now);
   Time expect_bridges(Time now);
   Time try_send(Time now, Index index, const delivery::Stored& segment, Feed& from, Time due);
-  std::string answers_before(const Feed& from) const;
+  std::string answers_before(const Feed& from, const delivery::Stored& segment) const;
   bool pooled(Time now) const;
   protocol::Terms terms_at(Time now, size_t rung) const;
   Time allowed_at(const Feed& from, size_t bytes) const;
@@ -232,6 +231,7 @@ class Run {
   std::optional<NodeId> referred_to_;
   bool waited_;
   bool owes_joined_ = true;
+  bool owes_date_ = join_.takes_dates;
   bool started_ = false;
   bool beyond_seats_ = false;
   bool withheld_ = false;

@@ -88,7 +88,7 @@ Duration Run::oldest_picture(Duration age_on_arrival) const {
   Duration in_lag = age_on_arrival + kLateTurn;
   if (in_lag > deadline::kOldestPicture) in_lag = std::min(in_lag, current_.stream()->oldest_picture());
   return std::max({deadline::kOldestPicture, in_lag, oldest_on_long_path()}) -
-         (started_ ? 0us : Beat::kMoment);
+         (started_ ? 0us : Beat::kMoment) - (owes_date_ ? Beat::kMoment / 2 : 0us);
 }
 
 // Until a path's pace is known, each picture waits for news of the last. On a long path that puts a run

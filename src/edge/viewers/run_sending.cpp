@@ -7,6 +7,8 @@ namespace {
 
 // A viewer that has not got a segment in this time seems gone. A live one has raced other edges long before.
 constexpr Duration kGoneAfter = 3s;
+// Of a bar's time, this is kept back for the ways between nodes, and for a client's clock.
+constexpr Duration kClocksDiffer = 100ms;
 // Renewed slots lie within this time after the cut.
 constexpr Duration kSlotSpread = 200ms;
 
@@ -61,7 +63,7 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
   if (!started_ && join_.next_index && !tap_) due = std::max(due, joined_at_ + Beat::kTick);
   if (due > now) return next_send_ = due;
   const Bytes& frame = segment.frame.bytes;
-  std::string prefix = answers_before(from);
+  std::string prefix = answers_before(from, segment);
   const size_t bytes = prefix.size() + frame.size();
   if (due = allowed_at(from, bytes + bytes_behind(index, from, bytes)); due > now) return next_send_ = due;
 
@@ -85,9 +87,14 @@ Time Run::try_send(Time now, Index index, const delivery::Stored& segment, Feed&
 }
 
 // Those that the next segment from there bears out.
-std::string Run::answers_before(const Feed& from) const {
+std::string Run::answers_before(const Feed& from, const delivery::Stored& segment) const {
   std::string frames;
   if (owes_joined_ && !withheld_) frames += protocol::framed(joined(current_.layout()));
+  if (owes_date_ && &from != &bridge_) {
+    const Time join_sent = joined_at_ - outlet_.transit().round_trip() / 2;
+    const Duration left = segment.cut_at + deadline::kFreshBar - kClocksDiffer - join_sent;
+    frames += protocol::framed(protocol::Fresh{static_cast<uint64_t>(std::max(left, 0us) / 1ms)});
+  }
   if (&from == &target_ && tap_) frames += protocol::framed(protocol::Switched{tap_->number, Code::ok});
   return frames;
 }
@@ -114,6 +121,7 @@ void Run::send(Time now, Index index, const delivery::Stored& segment, Feed& fro
   if (picture && started_ && !paired_) note_wait(due_at(segment.frame.bytes.size()) - segment.arrived);
   next_ = index + 1;
   owes_joined_ &= withheld_;
+  owes_date_ &= !picture;
   linked_ = from.chained() && holds_chained(segment);
   // Following afresh also makes a joining viewer a running one.
   if (switching || !started_) follow((picture ? from : current_).stream()->rendition().layout, Need::running);

@@ -14,6 +14,19 @@ constexpr Duration kStayToVote = 1500ms;
 // Of any message but NewToken.
 constexpr size_t kMostMessageBytes = 256;
 
+uint8_t flags_of(Outcome outcome) {
+  if (outcome == Outcome::lost) return CutHeader::kLost;
+  return outcome == Outcome::capped   ? CutHeader::kCapped
+         : outcome == Outcome::forced ? CutHeader::kForced
+                                      : 0;
+}
+
+protocol::Final final_of(const Battle& battle) {
+  protocol::Final final{.flags = flags_of(battle.outcome)};
+  for (const Points& points : battle.points) final.counts.push_back(points.total());
+  return final;
+}
+
 }  // namespace
 
 Viewer::Viewer(Audience& audience, Socket& socket, Grant grant, const TokenChecker* keys,
@@ -206,7 +219,10 @@ void Viewer::wait_in_line() {
   if (outlet_.has_messages()) return;
   audience_.unwelcome(number_);
   ticket_->enter();
-  if (ticket_->battle().phase == Phase::ended || ticket_->battle().taken_down) ticket_->call();
+  const Battle& battle = ticket_->battle();
+  if (battle.outcome != Outcome::pending && !battle.taken_down && std::exchange(ticket_->owed_final, false))
+    outlet_.say_final(final_of(battle));
+  if (battle.phase == Phase::ended || battle.taken_down) ticket_->call();
 }
 
 void Viewer::end_run() {
@@ -271,6 +287,7 @@ void Viewer::step() {
     if (const std::optional<WaitingLine::Wish> wish = run_->wish()) {
       ticket_ = std::make_unique<WaitingLine::Ticket>(audience_.line, number_, arrival_, run_->held_battle(),
                                                       *wish);
+      ticket_->owed_final = run_->takes_dates();
     }
     end_run();
   }

@@ -47,6 +47,7 @@ class WaitingLine {
 
     // Its client has said Leave, as those of 0.11.0 do who then wait for the call. It needs no Hold.
     bool left = false;
+    bool owed_final = false;
 
    private:
     friend WaitingLine;
