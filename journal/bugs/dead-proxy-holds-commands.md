@@ -7,4 +7,5 @@
 - **Test:** `tests/bugs/clients/dead-proxy-holds-commands.mjs`.
 - **Cost:** none seen.
 - **Not taken:** one order for all, moved on by any failure. If a zone takes a proxy and an edge with it, the client could then alternate between the dead edge and the dead proxy for ever.
-- **Still open:** on 93eb64f1 the host was off the air for 2.4 to 2.7 s in one run of CI and in 3 of about 130 further plays, where it otherwise never is. That was not traced. The case now marks just that outcome as a known bug.
+- **A false alarm of the case:** the host was later off the air for 2.2 to 2.7 s in about one play of 40, and a mark hid that. The proxy's access log showed the cause. The rig repeated the recipe's upstreams for all eight edges, but not its locations, so six edges answered 503 through either proxy.
+  A host whose round began with four of those took that long to find a way. The rig now repeats both, and the mark is gone. Before, 5 of 159 plays lost the air. After, none of 120 did.

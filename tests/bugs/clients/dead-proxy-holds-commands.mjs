@@ -2,7 +2,6 @@
 // As docs/operations.md says, two machines run the nginx recipe for eight edges, and the name has both addresses. The machine with the
 // first address loses its power. `watch`, `host` and `vote` must go on through the other proxy as they do after an edge's loss: a
 // picture is due within 2 s + 2 s + 0.2 s. CONTROL=1: the machine of the edge in use loses its power instead. EDGES sets their number.
-// KNOWN BUG: picture after [01]\.[0-9] s, the host was off the air for 2\.[0-9] s, and vote exited 0 after [01]\.
 import fs from "node:fs";
 import { Cluster, control, main, run, sleep, start, until } from "./lab.mjs";
 import { configure } from "./nginx.mjs";
