@@ -208,6 +208,25 @@ TEST_F(CleanRestart, ARunningMajorityGoesOnAfterAllOfItHasStoppedAtOnce) {
   EXPECT_KNOWN_BUG(EXPECT_TRUE(rig_.commit("second", 0, 20s)) << "the cell waits", "the cell waits");
 }
 
+// Its snapshot may be an outline, which is whole only with the entries behind it.
+TEST(CleanRestarts, NoMemberCountsAsCaughtUpWithLessThanItHad) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    Rig rig({.seed = seed, .snapshot_bytes = 2000});
+    const auto [leader, heir, other] = rig.leader_first<3>();
+    for (int count = 0; count < 30; ++count) ASSERT_TRUE(rig.commit(std::string(100, 'x')));
+    rig.sim.run_for(200ms);
+    const size_t had = rig.recorder(heir).count();
+    // The leader sends it entries that never arrive, and so must probe.
+    for (Duration after = 0ms; after < 100ms; after += 1ms)
+      rig.sim.after(after, [&, leader = leader] { rig.propose(leader, "meanwhile"); });
+    rig.stop(heir);
+    rig.sim.run_for(rig.sim.between(0ms, 200ms));
+    rig.start(heir);
+    ASSERT_TRUE(rig.sim.run_until([&, heir = heir] { return rig.replica(heir).caught_up(0); }));
+    ASSERT_GE(rig.recorder(heir).count(), had) << "seed " << seed;
+  }
+}
+
 TEST_F(CleanRestart, AnotherDiskThanTheOneThatWasLeftHasNoVote) {
   lose(c_);
   const SimDisk old = rig_.disks[b_];

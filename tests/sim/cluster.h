@@ -57,7 +57,8 @@ class Cluster : public Machines {
   // The newest feed of that host. Creating a battle starts one for each of its hosts.
   SimHost& host(const BattleId& battle, const std::string& id) { return *feeds_.at({battle, id}); }
 
-  void run_for(Duration span) { sim().run_for(span); }
+  // Now and then it also compares the states of each cell's members.
+  void run_for(Duration span);
   // Throws NoProgress, naming `what`, if the condition stays false.
   void await(const std::string& what, const std::function<bool()>& condition, Duration limit = kPatience);
 
@@ -108,6 +109,7 @@ class Cluster : public Machines {
   std::map<std::pair<BattleId, std::string>, SimHost*> feeds_;
   std::vector<BattleId> battles_;
   size_t open_calls_ = 0;
+  Time next_comparison_ = now();
 };
 
 }  // namespace duelcast::test

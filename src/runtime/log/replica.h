@@ -92,6 +92,8 @@ class Replica : public Part {
   Time proposed(LogNumber log, LogIndex index) const;
   // The last entry that the machine has, or 0 while it waits for a snapshot.
   LogIndex applied(LogNumber log) const;
+  // For comparing members.
+  Machine& machine(LogNumber log);
 
   // Leaders only. Unless on_follow comes first, a later apply has this index and this entry.
   LogIndex propose(LogNumber log, Bytes entry);
