@@ -7,6 +7,8 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <sstream>
+
 #include "base/files.h"
 #include "base/hash.h"
 #include "runtime/log/disk_job.h"
@@ -22,17 +24,28 @@ constexpr const char* kArrived = "arrived";
 constexpr const char* kOthersAreLost = "others-are-lost";
 constexpr const char* kStampPrefix = "served-";
 constexpr std::string_view kDestination = "for ";
+// It opens a line before the destination, which 0.11.0 passes over.
+constexpr std::string_view kEnd = "ends at ";
 
 struct Note {
   std::string places_left;
   std::string destination;
+  std::optional<raft::SyncedEnd> end;
 };
 
 Note read_note(const std::filesystem::path& path) {
-  const std::string text = exists(path) ? read_whole_file(path) : "";
-  const size_t at = text.find(kDestination);
-  if (at == std::string::npos) return {text};
-  return {text.substr(0, at), std::string(absl::StripAsciiWhitespace(text.substr(at + kDestination.size())))};
+  std::istringstream lines(exists(path) ? read_whole_file(path) : "");
+  Note note;
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(kDestination)) {
+      note.destination = std::string(absl::StripAsciiWhitespace(line.substr(kDestination.size())));
+    } else if (raft::SyncedEnd end; line.starts_with(kEnd)) {
+      if (std::istringstream(line.substr(kEnd.size())) >> end.file >> end.bytes) note.end = end;
+    } else {
+      note.places_left += line + "\n";
+    }
+  }
+  return note;
 }
 
 // Empty if the file cannot be read.
@@ -51,7 +64,9 @@ std::string place_of(const Member& member) { return fmt::format("{:08x}\n", raft
 std::string destination_line(std::string_view place) { return fmt::format("{}{}\n", kDestination, place); }
 
 void CarryNotes::release(Disk& disk, std::string_view note) {
-  raft::replace_file(disk, kPlacesLeft, std::vector{Bytes(std::string(note))});
+  const raft::SyncedEnd end = raft::synced_end(disk);
+  raft::replace_file(disk, kPlacesLeft,
+                     std::vector{Bytes(fmt::format("{}{} {}.\n{}", kEnd, end.file, end.bytes, note))});
 }
 
 void CarryNotes::release_for(Disk& disk, std::string_view place) const {
@@ -63,6 +78,14 @@ bool CarryNotes::is_released() const { return exists(folder_ / kPlacesLeft); }
 void CarryNotes::check(Disk& disk, const Fleet& fleet, const NodeEntry& node) const {
   if (!is_released()) return;
   const Note note = read_note(folder_ / kPlacesLeft);
+  if (note.destination.empty() || (note.end && !raft::reaches(disk, *note.end))) {
+    throw Refusal(
+        Code::conflict,
+        fmt::format(
+            "{} has less than the folder that was released: rename it, copy that one again, and run `sync`. "
+            "Only if that is lost, run `duelcast inspect --release {} --to {}`",
+            folder_.string(), folder_.string(), node.place()));
+  }
   for (const auto& [id, member] : fleet.members()) {
     if (note.places_left.find(place_of(member)) == std::string::npos) continue;
     throw Refusal(

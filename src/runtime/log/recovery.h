@@ -58,6 +58,15 @@ struct Stored {
 // files are of a later version or of several cells.
 Stored recover(Disk& disk);
 
+// How far a folder's write-ahead files have been synced. It is all 0 if nothing has.
+struct SyncedEnd {
+  uint64_t file = 0;
+  uint64_t bytes = 0;
+};
+SyncedEnd synced_end(Disk& disk);
+// Whether a copy of that folder has come at least as far.
+bool reaches(Disk& disk, const SyncedEnd& end);
+
 // Has the folder forget that its logs have lost entries, and returns how many logs had.
 size_t accept_loss(Disk& disk);
 
