@@ -30,7 +30,7 @@ void expect_members_to_agree(Machines& machines) {
       Replica* replica = sim.running(id) ? sim.node(id).part<Replica>() : nullptr;
       if (replica == nullptr) continue;
       const std::vector<LogStatus> logs = replica->status();
-      for (LogNumber log = 0; log < logs.size(); ++log) {
+      for (LogNumber log = 0; log < static_cast<LogNumber>(logs.size()); ++log) {
         if (replica->current(log) && replica->applied(log) != 0 &&
             replica->machine(log).state_bytes() < kLargestState)
           level[{replica->id(log), logs[log].term, replica->applied(log), sim.node(id).format()}].push_back(
@@ -39,7 +39,7 @@ void expect_members_to_agree(Machines& machines) {
     }
   }
   for (const auto& [place, members] : level) {
-    const LogId& log = std::get<LogId>(place);
+    const auto& log = std::get<LogId>(place);
     const auto digest = [&](NodeId id) {
       return digest_of(sim.node(id).part<Replica>()->machine(log.log), sim.node(id).self().role);
     };
