@@ -70,6 +70,24 @@ TEST(FleetTime, OneWrongClockIsOutvotedAndNamed) {
   }
 }
 
+TEST(FleetTime, AWrongClockBoundsNeitherSideBeforeItIsChecked) {
+  for (const auto lead : {2h, -2h}) {
+    Site machines(3, lead);
+    Sim& sim = machines.sim;
+    const NodeId edge = machines.on(0)[0];
+    sim.crash(edge);
+    sim.start<FleetTime>(edge);
+    EXPECT_THAT(machines.first().waiting_for(), HasSubstr("clock"));
+    for (int look = 0; look < 1000; ++look, sim.run_for(100us)) {
+      const TimeBounds now = machines.first().now();
+      ASSERT_LE(now.earliest, sim.wall_ms() + 100);
+      ASSERT_GE(now.latest, sim.wall_ms() - 100);
+    }
+    machines.expect();
+    EXPECT_EQ(machines.first().waiting_for(), "");
+  }
+}
+
 TEST(FleetTime, AStepMovesNoTimeWhileOneMachineHasNotMadeIt) {
   for (const size_t count : {2, 3, 8}) {
     for (const auto step : {2h, -2h}) {

@@ -164,6 +164,8 @@ void SimCaller::say(const call::Packet& packet) {
 CallRig::CallRig(uint64_t seed, size_t ingest_nodes)
     : StageTest({}, seed, ingest_nodes),
       ingests(sim.fleet().with_role(Role::ingest).begin(), sim.fleet().with_role(Role::ingest).end()) {
+  // No other node of this rig tells the time.
+  sim.synchronized.insert(ingests.begin(), ingests.end());
   for (const NodeId id : ingests) start_ingest(id);
   sim.run_for(2s);
 }

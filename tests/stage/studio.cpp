@@ -177,6 +177,8 @@ void SimApp::send(uint64_t line) {
 Studio::Studio(uint64_t seed, size_t ingest_nodes, Format format)
     : StageTest({}, seed, ingest_nodes, format),
       ingests(sim.fleet().with_role(Role::ingest).begin(), sim.fleet().with_role(Role::ingest).end()) {
+  // No other node of this rig tells the time.
+  sim.synchronized.insert(ingests.begin(), ingests.end());
   for (const NodeId id : ingests) start_ingest(id);
   mixers[0]->may_be_held_up = true;
   sim.run_for(2s);

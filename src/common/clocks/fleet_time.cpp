@@ -19,6 +19,8 @@ constexpr size_t kFewestOthers = 2;
 constexpr size_t kMostOthers = 4;
 // A smaller change of this machine's clock waits for the next verdict.
 constexpr WallMs kStepMs = 100;
+// Later than any token's dates, and small enough to count with in microseconds.
+constexpr WallMs kAnyTime = WallMs{1} << 50U;
 
 // A stage needs only the boot clocks, so its doubt about the date harms nobody.
 bool judges_tokens(const Node& node) { return node.self().role != Role::stage; }
@@ -43,22 +45,26 @@ TimeBounds FleetTime::now() {
     judge();
     ask_.set_by(node_.now() + kLeastAskGap);
   }
+  if (awaits_others_) return {0, kAnyTime};
   const WallMs passed = wall - own_when_judged_.ms;
-  return {awaits_others() ? 0 : bounds_.earliest + passed, bounds_.latest + passed};
+  return {bounds_.earliest + passed, bounds_.latest + passed};
 }
 
 bool FleetTime::hears_too_few() const {
   return readings_.size() < std::min(kFewestOthers, node_.fleet().homes().machines().size() - 1);
 }
 
-bool FleetTime::awaits_others() const {
-  return record_ < ClockRecord::checked && node_.now() < started_ + kAwaitOthers && hears_too_few();
+void FleetTime::note_known() {
+  const bool known =
+      record_ >= ClockRecord::checked || node_.now() >= started_ + kAwaitOthers || !hears_too_few();
+  if (known && std::exchange(awaits_others_, false)) on_known();
 }
 
 // Nodes that have started together do not go on asking together.
 Duration FleetTime::next_pause() const {
   const bool in_doubt = !bounds_.sure() || record_ == ClockRecord::astray;
-  if ((in_doubt && judges_tokens(node_)) || awaits_others()) return kAskInDoubtEvery;
+  if (awaits_others_ && judges_tokens(node_)) return kLeastAskGap;
+  if ((in_doubt && judges_tokens(node_)) || awaits_others_) return kAskInDoubtEvery;
   const Duration pause = hears_too_few() ? std::min(ask_every_, kAskForMoreEvery) : ask_every_;
   return pause - pause * (static_cast<uint32_t>(node_.id()) % 200) / 1000;
 }
@@ -184,13 +190,24 @@ void FleetTime::judge() {
   const std::vector<ClockVoice> all = voices(wall);
   bounds_ = vote_on_time(all);
   own_when_judged_ = {wall, now};
-  if (!bounds_.sure()) return;
+  if (!bounds_.sure()) return note_known();
   agreed_ = {bounds_.latest, now};
   own_when_agreed_ = own_when_judged_;
   const auto shows_it = [&](const ClockVoice& clock) { return clocks_agree(clock.ms, agreed_.ms); };
   rate_own(std::ranges::count_if(all, shows_it) > 1 ? ClockRecord::checked : before);
   if (const TimeBounds both{std::min(wall, bounds_.earliest), std::max(wall, bounds_.latest)}; both.sure())
     bounds_ = both;
+  note_known();
+}
+
+// A node that has started while it was cut off must not go by its own clock for longer than that.
+void FleetTime::on_peer_health(NodeId peer) {
+  if (record_ < ClockRecord::checked && hears_too_few() && judges_tokens(node_) && node_.healthy(peer))
+    ask_.set_soon();
+}
+
+std::string FleetTime::waiting_for() const {
+  return awaits_others_ && judges_tokens(node_) ? "the clock of another machine, to check its own" : "";
 }
 
 std::string FleetTime::warning() const {

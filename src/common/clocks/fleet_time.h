@@ -19,8 +19,10 @@ class FleetTime final : public Part {
   // judges no tokens can read them so rarely that its links to them close in between.
   explicit FleetTime(Node& node, Duration ask_every = 5s);
 
-  // Until a new node has heard another machine, or has waited for that, the earliest time is 0.
+  // Until a new node has heard another machine, or has waited for that, it may be any time.
   TimeBounds now();
+  // For one who keeps a copy of that. It is called when the wait ends.
+  std::function<void()> on_known = [] {};
   void hear_platform(WallMs wall_ms);
 
   // Boot clocks outlast a process and cannot be set, so they measure a span that no process has lived
@@ -32,6 +34,8 @@ class FleetTime final : public Part {
   // The longest time since then by any of these clocks that is heard and still runs.
   std::optional<Duration> since(std::span<const BootMoment> moment) const;
 
+  void on_peer_health(NodeId peer) override;
+  std::string waiting_for() const override;
   std::string fault() const override;
   // Empty unless this machine's clock is wrong, and others stand in for it.
   std::string warning() const;
@@ -55,13 +59,14 @@ class FleetTime final : public Part {
   void take_platform(Reading reading, bool first_hand);
   bool has_platform() const { return platform_ && node_.now() < platform_->at + kPlatformKept; }
   bool hears_too_few() const;
-  bool awaits_others() const;
+  void note_known();
   Duration next_pause() const;
   std::vector<ClockVoice> voices(WallMs wall) const;
   void judge();
 
   Duration ask_every_;
   Time started_ = node_.now();
+  bool awaits_others_ = true;
   // One for each other machine.
   std::map<NodeId, Read> readings_;
   std::map<NodeId, Time> asked_;

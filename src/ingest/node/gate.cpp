@@ -35,7 +35,9 @@ seats::Key host_key(const Grant& grant) {
 }
 
 Gate::Gate(Node& node, FleetTime& time, StageReach& reach, Keys keys)
-    : Part(node), time_(time), reach_(reach), shared_{std::move(keys)} {}
+    : Part(node), time_(time), reach_(reach), shared_{std::move(keys)} {
+  time.on_known = [this] { refresh(); };
+}
 
 void Gate::set_keys(Keys keys) {
   {

@@ -50,7 +50,8 @@ VotingClock::VotingClock(Term& term, const Uses& uses, const Staged& staged, con
   const Time now = term.node.now();
   if (!staged.is_dated(term.node.now()))
     undated_ = {born_ms(staged) + staged.age() / 1ms, staged.age(), staged.roll && staged.roll->born_ms != 0,
-                now - staged.age()};
+                now - staged.age(),
+                !staged.timeline.cuts.empty() && !newest_cut(staged).has(CutHeader::kStale)};
   const bool restarted = undated_.has_value();
   date();
   if (staged.roll) {
@@ -84,7 +85,7 @@ Step VotingClock::stamped(step::MakeCut cut) {
     const WallMs born = *wall - cut.age_ms;
     if (std::max(born, roll.born_ms) - std::min(born, roll.born_ms) > kClockErrorMs) roll.born_ms = born;
   }
-  if (!undated_ && term_.node.format() >= 11 && uses_.time.machines_heard() > born_on_) {
+  if (!undated_ && uses_.time.machines_heard() > born_on_) {
     born_on_ = uses_.time.machines_heard();
     roll.born = uses_.time.on_boot_clocks(created_);
   }
@@ -100,22 +101,51 @@ Step VotingClock::stamped(step::MakeCut cut) {
   return cut;
 }
 
+// Most wall clocks may have jumped either way, so they tell a gap only if no other clock has measured it.
+void VotingClock::date() {
+  checks_gap_ = undated_ && awaits_other_clocks();
+  if (!undated_ || checks_gap_) return;
+  const std::optional<Duration> gap = measured_gap();
+  if (!gap) return date_by_wall_clocks();
+  created_ = std::min(created_, term_.node.now() - *gap - undated_->age);
+  undated_.reset();
+}
+
+bool VotingClock::awaits_other_clocks() {
+  const Time now = term_.node.now();
+  asked_ = std::min(asked_, now);
+  if (now >= asked_ + kOthersAnswer) return false;
+  const bool awaits_machines = uses_.time.ask(born());
+  return awaits_machines || (!uses_.lanes.last_led(term_.shard) && !uses_.time.since(born()));
+}
+
+std::span<const BootMoment> VotingClock::born() const {
+  return staged_.roll ? std::span(staged_.roll->born) : std::span<const BootMoment>();
+}
+
+// A leader since this member's restart that has made no cut has not ended the gap.
+std::optional<Duration> VotingClock::lanes_gap() const {
+  const std::optional<Time> led = uses_.lanes.last_led(term_.shard);
+  if (!led || *led == kLongAgo || *led >= staged_.cut_at) return std::nullopt;
+  return term_.node.now() - *led;
+}
+
+// A lane that was silent at the newest cut has lacked the shard for longer than the gap.
+std::optional<Duration> VotingClock::measured_gap() const {
+  const std::optional<Duration> true_age = uses_.time.since(born());
+  if (true_age) return *true_age - undated_->age;
+  return undated_->heard_lanes ? lanes_gap() : std::nullopt;
+}
+
 // Clocks that disagree are not believed beyond an interruption, so they cannot close a battle early. One
 // alone is not believed at all, since it could use up the time for waiting.
-void VotingClock::date() {
-  checks_gap_ = false;
-  if (!undated_) return;
+void VotingClock::date_by_wall_clocks() {
   const Archive& archive = uses_.archive;
   const Time now = term_.node.now();
-  const auto [cut_ms, age, by_agreement, without_gap] = *undated_;
+  const auto [cut_ms, age, by_agreement, without_gap, heard_lanes] = *undated_;
   if (by_agreement) {
     const std::optional<Duration> gap = archive.time().since(cut_ms);
-    if (gap) {
-      const std::optional<Duration> believed = checked(*gap, age);
-      checks_gap_ = !believed;
-      if (!believed) return;
-      created_ = std::min(created_, now - *believed - age);
-    }
+    if (gap) created_ = std::min(created_, now - std::min(*gap, lanes_gap().value_or(*gap)) - age);
     if (!gap && !archive.time().has_heard_all()) return;
     if (gap || archive.time().agreed()) return undated_.reset();
   }
@@ -125,24 +155,6 @@ void VotingClock::date() {
   if (created >= without_gap - deadline::kCutsKept)
     created_ = std::min(created_, std::max(created, without_gap - deadline::kLongestStop));
   if (!by_agreement) undated_.reset();
-}
-
-// Most clocks may have jumped ahead. So a gap that takes time off the countdown is no longer than a lane that
-// has kept running has lacked the shard, or than the boot clocks that have seen the battle begin allow.
-std::optional<Duration> VotingClock::checked(Duration gap, Duration age) {
-  const Duration left = staged_.voting_left();
-  if (left <= deadline::kGrace || age + gap + left <= staged_.scheduled_close() + deadline::kLongestStop)
-    return gap;
-  const Time now = term_.node.now();
-  const std::optional<Time> led = uses_.lanes.last_led(term_.shard);
-  // A leader since this member's restart that has made no cut has not ended the gap.
-  if (led && *led != kLongAgo && *led < staged_.cut_at) return std::min(gap, now - *led);
-  const std::vector<BootMoment>& born = staged_.roll->born;
-  asked_ = std::min(asked_, now);
-  const bool awaits_machines = now < asked_ + kOthersAnswer && uses_.time.ask(born);
-  if (awaits_machines || (!led && now < term_.began + kOthersAnswer)) return std::nullopt;
-  const std::optional<Duration> true_age = uses_.time.since(born);
-  return true_age ? std::min(gap, *true_age - age) : gap;
 }
 
 void VotingClock::on_cut(Time next_slot) {

@@ -35,7 +35,7 @@ class VotingClock {
   const Close& close() const { return *close_; }
 
  private:
-  // What only wall clocks can put right, after a gap in the cuts that no running member has measured.
+  // A gap in the cuts that no running member has measured.
   struct Undated {
     // When the newest cut was made.
     WallMs cut_ms;
@@ -44,13 +44,20 @@ class VotingClock {
     bool by_agreement;
     // When the battle was created, if there was no gap.
     Time without_gap;
+    // Its leader was hearing the lanes.
+    bool heard_lanes;
   };
 
-  // Takes the battle's age from the members' wall clocks, if it needs to.
+  // Finds the battle's age, if it needs to.
   void date();
-  // What is left of a gap that the wall clocks show after a cut of that age. Empty while other clocks are
-  // awaited.
-  std::optional<Duration> checked(Duration gap, Duration age);
+  // Asks the machines that have seen the battle begin, and gives them and the lanes a moment to answer.
+  bool awaits_other_clocks();
+  std::span<const BootMoment> born() const;
+  // For how long a lane that has kept running has lacked the shard.
+  std::optional<Duration> lanes_gap() const;
+  // By a clock that cannot be set.
+  std::optional<Duration> measured_gap() const;
+  void date_by_wall_clocks();
   // Says whether a break is on.
   bool look();
   bool may_be_in_break() const;
