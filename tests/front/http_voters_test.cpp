@@ -40,6 +40,17 @@ TEST_F(DoorsVoters, IncludeOneWhoHasOnlyEnrolled) {
   EXPECT_THAT(count(), testing::Pair(1, 1));
 }
 
+TEST_F(DoorsVoters, AreToldTheTimeThatIsLeftNow) {
+  const auto left_after = [&](const std::string& what, const std::string& body) {
+    return ok("POST", battle + what + kVisit, viewer, body).at("time_left_s").to_number<double>();
+  };
+  const double first = left_after("/enrol", "");
+  sim.run_for(3s);
+  EXPECT_NEAR(left_after("/enrol", ""), first - 3, 0.8);
+  sim.run_for(3s);
+  EXPECT_NEAR(left_after("/sign-off", R"({"leaves": true})"), first - 6, 0.8);
+}
+
 TEST_F(DoorsVoters, NeedAVisitOrAnEnrolmentToVote) {
   const std::string vote = fmt::format(R"({{"id": "{}", "host": "bo"}})", to_string(VoteId{1, 1}));
   const auto without_visit = [&] { return call_if("", "POST", battle + "/votes", vote, viewer); };

@@ -411,13 +411,13 @@ TEST(ShutDoors, HoldNoCloseOnceThoseWhoWereSentOnHaveArrived) {
 }
 
 TEST(ShutDoors, HoldNoCloseForAVoterWhoseEdgeWasLostLongBefore) {
-  Contest contest(1, 0s, kSevenMachines, 15s, 28);
+  Contest contest(1, 0s, kSevenMachines, 65s, 28);
   Cluster& cluster = contest.cluster;
   cluster.join(contest.battle, {}, 3).go_offline(true);
   cluster.crash(node_id("edge3"));
-  contest.run_to(15s);
+  contest.run_to(65s);
   shut_door(cluster, node_id("edge13"));
-  EXPECT_LE(contest.judge(), 21s);
+  EXPECT_LE(contest.judge(), 71s);
 }
 
 // With its own edge, four of six take nobody. It gets to an open one only after 9 s.

@@ -8,11 +8,12 @@ class AmidShutDoors : public testing::Test {
  protected:
   // The next edges ignore a crowd and the battle's voters with it.
   void shut(size_t doors, Duration span = 10s) {
-    for (const NodeId edge : std::span(edges).subspan(1, doors)) {
-      cluster.edge(edge)->shut_until = cluster.now() + span;
-      for (Duration after = 0s; after < span; after += 100ms)
-        cluster.sim().after(after, edge, [this, edge] { cluster.edge(edge)->edge.turned_away(); });
-    }
+    for (const NodeId edge : std::span(edges).subspan(1, doors)) shut_door(edge, span);
+  }
+  void shut_door(NodeId edge, Duration span) {
+    cluster.edge(edge)->shut_until = cluster.now() + span;
+    for (Duration after = 0s; after < span; after += 100ms)
+      cluster.sim().after(after, edge, [this, edge] { cluster.edge(edge)->edge.turned_away(); });
   }
 
   Contest contest{1, 4s, {.edges = 6, .relays = 2, .mixers = 2, .stage_cells = 1, .tally_cells = 1}};
@@ -43,7 +44,32 @@ TEST_F(AmidShutDoors, ALostEdgesVoterLosesNoVoteThoughItKnowsNoOpenOne) {
   shut(2, 20s);
   contest.viewers[0]->use_edges({cluster.member(edges[1]).url, cluster.member(edges[2]).url});
   cluster.crash(edges[0]);
-  contest.judge(/*short_voters=*/1);
+  contest.judge();
+}
+
+TEST_F(AmidShutDoors, ALostEdgesVoterIsAwaitedForAMinuteAndThenUnheard) {
+  contest.run_to(kVoting - 1s);
+  shut(2, 100s);
+  contest.viewers[0]->use_edges({cluster.member(edges[1]).url, cluster.member(edges[2]).url});
+  cluster.crash(edges[0]);
+  contest.run_to(kVoting + 58s);
+  EXPECT_EQ((*cluster.command(contest.battle, command::Read{}))->outcome, Outcome::pending);
+  contest.run_to(kVoting + 63s);
+  const BattlePtr final = *cluster.command(contest.battle, command::Read{});
+  EXPECT_EQ(final->outcome, Outcome::exact);
+  EXPECT_EQ(final->voter_count.value().unheard, 1);
+}
+
+TEST_F(AmidShutDoors, OneWhoIsSentToOneLosesNoVoteThoughItIsOutForLong) {
+  contest.run_to(kVoting - 2s);
+  SimViewer& mover = *contest.viewers[0];
+  cluster.drain(edges[0]);
+  while (mover.client().edge() == 0) cluster.run_for(100us);
+  shut_door(edges.at(mover.client().edge()), 20s);
+  mover.go_offline(true);
+  cluster.run_for(15s);
+  mover.go_offline(false);
+  contest.judge();
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ class OwnWord : public testing::Test {
  protected:
   static constexpr Duration kZero = 20s;
 
-  explicit OwnWord(Format format = kFormat) : contest(1, 0s, kSmallCluster, kZero, 0, format) {}
+  OwnWord() : contest(1, 0s, kSmallCluster, kZero, 0) {}
 
   std::vector<SimViewer*> join(
       size_t count, const std::function<void(Line&)>& prepare = [](Line&) {}) {
@@ -77,8 +77,7 @@ TEST_F(OwnWord, OfAClientWithoutAVisitIsNotAGatewaysPong) {
     line.gateway = line.proxied = true;
     line.shows_visit = false;
   }));
-  EXPECT_GE(final()->points.at(0).total() + final()->voter_count.value().unheard, 6);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(final()->points.at(0).total(), 6), "points");
+  EXPECT_EQ(final()->points.at(0).total(), 6);
 }
 
 // Each edge has room for one viewer, and has it. A further one gets in only for its vote.
@@ -148,8 +147,7 @@ TEST_F(BehindAProxy, ClientsWithoutVisitsAreAwaitedIfItStops) {
 
 TEST_F(BehindAProxy, ClientsWithoutVisitsAreAwaitedIfItStopsWithTheirOwnCode) {
   vote_in_an_outage(join_without_visits(6), Socket::Ending::close_frame);
-  EXPECT_GE(final()->points.at(0).total() + final()->voter_count.value().unheard, 6);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(final()->points.at(0).total(), 6), "points");
+  EXPECT_EQ(final()->points.at(0).total(), 6);
 }
 
 TEST_F(BehindAProxy, ClosedTabsWithoutVisitsAreNotAwaitedIfOthersStay) {
@@ -269,45 +267,6 @@ TEST_F(OwnWord, IsNotNeededFromABannedViewer) {
   join(1);
   ASSERT_TRUE(cluster.command(battle, command::Ban{{7}}));
   EXPECT_EQ(final()->voter_count, (VoterCount{2, 0, 0}));
-}
-
-// Its apps may offer a vote to a viewer who is not enrolled.
-class OwnWordInFormat10 : public OwnWord {
- protected:
-  OwnWordInFormat10() : OwnWord(10) {}
-};
-
-TEST_F(OwnWordInFormat10, IsMissingFromASpectatorWhoMayHaveSignedInAtASilentEdge) {
-  join(3);
-  SimViewer& spectator = cluster.add_viewer(2, {.battle = battle, .only_watches = true});
-  spectator.join(battle, {});
-  cluster.add_viewer(1, {.battle = battle, .only_watches = true}).join(battle, {});
-  contest.run_to(kZero - 4s);
-  spectator.line().offline = true;
-  cluster.cut(node_id("edge2"));
-  EXPECT_EQ(final()->voter_count, (VoterCount{3, 1, 1}));
-}
-
-TEST_F(OwnWordInFormat10, IsMissingFromSuchASpectatorThoughItsEarlierSocketLingers) {
-  join(3);
-  SimViewer& spectator = cluster.add_viewer(1, {.battle = battle, .only_watches = true});
-  spectator.use_edges({cluster.member(node_id("edge1")).url, cluster.member(node_id("edge2")).url});
-  spectator.join(battle, {});
-  contest.run_to(kZero - 8s);
-  spectator.line().lose_address();
-  contest.run_to(kZero - 4s);
-  spectator.line().offline = true;
-  cluster.cut(node_id("edge2"));
-  EXPECT_EQ(final()->voter_count, (VoterCount{3, 1, 1}));
-}
-
-TEST_F(OwnWordInFormat10, IsNotNeededFromTheSpectatorsOfAnEdgeThatRestarts) {
-  for (int i = 0; i < 40; ++i)
-    cluster.add_viewer(2, {.battle = battle, .only_watches = true}).join(battle, {});
-  contest.run_to(kZero - 10s);
-  cluster.crash(node_id("edge2"));
-  cluster.restart(node_id("edge2"));
-  EXPECT_EQ(final()->voter_count, (VoterCount{0, 0, 0}));
 }
 
 // No other node knows that this edge has a voter of the battle. The voter has enrolled at another.

@@ -52,11 +52,15 @@ class SimViewer final : private client::ViewerListener {
   // When the last real segment came.
   Time last_picture;
 
+  // Its screen shows time until then, whatever its countdown says.
+  Time shows_time_until = kLongAgo;
+
   std::function<void()> after_segment;
   std::function<void(Code)> after_run;
   std::function<void(const client::Cast&, VoteAnswer)> after_answer;
 
  private:
+  bool shows_time(Time now) override { return now < shows_time_until; }
   void on_segment(Time now, const client::Arrival& segment) override;
   void on_final(Time /*now*/, const protocol::Final& told) override { final = told; }
   void on_run_ended(Time now, Code code, std::optional<BattleId> next) override;

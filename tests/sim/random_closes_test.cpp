@@ -5,6 +5,7 @@
 #include <random>
 
 #include "sim/contest.h"
+#include "sim/raw_viewer.h"
 
 namespace duelcast::test {
 namespace {
@@ -13,8 +14,7 @@ namespace {
 class RandomClose {
  public:
   // Outages end at `back`.
-  explicit RandomClose(uint64_t seed, Duration back = 12s, Format format = kFormat)
-      : seed_(seed), back_(back), format_(format), random_(seed) {}
+  explicit RandomClose(uint64_t seed, Duration back = 12s) : seed_(seed), back_(back), random_(seed) {}
 
   // Each later group is up to 20 times as large, so that edges list only a sample. Some voters move, and some
   // use HTTP.
@@ -32,6 +32,7 @@ class RandomClose {
     if (draw(0, 2) != 0) return;
     const int64_t edge = draw(0, 3);
     const Duration when = between(-15s, 4s);
+    loses_an_edge_ = edge < 3;
     story_ +=
         fmt::format(" {} dies at {};", edge < 3 ? fmt::format("edge{}", edge) : "the leader", when / 1ms);
     at(when, [=, this] {
@@ -53,12 +54,23 @@ class RandomClose {
     plan_drain();
   }
 
+  // It watches to the end. If it is `wild`, it also has 15 sockets that send whatever is valid.
+  void add_one_token(bool wild) {
+    const Grant grant{.battle = contest_.battle, .token = 1};
+    at(-kZero + 1s, [=, this] { cluster_.add_viewer(0, grant).join(contest_.battle, {}); });
+    for (Duration when = -15s; wild && when < 5s; when += 5ms) at(when, [=, this] { misbehave(grant); });
+  }
+
+  bool loses_an_edge() const { return loses_an_edge_; }
+  Duration closed() const { return closed_; }
+
   Outcome play() {
     BattlePtr final;
     for (Duration age = kZero + 6s; !final || final->phase == Phase::voting; age += 2s) {
       contest_.run_to(age);
       final = *cluster_.command(contest_.battle, command::Read{});
     }
+    closed_ = 1ms * static_cast<int64_t>(final->closed_ms - final->created_ms);
     const uint64_t lacking = taps_ - final->points.at(0).total();
     EXPECT_GE(final->voter_count.value().unheard, lacking) << seed_;
     fmt::print("seed {} unheard {} lacking {} forced {} closed {}:{}\n", seed_, final->voter_count->unheard,
@@ -111,6 +123,27 @@ class RandomClose {
     }
   }
 
+  void misbehave(const Grant& grant) {
+    auto& socket = sockets_.at(mischief_() % sockets_.size());
+    if (!socket || socket->closed() || mischief_() % 100 == 0)
+      socket = std::make_unique<RawViewer>(cluster_, mischief_() % kSmallCluster.edges, grant);
+    const protocol::Visit visit = 1 + mischief_() % 100;
+    switch (mischief_() % 5) {
+      case 0:
+        return socket->join(contest_.battle, visit, static_cast<protocol::Join::Stance>(mischief_() % 3));
+      case 1:
+        return socket->say(protocol::Leave{static_cast<protocol::Leave::Votes>(mischief_() % 3)});
+      case 2:
+        return socket->show_token(grant);
+      default:
+        const RawViewer* other = sockets_.at(mischief_() % sockets_.size()).get();
+        socket->say(protocol::CastVotes{{{0, contest_.battle, {0, 2}, 1}},
+                                        mischief_() % 2 == 0,
+                                        visit,
+                                        other != nullptr ? other->pass : ""});
+    }
+  }
+
   // It votes at one edge and signs off at another, or else its last vote reaches none.
   void add_http_voter() {
     const Grant grant{.battle = contest_.battle, .token = random_(), .visit = random_() >> 16U};
@@ -130,14 +163,17 @@ class RandomClose {
 
   uint64_t seed_;
   Duration back_;
-  Format format_;
   int64_t most_times_ = 1;
   bool hides_ = false;
+  bool loses_an_edge_ = false;
   std::mt19937_64 random_;
-  Contest contest_{seed_, 0s, kSmallCluster, kZero, 0, format_};
+  Contest contest_{seed_, 0s, kSmallCluster, kZero, 0};
   Cluster& cluster_ = contest_.cluster;
   std::string story_;
   uint64_t taps_ = 0;
+  Duration closed_{};
+  std::mt19937_64 mischief_{seed_};
+  std::array<std::unique_ptr<RawViewer>, 15> sockets_;
 };
 
 TEST(CalmCloses, AreNotForcedByQuietVotersWhoGoOneByOne) {
@@ -174,22 +210,34 @@ TEST_P(RandomCloses, AreNeverForcedByPhonesThatArePutAway) {
   }
 }
 
+// A RawViewer cannot outlive its edge, so those stories are left out.
+TEST_P(RandomCloses, EndAlikeWhateverOneTokenSends) {
+  for (uint64_t seed = GetParam(); seed < 3600; seed += 3 * kSlices) {
+    RandomClose tame(seed);
+    RandomClose wild(seed);
+    for (RandomClose* battle : {&tame, &wild}) {
+      seed < 3000 ? battle->plan_outage() : battle->plan_drain();
+      battle->add_one_token(battle == &wild);
+    }
+    if (tame.loses_an_edge()) continue;
+    EXPECT_EQ(tame.play(), wild.play()) << seed;
+    EXPECT_NEAR(to_seconds(tame.closed()), to_seconds(wild.closed()), 1) << seed;
+  }
+}
+
 // It is 3 to 55 s after zero, evenly on a log scale.
 Duration end_of_outage(uint64_t seed) {
   const double share = static_cast<double>(std::mt19937_64(~seed)() % 1000) / 1000;
   return from_seconds(3 * std::pow(55.0 / 3, share));
 }
 
-// Each seed is played by the rules of 0.10.0, and then by today's.
 class FreshCloses : public testing::TestWithParam<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(DISABLED_All, FreshCloses, testing::Range<uint64_t>(20'000, 21'020));
 
 TEST_P(FreshCloses, CountEveryVoterWhoLacksAVote) {
-  for (const Format format : {Format{10}, kFormat}) {
-    RandomClose battle(GetParam(), end_of_outage(GetParam()), format);
-    battle.plan_outage();
-    battle.play();
-  }
+  RandomClose battle(GetParam(), end_of_outage(GetParam()));
+  battle.plan_outage();
+  battle.play();
 }
 
 // Every sixth has no outage.

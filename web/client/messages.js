@@ -291,7 +291,11 @@ function read(reader) {
         silenceMs: reader.ended ? 0 : 1000 * reader.uint(1),
       });
     case 26:
-      return /** @type {const} */ ({ type: "probe", stamp: reader.uint(2) });
+      return /** @type {const} */ ({
+        type: "probe",
+        stamp: reader.uint(2),
+        last: !reader.ended && reader.uint(1) !== 0,
+      });
     case 29:
       return /** @type {const} */ ({ type: "pass", pass: reader.take(reader.varint()).slice(0, MOST_PASS_BYTES) });
     case 31:

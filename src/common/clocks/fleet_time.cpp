@@ -63,7 +63,6 @@ void FleetTime::note_known() {
 // Nodes that have started together do not go on asking together.
 Duration FleetTime::next_pause() const {
   const bool in_doubt = !bounds_.sure() || record_ == ClockRecord::astray;
-  if (awaits_others_ && judges_tokens(node_)) return kLeastAskGap;
   if ((in_doubt && judges_tokens(node_)) || awaits_others_) return kAskInDoubtEvery;
   const Duration pause = hears_too_few() ? std::min(ask_every_, kAskForMoreEvery) : ask_every_;
   return pause - pause * (static_cast<uint32_t>(node_.id()) % 200) / 1000;

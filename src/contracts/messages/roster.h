@@ -177,7 +177,7 @@ struct Entry {
   void read(wire::Reader& reader) { read_sparsely(reader, *this); }
 };
 
-// One socket's stay at an edge, while it watches and may not vote.
+// One socket's stay at an edge, while it watches and may not vote. Only battles from format 10 have these.
 struct Spectator {
   // A life lists so many. A later one takes the place of one who has gone.
   using Place = uint16_t;

@@ -136,9 +136,9 @@ inline constexpr Duration kCalledAfterLeaving = 2 * kWatcherLost;
 inline constexpr Duration kQuietAfterLoss = 4500ms;
 inline constexpr Duration kLossRemembered = 60s;
 static_assert(kQuietAfterLoss >= kLongestSilence + 5 * 600ms && kQuietAfterLoss + kCallEvery < kGrace);
-// In this time a voter has tried all thirteen edges of its directions. Two of its turns may take 2 s.
-inline constexpr Duration kRoundOfEdges = 12s;
-static_assert(kRoundOfEdges >= kLongestSilence + 11 * 600ms + 2 * 2s);
+// A voter who has had to move is awaited at shut doors for the second span from the loss of its edge, which
+// is up to 2.5 s after that edge's last report.
+inline constexpr Duration kMoverAwaited = kLossRemembered + 2500ms;
 // Nothing makes a close later than this, if the battle has a stage by then.
 inline constexpr Duration kLatestClose = 64s;
 

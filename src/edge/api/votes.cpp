@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "common/battles/rules.h"
-#include "contracts/messages/roster.h"
 #include "contracts/protocol/battle_json.h"
 #include "contracts/protocol/json_reader.h"
 #include "edge/api/call.h"
@@ -123,7 +122,7 @@ void cast(const Call& call) {
   const auto send = [&edge = call.edge, id = call.battle_id(), sent, answered] {
     edge.vote(id, sent.vote, answered, sent.grant ? &*sent.grant : nullptr, sent.host);
   };
-  if (!sent.grant || sent.grant->visit != 0 || !roster::is_numbered(call.node.format())) return send();
+  if (!sent.grant || sent.grant->visit != 0) return send();
   call.edge.battle(
       call.battle_id(), &*sent.grant, {},
       [&edge = call.edge, respond = call.respond, sent, send](const Result<BattlePtr>& battle) {

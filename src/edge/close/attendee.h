@@ -15,8 +15,12 @@ class VoterLine {
     Time overdue;
   };
 
-  // Unless it is `urgent` and the edge has few viewers, it waits for the next segment.
-  virtual Ping ping(bool urgent) = 0;
+  // From `closing` on a proxy must not answer for the client. The answer to the `last` says that the client
+  // has no timely vote left.
+  enum class Occasion : uint8_t { routine, urgent, closing, last };
+
+  // A routine one waits for the next segment, and so does any at an edge with many viewers.
+  virtual Ping ping(const BattleId& id, Occasion occasion) = 0;
   // Any message or pong.
   virtual Time last_heard() const = 0;
   // Whether its screen, if it has one of that battle, has been sent that index.
@@ -58,6 +62,8 @@ struct Attendee {
   Time pictured{};
   // The visit may have a run at another edge, though it has not moved.
   bool travelled = false;
+  // See Person.
+  uint64_t holder = 0;
   // See Entry::person, kTraceable and kRenews.
   roster::Name person = 0;
   bool traceable = false;
@@ -72,9 +78,10 @@ struct Attendee {
   std::optional<roster::Name> name{};
   // The ID of its Visit, or 0 if it has none here.
   uint64_t run = 0;
-  // The log has that. Of its enrolments, only the last counts.
-  bool enrolled = false;
+  // Of its enrolments, only the last is told to its line.
   uint32_t enrolments = 0;
+  // The log has had that one.
+  bool enrolled = false;
 };
 
 }  // namespace duelcast

@@ -51,7 +51,7 @@ void Crowd::change(Person& person, Visit& visit, const auto& edit) {
   person.recount(before, visit, summary_);
   const bool opens = run.counted && ((visit.open() && (!before.counted || before.state != run.state)) ||
                                      run.number != before.number);
-  if (opens) person.report = reporter.next();
+  if (opens) visit.set_report(reporter.next());
   if (person.passless && visit.listed() && run.number != 0 && run.number != before.number)
     reporter.note_passless(run.number, run.id);
   reporter.note(opens ? 0us : haste());
@@ -93,13 +93,14 @@ Probing& Crowd::add_socket(Person& person, Attendee& attendee) {
   Probing* socket = person.find(attendee);
   if (socket == nullptr) {
     socket = &person.sockets.emplace_back(Probing{.attendee = &attendee, .came = now, .heard = now});
-    ++sockets_;
+    present_ += person.sockets.size() == 1 ? 1 : 0;
   }
   socket->restart();
   socket->renews_from = attendee.renews_from;
   socket->only_watches = attendee.only_watches;
   if (person.entry.state == Entry::State::none) person.entry.came.set(reporter.stamp_of(now));
   person.entry.person = attendee.person;
+  person.holder = attendee.holder;
   person.passless |= attendee.passless;
   if (attendee.traceable) person.entry.flags |= Entry::kTraceable;
   if (closing()) round_.set_by(std::max(hear_from_, now + kRoundGap));
@@ -112,33 +113,36 @@ void Crowd::drop_socket(Person& person, const Probing& socket, bool in_good_orde
   person.heard = std::max({person.heard, socket.heard, line != nullptr ? line->last_heard() : kLongAgo});
   if (in_good_order) person.goodbye = now;
   person.sockets.erase(&socket);
-  --sockets_;
+  present_ -= person.sockets.empty() ? 1 : 0;
   restate(person, now);
   reporter.note(haste());
+}
+
+Visit* Crowd::visit_of(const Attendee& attendee) {
+  Person* const person = find(attendee).first;
+  return person != nullptr ? person->find(attendee.run) : nullptr;
 }
 
 Visit& Crowd::visit_for(Person& person, Attendee& attendee) {
   const bool listed = attendee.visit != 0 && reporter.keeps(person.name) && person.can_list(attendee.visit);
   attendee.run = listed ? attendee.visit : ++last_own_id_;
-  return person.visit(attendee.run, listed);
+  Visit& visit = person.visit(attendee.run, listed);
+  visit.hold();
+  return visit;
+}
+
+Visit::Event Crowd::coming_of(const Attendee& attendee) const {
+  return attendee.way == Attendee::Way::idle || too_late() ? Visit::Event::passed_by : Visit::Event::came;
 }
 
 void Crowd::begin_visit(Person& person, Attendee& attendee, bool has_pass) {
-  const bool counts = has_pass || (attendee.way != Attendee::Way::idle && !too_late());
-  Visit& visit = visit_for(person, attendee);
+  const bool counts = has_pass || coming_of(attendee) == Visit::Event::came;
+  const bool listed = visit_for(person, attendee).listed();
   // Nothing could tie an unlisted run to the one that its first connection has.
   const bool repeats = attendee.way == Attendee::Way::second && reporter.keeps(person.name);
-  if (!visit.listed() && (!counts || repeats)) {
-    person.visits.pop_back();
-    return void(attendee.run = 0);
-  }
+  if (!listed && (!counts || repeats)) return person.release(std::exchange(attendee.run, 0));
   if (attendee.moved() && person.entry.runs == 0) person.entry.flags |= Entry::kResumed;
-  if (attendee.moved() && !visit.listed()) ++summary_.repeats;
-  change(person, visit, [&] {
-    if (visit.run().counted || counts)
-      visit.count(visit.run().counted ? Visit::Count::sure : Visit::Count::counts);
-    visit.take(Visit::Event::came);
-  });
+  if (attendee.moved() && !listed) ++summary_.repeats;
 }
 
 void Crowd::enter(Name name, Attendee& attendee, const std::optional<roster::Pass>& pass) {
@@ -146,14 +150,17 @@ void Crowd::enter(Name name, Attendee& attendee, const std::optional<roster::Pas
   Person& person = person_of(name);
   Entry& entry = person.entry;
   Probing& socket = add_socket(person, attendee);
-  if (attendee.way != Attendee::Way::join || attendee.travelled || pass) entry.flags |= Entry::kSingled;
-  if (person.sockets.size() == 1 && !entry.has(Entry::kSingled)) reporter.note_audience(++audience_);
+  if (attendee.way != Attendee::Way::join || attendee.travelled || pass || person.sockets.size() > 1)
+    entry.flags |= Entry::kSingled;
+  if (!entry.has(Entry::kSingled) && !std::exchange(person.in_audience, true))
+    reporter.note_audience(++audience_);
   if (attendee.moved()) entry.pictured.set(reporter.stamp_of(attendee.pictured));
   // Its screen shows no time, unless overtime comes.
   const bool latecomer = attendee.way == Attendee::Way::join && attendee.run == 0 && !pass &&
                          now >= hear_from_ && person.find(attendee.visit) == nullptr;
   if (person.find(attendee.run) == nullptr && !(latecomer && too_late()))
     begin_visit(person, attendee, pass.has_value());
+  apply(person, attendee.run, coming_of(attendee));
   if (latecomer) {
     socket.answered = socket.through = true;
     entry.flags |= Entry::kThrough;
@@ -161,7 +168,6 @@ void Crowd::enter(Name name, Attendee& attendee, const std::optional<roster::Pas
   }
   if (Visit* visit = person.find(attendee.run); visit != nullptr && pass) {
     change(person, *visit, [&] {
-      visit->count(Visit::Count::sure);
       visit->take(Visit::Event::took_over);
       visit->set_number(reporter.take_over(*pass, visit->run().number));
     });
@@ -177,13 +183,17 @@ void Crowd::part(Attendee& attendee) {
   drop_socket(*person, *socket, attendee.parting > went_away);
   if (attendee.parting == went_away) {
     closed_tabs_.add(node_.now(), person->name);
-    if (sockets_ <= kSmallCrowd) round_.set_by(node_.now() + kRoundGap);
+    if (present_ <= kSmallCrowd) round_.set_by(node_.now() + kRoundGap);
   }
   Visit* const visit = person->find(attendee.run);
   if (visit == nullptr) return;
-  if (attendee.parting == left) return clear(*person, attendee, Visit::Event::left, attendee.parted_at);
   if (attendee.parting == unserved) change(*person, *visit, [&] { visit->withdraw(); });
-  if (visit->run().counted && visit->open()) flag(*person, Entry::kSingled);
+  if (attendee.parting == left) {
+    clear(*person, attendee, Visit::Event::left, attendee.parted_at);
+  } else if (visit->run().counted && visit->open()) {
+    flag(*person, Entry::kSingled);
+  }
+  person->release(attendee.run);
 }
 
 // One who is silent will not get that word.
@@ -199,7 +209,7 @@ void Crowd::take_token(Name name, Attendee& attendee) {
   if (last == nullptr) return;
   if (name == last->name) {
     socket->only_watches = attendee.only_watches;
-    if (!attendee.only_watches) apply(*last, attendee.run, Visit::Event::came);
+    if (!attendee.only_watches) apply(*last, attendee.run, coming_of(attendee));
     return restate(*last, node_.now());
   }
   drop_socket(*last, *socket, true);
@@ -209,11 +219,12 @@ void Crowd::take_token(Name name, Attendee& attendee) {
   if (Visit* old = last->find(attendee.run)) {
     Visit& visit = visit_for(next, attendee);
     change(next, visit, [&] {
-      visit.take(Visit::Event::came);
+      visit.take(coming_of(attendee));
       // Two numbers of one visit are tied by its ID.
       if (visit.run().number != 0) return flag(*last, Entry::kSingled), flag(next, Entry::kSingled);
       change(*last, *old, [&] { old->hand_over(visit); });
     });
+    last->release(old->id());
   }
   restate(next, node_.now());
   reporter.note(name, next.entry, 0us);
@@ -250,20 +261,23 @@ void Crowd::hear(const Attendee& attendee, Time ping, Votes votes) {
 
 void Crowd::clear(Person& person, const Attendee& attendee, Visit::Event word, OwedVotes::Point at) {
   Clearing clearing{person.name, attendee.run, word, attendee.owed, at};
+  const bool may_wait = person.has_room_for_a_clearing();
   ++person.clearings;
-  if (settle(clearing)) return;
+  if (Visit* visit = person.find(attendee.run)) visit->hold();
+  if (settle(clearing, may_wait)) return;
   clearings_.push_back(std::move(clearing));
   if (!settle_.pending()) settle_.set_soon();
 }
 
 // A refused vote voids an answer to a ping, which can be asked for again. A Leave cannot, so it waits for the
 // vote to come again on its socket.
-bool Crowd::settle(const Clearing& clearing) {
+bool Crowd::settle(const Clearing& clearing, bool may_wait) {
   using enum OwedVotes::Owing;
   const auto& [name, run, word, owed, at] = clearing;
   const OwedVotes::Owing owing = owed->in(battle_, at);
   const bool leaves = word == Visit::Event::left;
-  const bool is_void = owed->has_given_up_since(at) || (owing == refused && (!leaves || owed->hung_up()));
+  const bool is_void = owed->has_given_up_since(at) || (owing == refused && (!leaves || owed->hung_up())) ||
+                       (owing != nothing && !may_wait);
   if (!is_void && owing != nothing) return false;
   Person& person = people_.at(name);
   --person.clearings;
@@ -275,18 +289,19 @@ bool Crowd::settle(const Clearing& clearing) {
     apply(person, run, word);
     reporter.note(haste());
   }
+  person.release(run);
   return true;
 }
 
 void Crowd::settle_clearings() {
-  std::erase_if(clearings_, [this](const Clearing& clearing) { return settle(clearing); });
+  std::erase_if(clearings_, [this](const Clearing& clearing) { return settle(clearing, true); });
   if (!clearings_.empty()) settle_.set_in(closing() ? deadline::kEdgeBatch : deadline::kVoteAnswer);
 }
 
-void Crowd::note(Name name, uint64_t visit_id, HttpUse use) {
+uint64_t Crowd::note(Name name, uint64_t visit_id, HttpUse use) {
   using enum Visit::Event;
   const Time now = used_ = node_.now();
-  if (use == HttpUse::watch && too_late()) return;
+  if (use == HttpUse::watch && too_late()) return 0;
   if (use < HttpUse::goodbye) used_http_ = now;
   if (use == HttpUse::vote) voted_ = now;
   const roster::Stamp stamp = reporter.stamp_of(now);
@@ -294,20 +309,19 @@ void Crowd::note(Name name, uint64_t visit_id, HttpUse use) {
   Entry& entry = person.entry;
   // A name's further visits share the run of its requests without one, so none of them can end it.
   const bool surplus = visit_id != 0 && !person.can_list(visit_id >> 1U);
-  const Visit& known = person.visit((visit_id == 0 || surplus ? name : visit_id) >> 1U, true);
+  Visit& known = person.visit((visit_id == 0 || surplus ? name : visit_id) >> 1U, true);
   const auto facts = [&](const Visit& of) {
     return std::tuple(entry.flags, of.run().state, of.run().counted, of.run().glance);
   };
   const auto before = facts(known);
   Visit visit = known;
-  if (use != HttpUse::banned) visit.count(Visit::Count::sure);
   entry.flags |= Entry::kHttp | Entry::kSingled | (use == HttpUse::open_hls ? Entry::kPlayer : 0);
   if (use == HttpUse::watch) {
     visit.date_fetch(stamp, visit_id == 0);
     visit.take(fetched);
   } else {
     visit.date_call(stamp);
-    visit.take(called);
+    visit.take(use == HttpUse::banned ? passed_by : called);
     if (use >= HttpUse::sign_off && !surplus) visit.take(use == HttpUse::sign_off ? answered : left);
     entry.flags &= ~Entry::kHttpSignedOff;
     if (use >= HttpUse::goodbye) entry.flags |= Entry::kHttpSignedOff;
@@ -318,14 +332,15 @@ void Crowd::note(Name name, uint64_t visit_id, HttpUse use) {
   const bool changed = before != facts(visit);
   if (use == HttpUse::watch) {
     const bool stale = entry.state == Entry::State::none && *entry.heard < stamp - roster::kQuiet;
-    if (!changed && !stale) return;
+    if (!changed && !stale) return (known = visit).report();
     if (stale) entry.heard.set(stamp);
   }
-  Visit& kept = *person.find(visit.id());
-  change(person, kept, [&] { kept = visit; });
-  if (!changed) return;
-  person.report = reporter.next();
-  reporter.note(0us);
+  change(person, known, [&] { known = visit; });
+  if (changed) {
+    known.set_report(reporter.next());
+    reporter.note(0us);
+  }
+  return known.report();
 }
 
 void Crowd::note_poll() {
@@ -335,26 +350,21 @@ void Crowd::note_poll() {
   if (closing()) reporter.note(deadline::kCallEvery);
 }
 
-Crowd::Spectator Crowd::add_spectator(uint64_t visit) {
-  used_ = node_.now();
-  reporter.note(spectators_.count() == 0 ? 0us : haste());
-  return spectators_.add(visit, used_);
-}
-
-void Crowd::await(Name name, RosterReporter::Saved saved) {
-  const auto found = people_.find(name);
-  reporter.await(found != people_.end() ? found->second.report : 0, std::move(saved));
+uint64_t Crowd::report_of(const Attendee& attendee) {
+  const Visit* visit = visit_of(attendee);
+  return visit != nullptr ? visit->report() : 0;
 }
 
 bool Crowd::has_enrolled(Name name) const {
   const auto found = people_.find(name);
-  const auto stays = [](const Visit& visit) { return visit.run().state != roster::Visit::State::left; };
+  const auto stays = [](const Visit& visit) {
+    return visit.run().counted && visit.run().state != roster::Visit::State::left;
+  };
   return found != people_.end() && std::ranges::any_of(found->second.visits, stays);
 }
 
 std::optional<roster::Pass> Crowd::pass_of(const Attendee& attendee) {
-  Person* const person = find(attendee).first;
-  const Visit* visit = person != nullptr ? person->find(attendee.run) : nullptr;
+  const Visit* visit = visit_of(attendee);
   if (visit == nullptr || visit->run().number == 0) return std::nullopt;
   return roster::Pass{reporter.life(), visit->run().number};
 }
@@ -366,9 +376,11 @@ void Crowd::set_overtime(bool overtime) {
   summary_.signed_off = 0;
   reporter.void_heard();
   std::erase_if(clearings_, [this](const Clearing& clearing) {
-    const bool is_void = clearing.word != Visit::Event::left;
-    if (is_void) --people_.at(clearing.name).clearings;
-    return is_void;
+    if (clearing.word == Visit::Event::left) return false;
+    Person& person = people_.at(clearing.name);
+    --person.clearings;
+    person.release(clearing.run);
+    return true;
   });
   for (auto& [name, person] : people_) {
     for (Probing& socket : person.sockets) socket.restart();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/retrace.h"
 #include "contracts/messages/calls.h"
 #include "edge/close/closed_tabs.h"
@@ -7,7 +9,6 @@
 #include "edge/close/person.h"
 #include "edge/close/reporter.h"
 #include "edge/close/sent_voters.h"
-#include "edge/close/spectator_list.h"
 
 namespace duelcast {
 
@@ -18,10 +19,11 @@ class Crowd {
  public:
   // What the answer to a ping says of the client's votes.
   enum class Votes : uint8_t { unknown, all_sent, all_answered };
+  // Of names, however many sockets they have.
   struct Hearing {
     size_t answering = 0;
-    // When each silent socket was missed.
-    std::vector<Time> missed;
+    // When each that answers on none was last missed, by Person::holder.
+    absl::flat_hash_map<uint64_t, Time> missed;
   };
 
   Crowd(Node& node, Battles& battles, const Battle& battle);
@@ -38,13 +40,11 @@ class Crowd {
   void single_out(const Attendee& attendee);
   // The socket has answered the ping of that time.
   void hear(const Attendee& attendee, Time ping, Votes votes);
-  // `visit` is 0 if the request has none.
-  void note(roster::Name name, uint64_t visit, HttpUse use);
+  // `visit` is 0 if the request has none. Gives the report that its answer must await.
+  uint64_t note(roster::Name name, uint64_t visit, HttpUse use);
   void note_poll();
-  using Spectator = SpectatorList::Ticket;
-  Spectator add_spectator(uint64_t visit);
-  // Until the log has the name's open visits.
-  void await(roster::Name name, RosterReporter::Saved saved);
+  // See Visit::report. It is 0 if the attendee has no visit here.
+  uint64_t report_of(const Attendee& attendee);
   // Whether the name has a visit here that may yet tap.
   bool has_enrolled(roster::Name name) const;
   // Nothing if the attendee has no number.
@@ -56,8 +56,8 @@ class Crowd {
   void answer(const calls::Call& call, calls::Mark& mark);
   // A change voids the clearings of all who have not left. Only a restored stage takes overtime back.
   void set_overtime(bool overtime);
-  // Pings those who have been quiet for that long, and finds the silent.
-  void go_round(Duration quiet, Hearing& hearing);
+  // Pings those who have been quiet for that long. Says whether any name is silent.
+  bool go_round(Duration quiet, Hearing& hearing);
   // The process stops soon, so nothing waits to be reported.
   void drain();
   // The log has all that this crowd knows, or has not answered for too long.
@@ -81,7 +81,7 @@ class Crowd {
  private:
   // Rounds for single attendees are so far apart at least.
   static constexpr Duration kRoundGap = 100ms;
-  // In a crowd of up to so many sockets, a few who go can pass for an outage. So it is pinged sooner, which
+  // In a crowd of up to so many names, a few who go can pass for an outage. So it is pinged sooner, which
   // tells the close when each went.
   static constexpr size_t kSmallCrowd = 32;
 
@@ -103,7 +103,9 @@ class Crowd {
   std::pair<Person*, Probing*> find(const Attendee& attendee);
   Probing& add_socket(Person& person, Attendee& attendee);
   void drop_socket(Person& person, const Probing& socket, bool in_good_order);
+  Visit* visit_of(const Attendee& attendee);
   Visit& visit_for(Person& person, Attendee& attendee);
+  Visit::Event coming_of(const Attendee& attendee) const;
   void begin_visit(Person& person, Attendee& attendee, bool has_pass);
   // Calls edit(), and then reports what has become of the visit.
   void change(Person& person, Visit& visit, const auto& edit);
@@ -113,7 +115,7 @@ class Crowd {
   void restate(Person& person, Time missed);
   void clear(Person& person, const Attendee& attendee, Visit::Event word, OwedVotes::Point at);
   // False while it has to wait.
-  bool settle(const Clearing& clearing);
+  bool settle(const Clearing& clearing, bool may_wait);
   void settle_clearings();
 
   // Returns when to look at the socket again, if before the next round.
@@ -128,12 +130,12 @@ class Crowd {
   std::optional<decltype(Battle::version)> version_;
   std::map<roster::Name, Person> people_;
   Retrace last_round_;
-  size_t sockets_ = 0;
+  // The names that have a socket.
+  size_t present_ = 0;
   // The names that its sample stands for: those who have just stayed, or have lately gone missing.
   size_t audience_ = 0;
   // The IDs of unlisted visits lie above every client's.
   uint64_t last_own_id_ = uint64_t{1} << 63U;
-  SpectatorList spectators_{reporter};
   ClosedTabs closed_tabs_;
   SentVoters sent_on_;
   roster::Summary summary_;

@@ -62,16 +62,22 @@ Time Crowd::tend(Person& person, Probing& socket, Duration quiet) {
   Time last_ping_at = socket.through ? kNever : hear_from_;
   if (socket.last_ping && !socket.through)
     last_ping_at = socket.asked == kNever ? socket.pinged + kPingAgain : kNever;
-  const bool quick = now >= finale_ && sockets_ <= kSmallCrowd;
+  const bool quick = now >= finale_ && present_ <= kSmallCrowd;
   // Everybody is to be heard after zero.
   const Time stale = std::max(now - (quick ? std::min(quiet, kQuietInFinale) : quiet), called_);
   if (socket.heard < stale) socket.heard = std::max(socket.heard, line().last_heard());
   // A small crowd may all be gone by its next usual ping.
   const Time tells_from =
-      sockets_ <= kSmallCrowd ? closed_tabs_.tells_from(socket.came, socket.pinged) : kNever;
+      present_ <= kSmallCrowd ? closed_tabs_.tells_from(socket.came, socket.pinged) : kNever;
   const bool due = socket.heard < stale || now >= tells_from || signs_out(person, socket);
   if (now >= last_ping_at || (due && socket.asked == kNever)) {
-    const VoterLine::Ping ping = line().ping(closing() || now >= tells_from || quiet < roster::kQuiet);
+    using Occasion = VoterLine::Occasion;
+    Occasion occasion = closing()                ? Occasion::closing
+                        : quiet < roster::kQuiet ? Occasion::urgent
+                                                 : Occasion::routine;
+    // Any answer shows that the proxy has outlasted those tabs.
+    if (now >= tells_from) occasion = Occasion::urgent;
+    const VoterLine::Ping ping = line().ping(battle_, now >= last_ping_at ? Occasion::last : occasion);
     socket.pinged = ping.sent;
     socket.asked = std::min(socket.asked, ping.sent);
     socket.overdue = std::min(socket.overdue, ping.overdue);
@@ -83,27 +89,28 @@ Time Crowd::tend(Person& person, Probing& socket, Duration quiet) {
                    socket.silent || !closing() ? kNever : socket.overdue});
 }
 
-void Crowd::go_round(Duration quiet, Hearing& hearing) {
+bool Crowd::go_round(Duration quiet, Hearing& hearing) {
   const Time now = node_.now();
   Time next = kNever;
-  const uint32_t spectators = spectators_.count();
-  if (spectators > 0) used_ = now;
-  spectators_.sweep(now);
-  if (spectators_.count() < spectators) reporter.note(haste());
   audience_ = 0;
+  bool any_silent = false;
   last_round_.begin(people_.size());
   for (auto at = people_.begin(); at != people_.end();) {
     auto& [name, person] = *at;
     // The tree's links lie before it.
     last_round_.pass(&*at, 4 * sizeof(void*), sizeof *at);
-    for (Probing& socket : person.sockets) {
-      next = std::min(next, tend(person, socket, quiet));
-      socket.silent ? hearing.missed.push_back(socket.asked) : void(++hearing.answering);
+    for (Probing& socket : person.sockets) next = std::min(next, tend(person, socket, quiet));
+    if (!std::ranges::all_of(person.sockets, &Probing::silent)) {
+      ++hearing.answering;
+    } else if (!person.sockets.empty()) {
+      any_silent = true;
+      Time& missed = hearing.missed.try_emplace(person.holder, kLongAgo).first->second;
+      missed = std::max(missed, std::ranges::max(person.sockets, {}, &Probing::asked).asked);
     }
-    person.drop_ended_visits();
     const roster::Entry& entry = person.entry;
     const bool missing = entry.state == roster::Entry::State::silent && person.heard > now - roster::kRecent;
-    if ((!person.sockets.empty() && !entry.has(roster::Entry::kSingled)) || missing) ++audience_;
+    person.in_audience = (!person.sockets.empty() && !entry.has(roster::Entry::kSingled)) || missing;
+    audience_ += person.in_audience ? 1 : 0;
     // Overtime would open the visits of one who was heard.
     const bool needed = !person.sockets.empty() || person.clearings > 0 || entry.signed_off > 0 ||
                         reporter.lists(name, entry) || entry.has(roster::Entry::kHttp);
@@ -114,6 +121,7 @@ void Crowd::go_round(Duration quiet, Hearing& hearing) {
   }
   round_.set(next == hear_from_ ? next : std::max(next, now + kRoundGap));
   if (now >= hear_from_) reporter.note(deadline::kCallEvery);
+  return any_silent;
 }
 
 void Crowd::drain() {
@@ -136,24 +144,24 @@ void Crowd::set_deaf(bool deaf) {
 }
 
 bool Crowd::has_voters() const {
-  return sockets_ > 0 || serves_http() || voted_ >= node_.now() - roster::kVotedLately;
+  return present_ > 0 || serves_http() || voted_ >= node_.now() - roster::kVotedLately;
 }
 
 bool Crowd::deserted() const {
-  return sockets_ == 0 && clearings_.empty() && used_ < node_.now() - roster::kVotedLately && reporter.idle();
+  return present_ == 0 && clearings_.empty() && used_ < node_.now() - roster::kVotedLately && reporter.idle();
 }
 
 bool Crowd::is_behind(bool busy) const {
   if (!closing() || !(node_.cpu().is_short() || node_.cpu().was_just_short())) return false;
-  size_t open = clearings_.size();
+  size_t open = 0;
   for (const auto& [name, person] : people_) {
+    open += person.clearings > 0 || !std::ranges::all_of(person.sockets, &Probing::through) ? 1 : 0;
     for (const Probing& socket : person.sockets) {
-      open += socket.through ? 0 : 1;
       // It seems silent too if this edge has yet to read its last answer.
       busy |= socket.silent && !socket.answered && socket.asked >= hear_from_ - kRoundGap;
     }
   }
-  return (busy && sockets_ <= kSmallCrowd) || (open >= roster::kFewVoters && 4 * open >= sockets_);
+  return (busy && present_ <= kSmallCrowd) || (open >= roster::kFewVoters && 4 * open >= present_);
 }
 
 roster::Summary Crowd::summarize() const {
@@ -166,12 +174,11 @@ roster::Summary Crowd::summarize() const {
   };
   roster::Summary summary = summary_;
   summary.busy = std::ranges::any_of(clearings_, clears_soon) ||
-                 (sockets_ > 0 && (!closing() || std::ranges::any_of(people_, answers_soon)));
+                 (present_ > 0 && (!closing() || std::ranges::any_of(people_, answers_soon)));
   summary.behind = is_behind(summary.busy);
-  summary.spectators = draining_ ? 0 : spectators_.count();
   summary.serves_http = !draining_ && serves_http();
   summary.past_taps = node_.now() >= hear_from_;
-  summary.busy |= !summary.past_taps && (summary.spectators > 0 || summary.serves_http);
+  summary.busy |= !summary.past_taps && summary.serves_http;
   return summary;
 }
 

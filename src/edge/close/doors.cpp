@@ -1,5 +1,6 @@
 #include "edge/close/doors.h"
 
+#include "base/hash.h"
 #include "contracts/messages/basics.h"
 #include "contracts/placement/homes.h"
 
@@ -30,9 +31,8 @@ void Doors::turned_away() {
   if (std::exchange(turned_away_, now) == now || !node_.hearing().heard_again(now - kComingBack)) return;
   shut_at_ = now;
   std::vector<NodeId> edges = others();
-  const bool all_tell = node_.format() >= DoorShut::kSince;
-  if (!all_tell || share_shut(edges, now) >= kMost) kept_out_ = now;
-  if (!all_tell || now < told_ + kTellEvery) return;
+  if (share_shut(edges, now) >= kMost) kept_out_ = now;
+  if (now < told_ + kTellEvery) return;
   told_ = now;
   // One that drains is nobody's neighbour any more, but is sending its voters here.
   const Fleet& fleet = node_.fleet();
@@ -44,13 +44,20 @@ void Doors::turned_away() {
   }
 }
 
-std::vector<std::string> Doors::shut_since(Time when) const {
-  std::vector<std::string> urls;
-  for (const auto& [edge, said] : shut_) {
-    const Member* member = node_.fleet().find(edge);
-    if (member != nullptr && when < said + kShutFor) urls.push_back(member->url);
+bool Doors::any_shut_since(Time when) const {
+  return std::ranges::any_of(shut_, [when](const auto& said) { return when < said.second + kShutFor; });
+}
+
+absl::flat_hash_map<uint64_t, Time> Doors::open_since() const {
+  absl::flat_hash_map<uint64_t, Time> doors;
+  for (const NodeId edge : others()) {
+    const auto said = shut_.find(edge);
+    Time& since = doors.try_emplace(hash64(node_.fleet().find(edge)->url), kLongAgo).first->second;
+    since = std::max(since, !node_.healthy(edge)  ? kNever
+                            : said != shut_.end() ? said->second + kShutFor
+                                                  : kLongAgo);
   }
-  return urls;
+  return doors;
 }
 
 std::vector<NodeId> Doors::others() const {
@@ -64,7 +71,7 @@ std::vector<NodeId> Doors::others() const {
 }
 
 bool Doors::many_shut_since(Time when) const {
-  return !shut_since(when).empty() && share_shut(others(), when) >= kMany;
+  return any_shut_since(when) && share_shut(others(), when) >= kMany;
 }
 
 double Doors::share_shut(std::span<const NodeId> others, Time since) const {

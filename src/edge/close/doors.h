@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "runtime/node/node.h"
 
@@ -23,8 +24,10 @@ class Doors {
   // The same, but for the first moment after an outage of this edge.
   Time shut_at() const { return shut_at_; }
   Time kept_out_at() const { return kept_out_; }
-  // The addresses of other edges on these machines.
-  std::vector<std::string> shut_since(Time when) const;
+  // Whether another edge on these machines has turned a client away.
+  bool any_shut_since(Time when) const;
+  // By the hashes of their addresses: since when those of them that are up have let everybody in.
+  absl::flat_hash_map<uint64_t, Time> open_since() const;
   // With this one, half of them have taken nobody.
   bool many_shut_since(Time when) const;
 

@@ -45,7 +45,7 @@ calls::Mark Marks::mark_for(const calls::Call& call) {
   return mark;
 }
 
-// A shut door that was named to them takes their first turns, and many may take all.
+// One whose named edges are all open gets in there. Any other may meet any door, for as long as it is out.
 void Marks::add_movers(const Crowd& crowd, calls::Mark& mark) {
   using enum calls::Movers::State;
   const SentVoters& sent = crowd.sent_on();
@@ -54,10 +54,14 @@ void Marks::add_movers(const Crowd& crowd, calls::Mark& mark) {
   const auto add = [&](NumberSet numbers, calls::Movers::State state) {
     if (!numbers.words.empty()) mark.movers.push_back({crowd.reporter.life(), std::move(numbers), state});
   };
-  if (doors_.many_shut_since(lately))
-    return add(sent.since(node_.now() - deadline::kLossRemembered), hindered);
+  const Time awaited = node_.now() - deadline::kLossRemembered;
+  if (doors_.many_shut_since(lately)) return add(sent.since(awaited), hindered);
   add(sent.since(lately), just_left);
-  add(sent.since(lately, doors_.shut_since(lately)), hindered);
+  const auto open_since = [doors = doors_.open_since()](uint64_t door) {
+    const auto found = doors.find(door);
+    return found != doors.end() ? found->second : kNever;
+  };
+  add(sent.astray_since(awaited, open_since), doors_.any_shut_since(lately) ? hindered : orphaned);
 }
 
 Duration Marks::extend_streak(const BattleId& battle, bool well) {

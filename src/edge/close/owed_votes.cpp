@@ -12,35 +12,41 @@ constexpr size_t kMostRefused = 1024;
 
 }  // namespace
 
-void OwedVotes::read(const protocol::CastVote& vote) {
-  const Tagged fresh{{vote.battle, vote.id}, point_.votes++};
+OwedVotes::Rights OwedVotes::rights_of(const Grant& grant) {
+  const uint64_t where = grant.battle ? grant.battle->nonce : hash64(grant.room);
+  return grant.only_watches ? 0 : mix64(grant.person, where);
+}
+
+void OwedVotes::read(const protocol::CastVote& vote, Rights rights) {
+  const Tagged fresh{{vote.battle, vote.id}, point_.votes++, rights};
   Tagged& tagged = by_tag_.try_emplace(vote.tag, fresh).first->second;
-  tagged = {fresh.vote, tagged.vote == fresh.vote ? tagged.turn : fresh.turn};
+  tagged = {fresh.vote, tagged.vote == fresh.vote ? tagged.turn : fresh.turn, rights};
 }
 
 bool OwedVotes::answer(const protocol::CastVote& vote, VoteAnswer answer) {
   const Named named{vote.battle, vote.id};
   const auto open = by_tag_.find(vote.tag);
   if (open == by_tag_.end() || open->second.vote != named) return false;
+  note(named, open->second.rights, answer);
   is_lasting(answer) ? by_tag_.erase(open) : void(open->second.refused = true);
-  note(named, answer);
   return true;
 }
 
-void OwedVotes::answer_at_once(const protocol::CastVote& vote, VoteAnswer answer) {
+void OwedVotes::answer_at_once(const protocol::CastVote& vote, Rights rights, VoteAnswer answer) {
   const Named named{vote.battle, vote.id};
   if (const auto last = by_tag_.find(vote.tag); last != by_tag_.end() && last->second.vote != named)
     by_tag_.erase(last);
-  note(named, answer);
+  note(named, rights, answer);
 }
 
-void OwedVotes::note(const Named& vote, VoteAnswer answer) {
+void OwedVotes::note(const Named& vote, Rights rights, VoteAnswer answer) {
   if (!is_lasting(answer)) {
-    if (refused_.size() < kMostRefused) refused_.insert(vote);
+    if (refused_.size() < kMostRefused) refused_.try_emplace(vote, rights);
     refused_too_many_ |= !refused_.contains(vote);
-  } else if (refused_.erase(vote) > 0 && answer.verdict == Verdict::forbidden) {
-    // A new token's refusal says nothing of what the earlier one would have got.
-    give_up();
+  } else if (const auto first = refused_.find(vote); first != refused_.end()) {
+    // A refusal under other rights says nothing of what the vote would have got under its own.
+    if (answer.verdict == Verdict::forbidden && first->second != rights) give_up();
+    refused_.erase(first);
   }
 }
 
@@ -52,7 +58,7 @@ void OwedVotes::forget() {
 
 OwedVotes::Owing OwedVotes::in(const BattleId& battle, Point until) const {
   const auto is_its = [&](const Named& vote) { return vote.first == battle; };
-  if (refused_too_many_ || std::ranges::any_of(refused_, is_its)) return Owing::refused;
+  if (refused_too_many_ || std::ranges::any_of(std::views::keys(refused_), is_its)) return Owing::refused;
   const auto awaited = [&](const Tagged& tagged) {
     return !tagged.refused && tagged.turn < until.votes && is_its(tagged.vote);
   };

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "contracts/model/grant.h"
 #include "contracts/protocol/messages.h"
 
 namespace duelcast {
@@ -19,12 +20,16 @@ class OwedVotes {
     uint32_t given_up = 0;
   };
 
+  // Stands for all of a token that decides whether a vote is `forbidden`.
+  using Rights = uint64_t;
+  static Rights rights_of(const Grant& grant);
+
   // The tag now stands for this vote. Its last one may have had its answer from another edge.
-  void read(const protocol::CastVote& vote);
+  void read(const protocol::CastVote& vote, Rights rights);
   // False if the client no longer awaits that answer under the vote's tag.
   bool answer(const protocol::CastVote& vote, VoteAnswer answer);
   // For a vote that is answered as it is read.
-  void answer_at_once(const protocol::CastVote& vote, VoteAnswer answer);
+  void answer_at_once(const protocol::CastVote& vote, Rights rights, VoteAnswer answer);
   // The client has a lasting answer to every vote, from whichever edge.
   void forget();
   void give_up() { ++point_.given_up; }
@@ -45,14 +50,16 @@ class OwedVotes {
     Named vote;
     // So many votes had come before its first copy.
     uint64_t turn = 0;
+    // Of its last copy.
+    Rights rights = 0;
     bool refused = false;
   };
 
-  void note(const Named& vote, VoteAnswer answer);
+  void note(const Named& vote, Rights rights, VoteAnswer answer);
 
   absl::flat_hash_map<uint16_t, Tagged> by_tag_;
-  // The client may send these again under other tags.
-  absl::btree_set<Named> refused_;
+  // The client may send these again under other tags. Each has the rights under which it was first refused.
+  absl::btree_map<Named, Rights> refused_;
   Point point_;
   bool refused_too_many_ = false;
   bool hung_up_ = false;

@@ -21,13 +21,9 @@ Visit& Person::visit(uint64_t id, bool listed) {
   return known != nullptr ? *known : visits.emplace_back(id, listed);
 }
 
-void Person::drop_ended_visits() {
-  if (visits.size() <= sockets.size() || clearings > 0) return;
-  const auto ended = [this](const Visit& visit) {
-    const auto has_it = [&](const Probing& socket) { return socket.attendee->run == visit.id(); };
-    return !visit.listed() && std::ranges::none_of(sockets, has_it);
-  };
-  visits.erase(std::ranges::remove_if(visits, ended).begin(), visits.end());
+void Person::release(uint64_t id) {
+  Visit* const visit = find(id);
+  if (visit != nullptr && !visit->release() && !visit->listed()) visits.erase(visit);
 }
 
 void Person::recount(const roster::Visit& before, const Visit& visit, roster::Summary& summary) {

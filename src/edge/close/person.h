@@ -38,8 +38,10 @@ struct Person {
   // Whether the entry has room for that visit.
   bool can_list(uint64_t id);
   Visit& visit(uint64_t id, bool listed);
-  // Drops the unlisted visits that no socket or clearing can change any more.
-  void drop_ended_visits();
+  // See Visit::hold. An unlisted visit goes with its last holder, since nothing can name it again.
+  void release(uint64_t id);
+  // One token must not pile them up. A word beyond these is void.
+  bool has_room_for_a_clearing() const { return clearings < sockets.size() + roster::Entry::kMostVisits; }
   // Brings the entry's counts and `summary` in step with a visit that was as `before`.
   void recount(const roster::Visit& before, const Visit& visit, roster::Summary& summary);
   roster::Entry::State presence() const;
@@ -52,12 +54,14 @@ struct Person {
   // When a socket that is silent or gone was last heard, and when one last ended in good order.
   Time heard = kLongAgo;
   Time goodbye = kLongAgo;
-  // The first report that has all its open visits.
-  uint64_t report = 0;
   // Its words that wait for their votes' answers.
   uint32_t clearings = 0;
+  // Stands for its `sub` or its token in every battle.
+  uint64_t holder = 0;
   // See Attendee.
   bool passless = false;
+  // It is counted in Crowd::audience_.
+  bool in_audience = false;
 };
 
 }  // namespace duelcast

@@ -117,10 +117,6 @@ void RosterReporter::note_answer(roster::Name name, const roster::Entry& entry, 
   }
 }
 
-void RosterReporter::note(roster::Spectator::Place place, const roster::Spectator& spectator) {
-  unsaved_spectators_[place] = {spectator, next()};
-}
-
 void RosterReporter::await(uint64_t number, Saved saved) {
   if (number <= saved_) return saved(true);
   waits_.push_back({number, node_.now() + deadline::kHandBackRelayed, std::move(saved)});
@@ -142,7 +138,6 @@ void RosterReporter::take(const roster::Reported& reported) {
   halvings_ = std::max(halvings_, reported.halvings);
   const auto is_saved = [this](const auto& each) { return each.second.second <= saved_; };
   absl::erase_if(unsaved_, [&](const auto& each) { return is_saved(each) || !keeps(each.first); });
-  absl::erase_if(unsaved_spectators_, is_saved);
   absl::erase_if(unsaved_standings_, is_saved);
   absl::erase_if(unsaved_moves_, is_saved);
   absl::erase_if(unsaved_passless_, is_saved);
@@ -164,9 +159,7 @@ roster::Report RosterReporter::make(Way& way) {
     for (auto& [name, entry] : std::exchange(held_, {})) unsaved_[name] = {std::move(entry), next()};
   }
   roster::Report report{battle_, node_.id(), life_, ++made_, {stamp_of(now).count()}, summarize_()};
-  const bool few =
-      unsaved_.size() + unsaved_spectators_.size() + unsaved_moves_.size() + unsaved_passless_.size() <=
-      kFewItems;
+  const bool few = unsaved_.size() + unsaved_moves_.size() + unsaved_passless_.size() <= kFewItems;
   const bool repeats = !numbered_ || few || now >= way.repeated + kRepeatEvery;
   report.after = repeats ? saved_ : std::max(saved_, way.last);
   way = {made_, report.after == saved_ ? now : way.repeated};
@@ -178,7 +171,6 @@ roster::Report RosterReporter::make(Way& way) {
     }
   };
   copy(unsaved_, report.entries);
-  copy(unsaved_spectators_, report.spectators);
   roster::Numbers& numbers = report.numbers;
   copy(unsaved_moves_, numbers.moves);
   copy(unsaved_passless_, numbers.passless);

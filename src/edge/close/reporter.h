@@ -51,10 +51,9 @@ class RosterReporter {
   void note(roster::Name name, const roster::Entry& entry, Duration within);
   // The same for a change by the close's last ping, which the entry's number may tell by itself.
   void note_answer(roster::Name name, const roster::Entry& entry, Duration within);
-  // It goes with the next report.
-  void note(roster::Spectator::Place place, const roster::Spectator& spectator);
   // The number of the first report that will have what was noted so far.
   uint64_t next() const { return made_ + 1; }
+  bool has_saved(uint64_t number) const { return number <= saved_; }
   // `saved` may run at once.
   void await(uint64_t number, Saved saved);
   // Ends the waits that have lasted too long, or all of them once the battle needs no more voters.
@@ -105,7 +104,6 @@ class RosterReporter {
   Unsaved<roster::Name, roster::Entry> unsaved_;
   // Those of them that have had no change but by `note_answer`.
   absl::flat_hash_set<roster::Name> only_answered_;
-  Unsaved<roster::Spectator::Place, roster::Spectator> unsaved_spectators_;
   Unsaved<roster::Number, Standing> unsaved_standings_;
   Unsaved<roster::Number, roster::Pass> unsaved_moves_;
   Unsaved<roster::Number, uint64_t> unsaved_passless_;

@@ -25,13 +25,12 @@ class SentVoters {
   NumberSet since(Time when) const {
     return select(when, [](const Sent& /*sent*/) { return true; });
   }
-  // Those who may have dialled one of these addresses first.
-  NumberSet since(Time when, std::span<const std::string> urls) const {
-    std::vector<uint64_t> doors(urls.size());
-    std::ranges::transform(urls, doors.begin(), [](const std::string& url) { return hash64(url); });
+  // Those who may have gone beyond the edges that they were told of. `open_since` says of the hash of an
+  // address from when on its door is known to have been open.
+  NumberSet astray_since(Time when, const auto& open_since) const {
     return select(when, [&](const Sent& sent) {
-      return sent.named.empty() ? !doors.empty()
-                                : std::ranges::find_first_of(sent.named, doors) != sent.named.end();
+      const auto was_open = [&](uint64_t door) { return open_since(door) <= sent.at; };
+      return sent.named.empty() || !std::ranges::all_of(sent.named, was_open);
     });
   }
 

@@ -11,6 +11,8 @@ class Visit {
   enum class Event : uint8_t {
     // It has joined, resumed, voted or signed in, so it may tap from now on.
     came,
+    // The same of a socket that is idle, or has come when no screen shows time. This edge offers it no vote.
+    passed_by,
     // It has joined when no screen shows time any more.
     came_late,
     // It has shown its pass, so this run stands for all its earlier ones.
@@ -25,16 +27,12 @@ class Visit {
     left,
     overtime,
   };
-  // Whether the roster counts it as a voter. One that `knows` only clears the visit's runs at other edges.
-  // One that is `sure` has had several sockets here, or has taken the place of its pass's number.
-  enum class Count : uint8_t { knows, counts, sure };
 
   // The roster learns the `id` only of one that is `listed`. Any other's is this edge's own.
   Visit(uint64_t id, bool listed) : run_{id}, listed_(listed) {}
 
+  // Sets both its state, and whether the roster counts it as a voter.
   void take(Event event);
-  // A count only rises.
-  void count(Count least);
   // Its first socket ended before anything was answered, so this edge has made no voter of it.
   void withdraw();
   // It goes on under another name, as `next`.
@@ -43,6 +41,13 @@ class Visit {
   void date_fetch(roster::Stamp now, bool glimpse);
   void date_call(roster::Stamp now);
   void set_number(roster::Number number) { run_.number = number; }
+  // The first report that has its number, and has it open. Nothing may tell its client that it is enrolled
+  // before the log has that one.
+  uint64_t report() const { return report_; }
+  void set_report(uint64_t report) { report_ = report; }
+  // Its sockets and open clearings hold it. Says whether any is left.
+  void hold() { ++holders_; }
+  bool release() { return --holders_ > 0; }
 
   const roster::Visit& run() const { return run_; }
   uint64_t id() const { return run_.id; }
@@ -50,8 +55,16 @@ class Visit {
   bool open() const { return run_.state == roster::Visit::State::open; }
 
  private:
+  // One that `knows` only clears the visit's runs at other edges. One that is `sure` cannot be withdrawn.
+  enum class Count : uint8_t { knows, counts, sure };
+
+  // A count only rises.
+  void count(Count least);
+
   roster::Visit run_;
+  uint64_t report_ = 0;
   roster::When first_call_{};
+  uint32_t holders_ = 0;
   Count count_ = Count::knows;
   bool listed_;
 };

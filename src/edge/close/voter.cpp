@@ -14,6 +14,7 @@ void Voter::part(const auto& parting_of) {
     attendee->parted_at = owed_->point();
     if (Crowd* crowd = voters_.find(attendee->battle)) crowd->part(*attendee);
     attendee->line = nullptr;
+    between_visits_ = true;
     return true;
   };
   attendees_.erase(std::ranges::remove_if(attendees_, parts).begin(), attendees_.end());
@@ -51,6 +52,7 @@ const std::shared_ptr<Attendee>& Voter::attendee_in(const BattleId& id) {
 
 void Voter::arrive(const BattleId& id, const Grant& grant, const Arrival& arrival) {
   if (grant.only_watches) return;
+  between_visits_ = false;
   const std::shared_ptr<Attendee>& attendee = attendee_in(id);
   if (attendee->name && attendee->way >= std::min(arrival.way, Attendee::Way::resume)) return;
   attendee->visit = visit_;
@@ -67,6 +69,7 @@ void Voter::arrive(const BattleId& id, const Grant& grant, const Arrival& arriva
 Voting::Enrol Voter::arrive_to_vote(const BattleId& id, const Grant& grant, const Arrival& arrival,
                                     bool doubled) {
   voted_ = true;
+  between_visits_ = false;
   const std::shared_ptr<Attendee>& attendee = attendee_in(id);
   if (!attendee->name || attendee->way == Attendee::Way::idle) arrive(id, grant, arrival);
   if (Crowd* crowd = doubled ? voters_.find(id) : nullptr) crowd->single_out(*attendee);
@@ -152,7 +155,12 @@ Duration Voter::time_for_last_word() const {
   return longest;
 }
 
-const Attendee* Voter::unenrolled(const BattleId& id) const {
+const Attendee* Voter::newcomer_in(const BattleId& id) const {
+  const Attendee* attendee = unsaved_in(id);
+  return attendee != nullptr && !attendee->moved() ? attendee : nullptr;
+}
+
+const Attendee* Voter::unsaved_in(const BattleId& id) const {
   for (const std::shared_ptr<Attendee>& attendee : attendees_) {
     if (attendee->battle == id && attendee->name && !attendee->enrolled) return attendee.get();
   }

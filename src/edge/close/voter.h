@@ -44,12 +44,17 @@ class Voter {
 
   // 0 after a Leave, or if its client has shown none.
   protocol::Visit visit() const { return visit_; }
+  bool has_pass() const { return !pass_.empty(); }
   bool has_shown_visit() const { return has_shown_visit_; }
   // See Crowd, for any of its battles.
   Duration time_for_last_word() const;
   bool attends() const { return !attendees_.empty(); }
-  // Null unless it has entered the battle, and the log has yet to get that.
-  const Attendee* unenrolled(const BattleId& id) const;
+  // It has entered the battle, and the log has yet to get that.
+  bool awaits_roster(const BattleId& id) const { return unsaved_in(id) != nullptr; }
+  // Null unless it awaits the roster, and has not come from another connection.
+  const Attendee* newcomer_in(const BattleId& id) const;
+  // It has ended a visit, and its next vote would begin another.
+  bool is_between_visits() const { return between_visits_; }
   const std::shared_ptr<OwedVotes>& owed();
   // The second may read what the first has loaded.
   void prefetch() const;
@@ -58,6 +63,7 @@ class Voter {
   }
 
  private:
+  const Attendee* unsaved_in(const BattleId& id) const;
   const std::shared_ptr<Attendee>& attendee_in(const BattleId& id);
   // Ends the attendees for which `parting_of` gives a parting.
   void part(const auto& parting_of);
@@ -72,6 +78,7 @@ class Voter {
   bool passless_ = false;
   bool has_shown_visit_ = false;
   bool voted_ = false;
+  bool between_visits_ = false;
 };
 
 }  // namespace duelcast

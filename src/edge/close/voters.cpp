@@ -15,8 +15,10 @@ static_assert(kTick + deadline::kCallEvery <= roster::kReportAtEnd);
 // From the last report of an edge until its voters have moved.
 constexpr Duration kMove = roster::kReportEvery + deadline::kQuietAfterLoss;
 
+uint64_t holder_of(const Grant& grant) { return grant.subject != 0 ? grant.subject : grant.token; }
+
 roster::Name name_of(const Grant& grant, const Battle& battle) {
-  return mix64(grant.subject != 0 ? grant.subject : grant.token, battle.ballot.key);
+  return mix64(holder_of(grant), battle.ballot.key);
 }
 
 }  // namespace
@@ -53,6 +55,7 @@ std::optional<roster::Name> Voters::admit(const BattleId& id, const Grant& grant
 // A token that is its own name gives its holder another one when it is renewed.
 void Voters::describe_token(Attendee& attendee, const Grant& grant) const {
   const uint64_t key = battles_.find(attendee.battle)->ballot.key;
+  attendee.holder = holder_of(grant);
   attendee.person = grant.person != grant.subject ? mix64(grant.person, key) : 0;
   const WallMs left_ms = grant.expires - std::min(grant.expires, fleet_time(node_).latest);
   const bool keeps_name = grant.subject != 0 || left_ms > WallMs{48h / 1ms};
@@ -81,19 +84,18 @@ void Voters::take_token(const std::shared_ptr<Attendee>& attendee, const Grant& 
 
 void Voters::enrol(const std::shared_ptr<Attendee>& attendee) {
   attendee->enrolled = false;
-  await(attendee->battle, *attendee->name,
-        [this, weak = std::weak_ptr(attendee), turn = ++attendee->enrolments](bool saved) {
-          const std::shared_ptr<Attendee> same = weak.lock();
-          if (!same || same->line == nullptr || same->enrolments != turn) return;
-          if (!saved) return enrol(same);
-          same->enrolled = true;
-          Crowd* const crowd =
-              same->visit != 0 && same->way != Attendee::Way::second ? find(same->battle) : nullptr;
-          const auto pass = crowd != nullptr ? crowd->pass_of(*same) : std::nullopt;
-          const Battle* battle = pass ? battles_.find(same->battle) : nullptr;
-          same->line->on_enrolled(same->battle,
-                                  battle != nullptr ? sign_pass(*battle, same->visit, *pass) : "");
-        });
+  await(*attendee, [this, weak = std::weak_ptr(attendee), turn = ++attendee->enrolments](bool /*saved*/) {
+    const std::shared_ptr<Attendee> same = weak.lock();
+    if (!same || same->line == nullptr || same->enrolments != turn) return;
+    Crowd* const crowd = find(same->battle);
+    // Another socket may have given the visit a new number meanwhile.
+    if (crowd != nullptr && !crowd->reporter.has_saved(crowd->report_of(*same))) return enrol(same);
+    same->enrolled = true;
+    const bool takes_pass = crowd != nullptr && same->visit != 0 && same->way != Attendee::Way::second;
+    const auto pass = takes_pass ? crowd->pass_of(*same) : std::nullopt;
+    const Battle* battle = pass ? battles_.find(same->battle) : nullptr;
+    same->line->on_enrolled(same->battle, battle != nullptr ? sign_pass(*battle, same->visit, *pass) : "");
+  });
 }
 
 bool Voters::takes_pass(const BattleId& id, protocol::Visit visit, std::string_view pass) const {
@@ -113,21 +115,14 @@ bool Voters::lacks(const Battle& battle, const Grant& grant) {
   return crowd == nullptr || !crowd->has_enrolled(name_of(grant, battle));
 }
 
-// Where only an enrolled voter is offered a vote, a spectator at a lost edge can have none.
-Crowd::Spectator Voters::add_spectator(const BattleId& id, uint64_t visit) {
-  if (const Battle* battle = battles_.find(id); battle == nullptr || roster::is_numbered(battle->created_in))
-    return nullptr;
-  return open(id) != nullptr ? find(id)->add_spectator(visit) : nullptr;
-}
-
 Crowd* Voters::find(const BattleId& id) {
   const auto found = crowds_.find(id);
   return found != crowds_.end() ? &found->second : nullptr;
 }
 
-void Voters::await(const BattleId& id, roster::Name name, RosterReporter::Saved saved) {
-  Crowd* crowd = find(id);
-  crowd != nullptr ? crowd->await(name, std::move(saved)) : saved(true);
+void Voters::await(const Attendee& attendee, RosterReporter::Saved saved) {
+  Crowd* crowd = find(attendee.battle);
+  crowd != nullptr ? crowd->reporter.await(crowd->report_of(attendee), std::move(saved)) : saved(true);
 }
 
 void Voters::note(const BattleId& id, const Grant& grant, HttpUse use, RosterReporter::Saved saved) {
@@ -135,8 +130,8 @@ void Voters::note(const BattleId& id, const Grant& grant, HttpUse use, RosterRep
   if (use == HttpUse::banned) admitted.person = 0;
   const std::optional<roster::Name> name = admit(id, admitted);
   if (!name) return saved(true);
-  find(id)->note(*name, grant.visit, use);
-  await(id, *name, std::move(saved));
+  Crowd& crowd = *find(id);
+  crowd.reporter.await(crowd.note(*name, grant.visit, use), std::move(saved));
 }
 
 void Voters::note_vote(const BattleId& id, const Grant& grant) {
@@ -179,13 +174,11 @@ void Voters::tick() {
     crowd.reporter.end_waits(true);
     crowd.note_version(*battle);
     if (battle->overtime) crowd.set_overtime(true);
-    const size_t missed = all.missed.size();
-    crowd.go_round(in_doubt ? kTick : roster::kQuiet, all);
-    missed_ |= crowd.closing() && all.missed.size() > missed;
+    missed_ |= crowd.go_round(in_doubt ? kTick : roster::kQuiet, all) && crowd.closing();
     ++at;
   }
-  const Time last = all.missed.empty() ? kLongAgo : std::ranges::max(all.missed);
-  std::erase_if(all.missed, [&](Time missed) { return missed < last - roster::kQuiet; });
+  const Time last = all.missed.empty() ? kLongAgo : std::ranges::max(std::views::values(all.missed));
+  absl::erase_if(all.missed, [&](const auto& missed) { return missed.second < last - roster::kQuiet; });
   const bool deaf = in_doubt && all.missed.size() >= roster::kFewVoters && all.missed.size() > all.answering;
   for (Crowd& crowd : std::views::values(crowds_)) crowd.set_deaf(deaf);
   if (!crowds_.empty()) tick_.set_in(kTick);

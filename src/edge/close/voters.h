@@ -20,12 +20,10 @@ class Voters : public Part {
   bool bans(const BattleId& id, const Grant& grant) const;
   // Whether the grant may vote in a battle that needs an enrolment first, and this edge knows of none.
   bool lacks(const Battle& battle, const Grant& grant);
-  // Null unless the battle is here and voting, and counts its spectators.
-  Crowd::Spectator add_spectator(const BattleId& id, uint64_t visit);
   // Null once its voting is over, or if the battle has no voters here.
   Crowd* find(const BattleId& id);
-  // See Crowd::await. `saved` may run at once.
-  void await(const BattleId& id, roster::Name name, RosterReporter::Saved saved);
+  // Until the log has the attendee's visit as it is now. `saved` may run at once.
+  void await(const Attendee& attendee, RosterReporter::Saved saved);
 
   // These are for a token that uses HTTP. The second wraps a vote's callback, so that it waits for the
   // roster.

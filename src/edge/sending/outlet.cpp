@@ -63,9 +63,9 @@ void Outlet::expect_answers_elsewhere(Time now, size_t votes) {
   if (pacer_.message_time(0) < now + kMostOwed) pacer_.sent_message(now, bytes);
 }
 
-Time Outlet::queue_ping(Time now, bool as_probe) {
-  messages_ +=
-      as_probe ? protocol::framed(protocol::Probe{static_cast<uint16_t>(ping_units(now))}) : ping_at(now);
+Time Outlet::queue_ping(Time now, bool as_probe, bool last) {
+  messages_ += as_probe ? protocol::framed(protocol::Probe{static_cast<uint16_t>(ping_units(now)), last})
+                        : ping_at(now);
   return kLongAgo + ping_units(now) * kPingUnit;
 }
 

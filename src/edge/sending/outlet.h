@@ -40,7 +40,7 @@ class Outlet {
   void expect_answers_elsewhere(Time now, size_t votes);
   void queue_receipt() { messages_ += receipts_.take(); }
   // Both return the time that the ping stands for, which is a little before it was asked for.
-  Time queue_ping(Time now, bool as_probe);
+  Time queue_ping(Time now, bool as_probe, bool last);
   Time take_pong(Time now, uint16_t payload);
   // The first segment waits for all that is queued, so until then a Hold is said only if it can go at once.
   bool may_hold(Time now) const;

@@ -39,6 +39,8 @@ class Transit {
 
   // Of the terms for the next segment. The edge may be short of packets or time, which are then `scarce`.
   uint8_t report_every(Time now, Duration period, Time lost_at, bool scarce) const;
+  // See Report::count.
+  uint8_t segments() const { return sent_.empty() ? 0 : sent_.back().count; }
   // Whether the path goes on beyond what acknowledges TCP's packets.
   bool proxied() const;
 

@@ -38,6 +38,8 @@ class Run {
   void withhold(bool withheld);
   // Takes a Join that `goes_on`. Its Joined goes with a later segment.
   void go_on(uint16_t request);
+  // Its terms then ask for a report of each segment.
+  void ask_for_reports(bool asks) { asks_for_reports_ = asks; }
   void tap(const protocol::Switch& request);
   // The battle is now known well enough to judge that tap's layout, unless the stage has failed with this
   // code.
@@ -235,6 +237,7 @@ class Run {
   bool started_ = false;
   bool beyond_seats_ = false;
   bool withheld_ = false;
+  bool asks_for_reports_ = false;
   bool of_spectator_ = false;
   // It gets two segments in each write.
   bool paired_ = false;

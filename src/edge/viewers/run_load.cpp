@@ -103,6 +103,7 @@ protocol::Terms Run::terms_at(Time now, size_t rung) const {
   // Each late segment would bring a report, and make the next later still.
   if (overload.gives_up(Comfort::reports) && !outlet_.transit().proxied() && outlet_.can_gather())
     terms.report_every = 0;
+  if (asks_for_reports_) terms.report_every = 1;
   return terms;
 }
 

@@ -60,10 +60,11 @@ Viewer::~Viewer() {
   const Socket::Ending ending = outlet_.socket().ending();
   // A proxy that fails or stops ends its streams in good order, with any code. A client with a visit would
   // have said Leave, unless this edge had room only for its votes.
+  const bool was_open = !closed_ && (voter_.visit() != 0 || !voter_.has_shown_visit());
   const bool may_be_proxy = audience_.node().self().proxied && stay_ == Edge::Stay::to_watch &&
-                            !turned_away_ && (ending != close_frame || (voter_.visit() != 0 && !closed_));
+                            !turned_away_ && (ending != close_frame || was_open);
   using enum Attendee::Parting;
-  const auto by_proxy = ending == going_away && !voter_.has_shown_visit() ? went_away : dropped;
+  const auto by_proxy = ending >= close_frame && !voter_.has_shown_visit() ? went_away : dropped;
   voter_.hang_up(sent_on_ || ending == broken ? dropped
                  : may_be_proxy               ? by_proxy
                                               : closed,
@@ -175,6 +176,7 @@ void Viewer::go_on(const protocol::Join& request) {
 }
 
 void Viewer::take(const protocol::Report& report) {
+  hear_report(report);
   if (!run_) return outlet_.take(last_heard_, report, [] { return false; });
   if (run_->take(last_heard_, report) || outlet_.has_messages()) step();
 }
@@ -226,7 +228,7 @@ void Viewer::wait_in_line() {
 }
 
 void Viewer::end_run() {
-  spectator_.reset();
+  joining_ = false;
   if (!run_) return;
   watched_ |= run_->started();
   turned_away_ = run_->turned_away() && !watched_;
@@ -272,6 +274,7 @@ void Viewer::step() {
   if (std::exchange(may_be_banned_, false)) voter_.leave_if_banned(grant_);
   if (!token_answers_.empty()) answer_tokens();
   enrol_if_idle(now);
+  if (asked_ && !is_fed(now)) stop_asking(asked_->ponged);
   // A run's first segment would wait for it, so it goes with the second.
   if (!pass_.empty() && (!run_ || run_->started())) outlet_.queue(protocol::Pass{std::exchange(pass_, {})});
   // The neighbours may have turned slow at the same moment, and said so only since it was chosen.
@@ -359,7 +362,6 @@ void Viewer::close(Code code, const std::string& message) {
   sent_on_ |= audience_.node().now() > last_heard() + 2 * roster::kQuiet;
   watched_ |= run_ && run_->started();
   run_.reset();
-  spectator_.reset();
   ticket_.reset();
   wake_.cancel();
   outlet_.say_goodbye(goodbye);

@@ -35,6 +35,13 @@ class Viewer final : public Session, private VoterLine, public Prefetching {
   void say_ready();
 
  private:
+  // The ping of a client that gets no probes. Its own word is the Report of a segment after so many.
+  struct Asked {
+    Time ping;
+    uint8_t segments = 0;
+    bool ponged = false;
+  };
+
   void plan_stay();
   void ask_stage(Layout layout, auto then);
   void join(const protocol::Join& request);
@@ -66,12 +73,16 @@ class Viewer final : public Session, private VoterLine, public Prefetching {
 
   // In viewer_enrolment.cpp.
   void take_visit(protocol::Visit visit, std::string pass = {});
-  void attend_run(Voter::Arrival arrival);
+  void attend(Voter::Arrival arrival);
   void enrol_run(bool travelled);
   void enrol_if_idle(Time now);
   void on_enrolled(const BattleId& id, std::string pass) override;
   void wake_if_banned(const Battle& battle) override;
-  Ping ping(bool urgent) override;
+  Ping ping(const BattleId& id, Occasion occasion) override;
+  // Segments are coming that it could report.
+  bool is_fed(Time now) const;
+  void hear_report(const protocol::Report& report);
+  void stop_asking(bool answered);
   Time last_heard() const override { return std::max(last_heard_, last_pong_); }
   bool has_been_sent(const BattleId& id, Index index) const override;
 
@@ -109,9 +120,10 @@ class Viewer final : public Session, private VoterLine, public Prefetching {
   // If its run is a resumed one: when it last had a picture.
   std::optional<Time> pictured_;
   Voter voter_{audience_.voters, *this};
-  Crowd::Spectator spectator_;
   // When it first showed a visit. From then on it gets probes in place of pings.
   Time probed_from_ = kNever;
+  std::optional<Asked> asked_;
+  bool has_reported_ = false;
   Edge::Stay stay_;
   bool may_be_banned_ = false;
   // Its run has yet to get its battle.

@@ -8,21 +8,24 @@ void Viewer::take_visit(protocol::Visit visit, std::string pass) {
   if (visit != 0) probed_from_ = std::min(probed_from_, last_heard_);
 }
 
-void Viewer::attend_run(Voter::Arrival arrival) {
-  spectator_.reset();
-  voter_.end_last_visit(run_->battle_id(), grant_);
-  if (stands_by_) return;
+void Viewer::attend(Voter::Arrival arrival) {
+  voter_.end_last_visit(*battle(), grant_);
   arrival.watches = true;
-  voter_.arrive(run_->battle_id(), grant_, arrival);
-  if (grant_.only_watches && grant_.host.empty() && !run_->over())
-    spectator_ = audience_.voters.add_spectator(run_->battle_id(), voter_.visit());
+  if (!stands_by_) voter_.arrive(*battle(), grant_, arrival);
 }
 
-// A viewer who resumes is in the roster already. Any other gets its first segment only once that has it.
+// A viewer who resumes is in the roster already. Any other gets its Joined only once that has it. One that is
+// refused may keep its countdown while it waits.
 void Viewer::enrol_run(bool travelled) {
-  if (pictured_) return attend_run({Attendee::Way::resume, *pictured_});
-  if (!run_->over()) attend_run({Attendee::Way::join, last_heard_, travelled});
-  run_->withhold(!stands_by_ && voter_.unenrolled(run_->battle_id()) != nullptr);
+  if (pictured_) return attend({Attendee::Way::resume, *pictured_});
+  if (!run_->over()) {
+    attend({Attendee::Way::join, last_heard_, travelled});
+  } else if (voter_.has_pass()) {
+    attend({Attendee::Way::resume, last_heard_});
+  } else if (std::ranges::count(token_answers_, Code::ok) > 0) {
+    attend({.pictured = last_heard_});
+  }
+  run_->withhold(!stands_by_ && voter_.awaits_roster(run_->battle_id()));
 }
 
 // One that only votes names no battle when it comes from another edge, which misses it.
@@ -39,7 +42,7 @@ void Viewer::enrol_if_idle(Time now) {
 }
 
 void Viewer::on_enrolled(const BattleId& id, std::string pass) {
-  if (closed_ || (run_ && run_->battle_id() != id)) return;
+  if (closed_ || (battle() != nullptr && *battle() != id)) return;
   pass_ = std::move(pass);
   if (run_) run_->withhold(false);
   if (!token_answers_.empty() || (!run_ && !pass_.empty())) wake_.set_soon();
@@ -51,21 +54,42 @@ void Viewer::wake_if_banned(const Battle& battle) {
   wake_.set_soon();
 }
 
-VoterLine::Ping Viewer::ping(bool urgent) {
+VoterLine::Ping Viewer::ping(const BattleId& id, Occasion occasion) {
   const Time now = audience_.node().now();
-  const bool rides_along = run_ && (!urgent || audience_.crowded());
+  const bool rides_along = run_ && (occasion == Occasion::routine || audience_.crowded());
   if (!closed_ && !rides_along) wake_.set_by(outlet_.beat().wake_at(now, Beat::kTick));
-  const Time sent = outlet_.queue_ping(now, voter_.has_shown_visit());
-  return {sent, now + roster::kPongWait + (rides_along ? run_->hold_after() : 0us)};
+  const bool last = occasion == Occasion::last && (battle() == nullptr || *battle() == id);
+  const Time sent = outlet_.queue_ping(now, voter_.has_shown_visit(), last);
+  const bool by_report =
+      occasion >= Occasion::closing && !voter_.has_shown_visit() && has_reported_ && is_fed(now);
+  if (by_report) {
+    asked_ = Asked{sent, outlet_.transit().segments()};
+    run_->ask_for_reports(true);
+  }
+  return {sent, now + roster::kPongWait + (rides_along || by_report ? run_->hold_after() : 0us)};
 }
 
-// A proxy may have sent the pong, so it clears nobody.
+// A proxy may have sent the pong, so it clears nobody, and answers only a client that has no better way.
 void Viewer::on_pong(uint16_t payload) {
   const Time now = audience_.node().now();
   const Time ping = outlet_.take_pong(now, payload);
   if (ping > probed_from_) return;
+  if (asked_ && ping >= asked_->ping) return void(asked_->ponged = true);
   audience_.voters.note_message(last_pong_ = now);
   voter_.hear(ping, Crowd::Votes::unknown);
+}
+
+bool Viewer::is_fed(Time now) const { return run_ && run_->started() && !is_silenced(now); }
+
+void Viewer::hear_report(const protocol::Report& report) {
+  has_reported_ = true;
+  if (asked_ && static_cast<int8_t>(report.count - asked_->segments) > 0) stop_asking(true);
+}
+
+void Viewer::stop_asking(bool answered) {
+  const Time ping = std::exchange(asked_, {}).value().ping;
+  if (run_) run_->ask_for_reports(false);
+  if (answered) voter_.hear(ping, Crowd::Votes::unknown);
 }
 
 bool Viewer::has_been_sent(const BattleId& id, Index index) const {

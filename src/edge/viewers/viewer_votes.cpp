@@ -19,11 +19,11 @@ void Viewer::vote(const protocol::CastVote& request, bool doubled) {
   audience_.count_vote();
   if (!run_ && receipt_at_ == kNever) wake_.set_by(receipt_at_ = last_heard_ + kLoneReceipt);
   if (const std::optional<Verdict> verdict = refusal_of(request)) {
-    voter_.owed()->answer_at_once(request, {*verdict});
+    voter_.owed()->answer_at_once(request, OwedVotes::rights_of(grant_), {*verdict});
     if (!closed_) answer_vote(request.tag, {*verdict});
     return;
   }
-  const bool watches = run_ && run_->battle_id() == request.battle;
+  const bool watches = battle() != nullptr && *battle() == request.battle;
   const bool resumes = watches && pictured_;
   const Attendee::Way way = resumes   ? Attendee::Way::resume
                             : doubled ? Attendee::Way::second
@@ -31,7 +31,7 @@ void Viewer::vote(const protocol::CastVote& request, bool doubled) {
   Voting::Enrol enrol = voter_.arrive_to_vote(
       request.battle, grant_,
       {.way = way, .pictured = resumes ? *pictured_ : last_heard_, .watches = watches}, doubled);
-  voter_.owed()->read(request);
+  voter_.owed()->read(request, OwedVotes::rights_of(grant_));
   const bool rides = run_ && audience_.bunches_answers();
   const Time due = rides ? last_heard_ + kAnswerRide - outlet_.transit().round_trip() : last_heard_;
   auto give = [&audience = audience_, number = number_, owed = voter_.owed(), request,
@@ -46,9 +46,9 @@ void Viewer::vote(const protocol::CastVote& request, bool doubled) {
     const Viewer* viewer = audience.find(number);
     prefetch(viewer, sizeof(Viewer));
     const Attendee* attendee =
-        viewer != nullptr && answers[0].saved() ? viewer->voter_.unenrolled(battle) : nullptr;
-    if (attendee == nullptr || attendee->moved()) return give(answers[0]);
-    audience.voters.await(battle, *attendee->name, [give, answer = answers[0]](bool saved) {
+        viewer != nullptr && answers[0].saved() ? viewer->voter_.newcomer_in(battle) : nullptr;
+    if (attendee == nullptr) return give(answers[0]);
+    audience.voters.await(*attendee, [give, answer = answers[0]](bool saved) {
       give(saved ? answer : VoteAnswer{Verdict::retry});
     });
   };
@@ -63,6 +63,8 @@ std::optional<Verdict> Viewer::refusal_of(const protocol::CastVote& request) {
     ask_for_token();
     return Verdict::retry;
   }
+  // A further visit costs what a Join costs.
+  if (voter_.is_between_visits() && !may_tap()) return Verdict::rate_limited;
   if (audience_.allowance.admit(grant_.token, request.battle, request.id)) return std::nullopt;
   ++audience_.counters.limited;
   return Verdict::rate_limited;
@@ -111,13 +113,13 @@ void Viewer::take_token(const std::string& token) {
   tell_tokens();
   voter_.take_token(grant_);
   // The last token may have been a spectator's, which enters no battle.
-  if (run_ && !joining_) attend_run({.pictured = last_heard_});
+  if (battle() != nullptr && !joining_) attend({.pictured = last_heard_});
 }
 
 // A page offers votes once it is told `ok`, so the roster must have a spectator who has signed in. The client
 // goes by the last answer, so none may overtake that one.
 void Viewer::answer_tokens() {
-  const bool waits = run_ && (joining_ || voter_.unenrolled(run_->battle_id()) != nullptr);
+  const bool waits = battle() != nullptr && (joining_ || voter_.awaits_roster(*battle()));
   const auto end = waits ? std::ranges::find(token_answers_, Code::ok) : token_answers_.end();
   for (const Code code : std::span(token_answers_.begin(), end)) outlet_.queue(protocol::TokenAnswer{code});
   token_answers_.erase(token_answers_.begin(), end);

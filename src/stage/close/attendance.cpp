@@ -180,12 +180,39 @@ uint64_t listed_open(const Roster& roster, const Roster::Life& life, const Entry
       entry.visits, [&](const roster::Visit& visit) { return life.numbers.is_open(visit.number); });
 }
 
+Stamp last_poll(const Roster& roster) {
+  Stamp polled = kNoStamp;
+  for (const Roster::Life& life : std::views::values(roster.lives))
+    polled = std::max(polled, *life.summary.polled);
+  return polled;
+}
+
+// The lost lives in other regions that the operator has drained whole.
+absl::flat_hash_set<const Roster::Life*> declared_dead(const Roster& roster, const Fleet& fleet,
+                                                       const Attendance::Moment& moment) {
+  const Homes& homes = fleet.homes();
+  absl::flat_hash_set<const Roster::Life*> dead;
+  if (homes.regions().size() == 1 || !homes.any_drains(Role::edge)) return dead;
+  absl::flat_hash_set<RegionNumber> serving;
+  for (const NodeId edge : fleet.with_role(Role::edge)) {
+    if (!fleet.find(edge)->draining) serving.insert(homes.region_of(edge));
+  }
+  for (const Roster::Life& life : std::views::values(roster.lives)) {
+    if (moment.now > life.lapses() && homes.is_abroad(life.edge, moment.cell) &&
+        !serving.contains(homes.region_of(life.edge)))
+      dead.insert(&life);
+  }
+  return dead;
+}
+
 }  // namespace
 
-// The voters on sockets, each by the edge that heard it last.
+// The voters by their names, each by the edge that heard it last.
 struct Attendance::Audience {
-  Audience(const Roster& roster, const Moment& moment)
+  Audience(const Roster& roster, const Fleet& fleet, const Moment& moment)
       : lives(roster),
+        dead(declared_dead(roster, fleet, moment)),
+        polled(last_poll(roster)),
         sample(roster.common_sample(std::min(moment.now, moment.zero) - stamp_of(roster::kRecent))),
         weights(roster, lives),
         margins(sample > 0 ? Margins{} : margins_for(roster)) {
@@ -233,6 +260,8 @@ struct Attendance::Audience {
     Stamp came = kStillHeard;
     Stamp pictured = kStillHeard;
     bool began = false;
+    // An idle socket is no voter. But a sample may lack the run that it had at another edge.
+    bool votes = sample > 0;
     bool through = false;
     bool singled = false;
     // For a lost edge, whose sockets may have broken before its reports stopped.
@@ -244,7 +273,8 @@ struct Attendance::Audience {
     for (const auto& [key, entry] : entries) {
       const Roster::Life& life = lives.at(key.second);
       if (roster.halvings + life.sample > 0) open_runs[key.second] += listed_open(roster, life, entry);
-      if (entry.state == Entry::State::none) continue;
+      votes |= entry.runs > 0;
+      if (entry.state == Entry::State::none || dead.contains(&life)) continue;
       const bool lost = moment.now > life.lapses();
       const Stamp when = !entry.connected() ? *entry.heard : lost ? *life.told : kStillHeard;
       if (speaks(entry, life)) {
@@ -259,7 +289,7 @@ struct Attendance::Audience {
       through |= entry.has(Entry::kThrough) || life.has_answered(entry);
       singled |= entry.has(Entry::kSingled);
     }
-    if (last == nullptr) return;
+    if (last == nullptr) return add_http_voter(entries, moment);
     const bool banned =
         moment.banned != nullptr && moment.banned->contains(last->person != 0 ? last->person : name);
     const bool left = has_left(*last, entries) || banned;
@@ -271,7 +301,7 @@ struct Attendance::Audience {
     if (last_heard == kStillHeard) return heard.push_back({came, kStillHeard, voters});
     if (left || through)
       return (left ? leavers : heard).push_back({came, std::max(came, last_heard - kReportDelay), voters});
-    if (is_renewed(name, *last)) return;
+    if (!votes || is_renewed(name, *last)) return;
     const bool stranded = last->connected();
     const Stamp to = std::max(came, stranded ? last_life->lapses() : *last->missed);
     last_heard -= stamp_of(stranded ? roster::kQuiet : 0us);
@@ -286,6 +316,26 @@ struct Attendance::Audience {
                        lost,
                        for_edge});
     heard.push_back({came, missing.back().from, voters});
+  }
+
+  // Nothing pings it, so it is never missing by itself. See silent_players.
+  void add_http_voter(const auto& entries, const Moment& moment) {
+    Span stay{kStillHeard, kNoStamp};
+    const Entry* last = nullptr;
+    bool plays = false;
+    for (const Entry& entry : std::views::values(entries)) {
+      if (!entry.has(Entry::kHttp) || entry.runs == 0) continue;
+      stay = {std::min(stay.from, *entry.came), std::max({stay.to, *entry.came, *entry.heard, *entry.voted})};
+      if (last == nullptr || *entry.voted > *last->voted) last = &entry;
+      plays |= entry.has(Entry::kPlayer);
+    }
+    if (last == nullptr) return;
+    const bool may_yet_sign_off = last->runs > last->cleared && moment.now < moment.last_ping();
+    if (last->signed_off > 0 || may_yet_sign_off) return heard.push_back({stay.from, kStillHeard});
+    if (plays && *last->voted >= polled - roster::kVotedLately && !last->has(Entry::kHttpSignedOff))
+      stay.to = std::max(stay.to, polled);
+    stay.to = std::max(stay.from, stay.to - kReportDelay);
+    (last->has(Entry::kHttpSignedOff) ? leavers : heard).push_back(stay);
   }
 
   // One who left just after a voter was missed might have been the next, so it says nothing of that one's
@@ -324,6 +374,7 @@ struct Attendance::Audience {
   // Whether a lost life had anybody who has been heard nowhere since.
   bool may_be_at(const Roster& roster, uint64_t id, const Spectators& spectators) const {
     const Roster::Life& life = roster.lives.at(id);
+    if (dead.contains(&life)) return false;
     const auto listed = open_runs.find(id);
     const bool has_unlisted = roster.halvings + life.sample > 0 &&
                               roster.open_runs(life) > (listed != open_runs.end() ? listed->second : 0);
@@ -342,6 +393,10 @@ struct Attendance::Audience {
   }
 
   LifeIndex lives;
+  // No close waits for their voters.
+  absl::flat_hash_set<const Roster::Life*> dead;
+  // When an HLS player last asked for a playlist.
+  Stamp polled;
   // All edges list the names that are kept after so many halvings.
   uint8_t sample;
   Weights weights;
@@ -417,8 +472,7 @@ std::optional<Stamp> Attendance::stranded(const Roster& roster, const Audience& 
 }
 
 // The edges of a region that is silent as a whole may well be running, and hold votes. So it is awaited,
-// unless all whom those edges served on sockets have left or are heard elsewhere, or the operator has drained
-// it.
+// unless all whom those edges served on sockets have left or are heard elsewhere.
 std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& audience, const Fleet& fleet,
                                         const Moment& moment) {
   const Homes& homes = fleet.homes();
@@ -438,10 +492,6 @@ std::optional<Stamp> Attendance::parted(const Roster& roster, const Audience& au
   silent_abroad_ = NodeId::none;
   for (const Roster::Life* last : std::views::values(regions)) {
     const NodeId lost = last->edge;
-    const auto serves_there = [&](NodeId edge) {
-      return !fleet.find(edge)->draining && !homes.is_abroad(edge, lost);
-    };
-    if (std::ranges::none_of(fleet.with_role(Role::edge), serves_there)) continue;
     const auto speaks = [&](NodeId edge, Stamp heard) {
       return moment.now < heard + deadline::kWatcherLost && fleet.find(edge) != nullptr &&
              !homes.is_abroad(edge, lost);
@@ -469,13 +519,13 @@ void Attendance::find_vacated(const Roster& roster, const Audience& audience, co
   for (const auto& [id, life] : roster.lives) {
     if (!is_lost(life)) continue;
     const bool all_moved = !just_missed.contains(&life) && !audience.may_be_at(roster, id, spectators);
-    has_stranded_ |= !all_moved && moment.now < life.lapses() + deadline::kRoundOfEdges;
+    has_stranded_ |= !all_moved && moment.now < *life.told + deadline::kMoverAwaited;
     if (all_moved || audience.has_mostly_moved(roster, id, spectators)) vacated_.insert(id);
   }
 }
 
 bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& moment) {
-  const Audience audience(roster, moment);
+  const Audience audience(roster, fleet, moment);
   find_vacated(roster, audience, moment);
   bool outage = false;
   bool deaf = false;
@@ -510,9 +560,7 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
         std::views::values(roster.lives), [](const Roster::Life& life) { return life.summary.serves_http; });
   }
 
-  Stamp polled = kNoStamp;
-  for (const Roster::Life& life : std::views::values(roster.lives))
-    polled = std::max(polled, *life.summary.polled);
+  const Stamp polled = audience.polled;
   if (!began && moment.due && polled > std::max(audience.oldest, kNoStamp) &&
       polled + kPollEvery < moment.deadline - deadline::kLastTap) {
     missing.resize(missing.size() + silent_players(roster, polled, moment),
@@ -530,7 +578,7 @@ bool Attendance::heard(const Roster& roster, const Fleet& fleet, const Moment& m
   // A client may send its open votes only at their next turn.
   const bool all_back = awaited == 0 && audience.pending.empty() && !players_were_cut_off_;
   if (moment.now < stirred_ + (all_back ? deadline::kResent : deadline::kQuietAfterLoss)) return false;
-  if (silent_region || moment.now < moment.zero + deadline::kGrace - deadline::kLastTap) return false;
+  if (silent_region || moment.now < moment.last_ping()) return false;
 
   // Each of the pending is soon either heard or missing. The close waits to see if that can matter.
   missing = audience.missing;

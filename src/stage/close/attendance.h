@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "contracts/model/deadlines.h"
 #include "contracts/placement/fleet.h"
 #include "stage/state/roster.h"
 
@@ -32,6 +33,8 @@ class Attendance {
     CellNumber cell = 0;
     // No edge would report these if they came back.
     const absl::flat_hash_set<roster::Name>* banned = nullptr;
+
+    Stamp last_ping() const { return zero + roster::stamp_of(deadline::kGrace - deadline::kLastTap); }
   };
 
   // Says whether the close need not wait for anyone.
@@ -42,7 +45,7 @@ class Attendance {
   const absl::btree_set<NodeId>& sought() const { return sought_; }
   // That life is lost, and most whom it served at the end have left or are heard elsewhere.
   bool is_vacated(uint64_t life) const { return vacated_.contains(life); }
-  // A lost edge had somebody who has been heard nowhere since, and may have yet to try all its other edges.
+  // An edge that was lost in the last minute had somebody who has been heard nowhere since.
   bool has_stranded() const { return has_stranded_; }
   // A lost edge of a region that is awaited, or none.
   NodeId silent_abroad() const { return silent_abroad_; }

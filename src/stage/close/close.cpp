@@ -171,7 +171,7 @@ Time Close::lost() {
 // The movers' edge may stop together with this leader, and the next would never hear of them.
 Time Close::unsettled() {
   const Time now = term_.node.now();
-  if (lacks_mover(Mover::hindered) || lacks_mover(Mover::orphaned, now - deadline::kRoundOfEdges)) return now;
+  if (lacks_mover(Mover::hindered) || lacks_mover(Mover::orphaned, now - deadline::kMoverAwaited)) return now;
   return std::max<Time>({lost(), missed_, created_ + attendance_.stirred()});
 }
 
@@ -364,7 +364,7 @@ std::string_view Close::awaited_at_doors(Time due) const {
   } else if (is_recent(sum.shut) && quiet_.troubled && attendance_.has_stranded()) {
     whom = "a lost edge's voters at shut doors";
   } else if (lacks_mover(Mover::hindered) ||
-             (is_recent(sum.shut) && lacks_mover(Mover::orphaned, now - deadline::kRoundOfEdges))) {
+             (is_recent(sum.shut) && lacks_mover(Mover::orphaned, now - deadline::kMoverAwaited))) {
     whom = "voters who were sent on to shut doors";
   }
   return whom.empty() || lacks_no_voter(due) ? "" : whom;

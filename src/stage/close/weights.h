@@ -21,7 +21,7 @@ class Weights {
       Stayers& stayers = at->second;
       if (is_new) stayers.numbers = static_cast<double>(life.numbers.staying.size());
       if (entry.has(roster::Entry::kSingled)) {
-        stayers.numbers -= staying(life, entry);
+        stayers.numbers -= staying(life, entry) + unlisted(entry);
       } else if (staying(life, entry) > 0) {
         ++stayers.listed;
       }
@@ -48,6 +48,17 @@ class Weights {
     if (entry.visits.empty()) return entry.state != roster::Entry::State::left && entry.runs > 0 ? 1 : 0;
     return static_cast<double>(std::ranges::count_if(
         entry.visits, [&](const roster::Visit& visit) { return life.numbers.staying.has(visit.number); }));
+  }
+
+  // Its staying runs beyond those visits.
+  static double unlisted(const roster::Entry& entry) {
+    const auto stays = [](const roster::Visit& visit) {
+      return visit.counted && visit.state != roster::Visit::State::left;
+    };
+    const int64_t runs = int64_t{entry.runs} - entry.cleared + entry.signed_off;
+    return entry.visits.empty()
+               ? 0
+               : static_cast<double>(std::max<int64_t>(runs - std::ranges::count_if(entry.visits, stays), 0));
   }
 
   const Roster& roster_;
