@@ -3,6 +3,7 @@
 
 #include "ingest/media/ages.h"
 #include "ingest/media/frame_queue.h"
+#include "ingest/media/lateness.h"
 #include "ingest/media/sound_decoder.h"
 #include "ingest/media/source.h"
 #include "support/known_bug.h"
@@ -169,6 +170,18 @@ TEST(SoundDecoder, KeepsTheSilencesThatOpusLeavesOut) {
     }
   }
   EXPECT_GT(decoded, 8);
+}
+
+TEST(Lateness, OfSoundWithoutItsSilencesForgetsAStallWithThePictures) {
+  Lateness sound;
+  Lateness picture;
+  for (Duration time{}; time < 8s; time += 20ms) {
+    const Duration late = time < 100ms ? 2s : 0s;
+    picture.note(Time(1h) + time, late);
+    if (time % 800ms >= 400ms) continue;
+    sound.note(Time(1h) + time, late);
+    ASSERT_EQ(sound.worst(), picture.worst()) << time / 1ms;
+  }
 }
 
 TEST(SenderClock, TellsThatAConnectionHasBegunWithABacklog) {

@@ -211,6 +211,17 @@ TEST_F(HostsCall, ANodeThatHasLostTheStagePassesNothingOnAndItsCallersMove) {
   }
 }
 
+TEST_F(HostsCall, HostsWhoseNodesLoseOnlyEachOtherGetTogetherAgain) {
+  const NodeId one = ana.node;
+  const NodeId other = cy.node;
+  sim.block(one, other, true);
+  sim.block(other, one, true);
+  sim.run_for(7s);
+  EXPECT_EQ(gets(ana) + ", " + gets(cy), "host1 host2, host0 host1");
+  sim.run_for(20s);
+  EXPECT_LE(ana.dials + bo.dials + cy.dials, 5);
+}
+
 TEST_F(HostsCall, ItOutlivesTheStagesLeaderWithoutAGap) {
   const Time killed = sim.now();
   kill_leader(battle);

@@ -105,13 +105,35 @@ TEST_F(HerDevices, ABattleWhoseShardStaysSilentKeepsHerOutOfNoOtherForLong) {
   EXPECT_TRUE(comes_on(open_battle(true, other.shard.log), "obs"));
 }
 
-TEST_F(HerDevices, ItIsNewAgainOnAnotherEvening) {
+TEST_F(HerDevices, ItIsStillLeftOnAnotherEveningAndOnlyANewTokenGoesOnAirByItself) {
   turn_to_phone();
   end_battle(battle);
   obs.switch_off();
   sim.run_for(2 * devices::kRemembered + 1min);
+  restart_ingests();
   obs.dial();
-  EXPECT_TRUE(comes_on(open_battle(false, 0), "obs"));
+  const BattleId later = open_battle(false, 1);
+  sim.run_for(10s);
+  EXPECT_EQ(shown_since(later), "");
+  encoder("new");
+  EXPECT_TRUE(comes_on(later, "new"));
+}
+
+TEST_F(HerDevices, OneThatWasAwayWhileSheFirstUsedAnAppIsStillLeftAfterBothDesksHaveRestarted) {
+  ASSERT_TRUE(comes_on(battle, "obs"));
+  obs.switch_off();
+  end_battle(battle);
+  sim.run_for(5s);
+  restart_ingests();
+  const BattleId second = open_battle(false, 1);
+  app("phone", second);
+  sim.run_for(5s);
+  end_battle(second);
+  restart_ingests();
+  obs.dial();
+  const BattleId third = open_battle(false, 0);
+  sim.run_for(10s);
+  EXPECT_EQ(shown_since(third), "");
 }
 
 TEST_F(HerDevices, OneThatWasAwayWhileSheWentLiveElsewhereHasBeenLeftToo) {

@@ -249,6 +249,21 @@ TEST_F(Recorder, LeavesOutParameterSetsBetweenTheSlicesOfAFrame) {
   EXPECT_THAT(stream, HasSubstr("top\0\0\0\1"s + kKeySlice + "bottom"));
 }
 
+TEST_F(Recorder, MovesThePictureByHerReportsUnlessTheyAreFarFromHerPackets) {
+  const auto stream_after = [](Duration off, Duration skew) {
+    std::string bytes;
+    webrtc::Recorder own{true, [&](std::string_view more, bool) { bytes += more; }};
+    own.take({Codec::opus, false, 1, 0, Bytes("\xf8"s)}, Time(1h));
+    own.take({Codec::h264, true, 1, 0, Bytes(kKeySlice + "key")}, Time(1h));
+    own.take(call::kSound, {0, 0, call::ticks_in(call::kSound, off + skew)});
+    own.take(call::kPicture, {0, 0, call::ticks_in(call::kPicture, off)});
+    own.take({Codec::h264, true, 2, 3000, Bytes(kSlice + "next")}, Time(1h));
+    return bytes;
+  };
+  EXPECT_NE(stream_after(0s, 200ms), stream_after(0s, 0ms));
+  EXPECT_EQ(stream_after(5s, 200ms), stream_after(0s, 0ms));
+}
+
 TEST_F(Recorder, TellsOfALossThatWasNotRepairedAndAsksForAKeyframe) {
   take(1, 0, kKeySlice + "key", true);
   take(3, 1, kPiece + kSliceEnds + "rest", true);

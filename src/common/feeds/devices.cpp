@@ -15,8 +15,9 @@ bool is_within(Duration span, Index then, const Battle& battle) {
 
 // A redial looks new to a shard that has not heard of the first dial, so the earlier date is the true one.
 KnownEncoder merged(const KnownEncoder& one, const KnownEncoder& other) {
-  if (one.picks != other.picks) return one.picks > other.picks ? one : other;
-  KnownEncoder both = one;
+  KnownEncoder both = one.picks >= other.picks ? one : other;
+  both.expires = std::max(one.expires, other.expires);
+  if (one.picks != other.picks) return both;
   if (one.since == 0 || (other.since != 0 && other.since < one.since)) both.since = other.since;
   both.left |= other.left;
   both.only_connection = std::max(one.only_connection, other.only_connection);

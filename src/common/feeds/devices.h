@@ -12,6 +12,8 @@ inline constexpr size_t kMostEncoders = 16;
 // A shard goes on telling of an encoder that she has left for so long after the battle's end, and a desk
 // keeps what it was told for as long again.
 inline constexpr Duration kRemembered = 30min;
+// After that it tells of her encoders less often, until their tokens expire or for so long.
+inline constexpr Duration kLongestKept = 30 * 24h;
 // A device that has sent nothing for so long makes way for a spare. Its tile is a placeholder by then.
 inline constexpr Duration kSilence = 2s;
 

@@ -125,6 +125,10 @@ void FeedLines::withdraw(const BattleId& battle, const std::string& host, uint64
     caller_.send(Ask{battle, 0, command::LeaveSeat{host, 0, command::LeaveSeat::How::gone, connection}});
 }
 
+void FeedLines::tell_of(const BattleId& battle, const std::string& host, const Devices& known) {
+  if (caller_.exists(battle.shard)) caller_.send(Ask{battle, 0, command::OfferEncoder{host, {}, known}});
+}
+
 void FeedLines::resend(const LogId& shard) {
   for (const auto& [id, line] : lines_) {
     if (Routes::any_epoch(line->battle().shard) == shard) line->resend();

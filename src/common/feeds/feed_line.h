@@ -31,6 +31,8 @@ class FeedLines {
   std::set<LogId> shards() const;
   // Tells the battle that a connection of the host's encoder has ended.
   void withdraw(const BattleId& battle, const std::string& host, uint64_t connection);
+  // Tells the battle of devices that are not connected.
+  void tell_of(const BattleId& battle, const std::string& host, const Devices& known);
   // For a chunk that is refused before it gets here.
   void count_refusal() { ++chunks_refused_; }
 

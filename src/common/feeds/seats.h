@@ -20,6 +20,10 @@ inline Key key_of(std::string_view room, std::string_view host) { return hash64(
 struct Seated {
   Key key = 0;
   BattleId battle;
+  wire::Since<12> since12{};
+  // Her ID, if she uses an app and the battle knows none of her encoders. A desk that does tells it, so that
+  // a log keeps that she has left them.
+  std::string asks_for{};
 };
 // From a sender's node to the desks.
 struct Await {

@@ -120,6 +120,7 @@ struct Reserve {
 struct OfferEncoder {
   static constexpr Format kSince = 11;
   std::string host;
+  // From format 12 it may be empty. The battle then only learns of her devices.
   EncoderDial dial;
   // With that encoder among them.
   Devices known;

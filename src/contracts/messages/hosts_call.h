@@ -49,7 +49,7 @@ struct State {
   uint64_t since = 0;
   // Another device of hers has the call or her seat, so this one will never be heard again.
   bool displaced = false;
-  // The node drains or has lost the stage, so the caller should dial another.
+  // The node drains, or has lost the stage or another host's node, so the caller should dial another.
   bool should_move = false;
   std::vector<Guest> guests{};
   // Their names. A page whose token has expired cannot read them from the battle.

@@ -4,6 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.h"
+#include "base/wire.h"
 #include "contracts/model/ids.h"
 
 namespace duelcast {
@@ -30,6 +32,9 @@ struct KnownEncoder {
   uint64_t only_connection = 0;
   // The connection whose dial was the last pick, if a dial was.
   uint64_t picked_by_dial = 0;
+  wire::Since<12> since12{};
+  // Of its token. It must be remembered for as long as it can dial.
+  WallMs expires = 0;
 
   bool operator==(const KnownEncoder&) const = default;
 };

@@ -37,7 +37,7 @@ Caller::Caller(Node& node, Owner& owner, NodeId edge, const Dial& dial, ingest::
       pass_(std::move(pass)),
       feed_(dial.feed),
       is_stand_in_(edge == NodeId::none),
-      rank_(is_stand_in_ ? Rank{.since = 1} : dial.rank),
+      rank_(is_stand_in_ ? kFeedsRank : dial.rank),
       offer_(dial.offer),
       open_line_(std::move(open_line)),
       sending_(kSending),
@@ -129,7 +129,8 @@ void Caller::route() {
   speaks_ ? open_tracks(*stage::find_host(*battle, grant_->host)) : close_tracks();
 
   const bool has_lost_stage = node_.now() >= std::max(circle_->read_at(), entered_) + Circle::kTrusted;
-  State state{circle_->id(), rank_.since, is_displaced_, owner_.gate().draining() || has_lost_stage};
+  State state{circle_->id(), rank_.since, is_displaced_,
+              owner_.gate().draining() || has_lost_stage || circle_->is_parted_since(dialled_)};
   if (battle != nullptr) {
     state.guests = deal_slots(*battle);
     for (size_t host = 0; host < battle->hosts.size(); ++host) {

@@ -82,6 +82,11 @@ Circle::Speaker Circle::speaker_of(std::string_view host) const {
   return best;
 }
 
+bool Circle::is_parted_since(Time then) const {
+  return std::ranges::any_of(
+      lost_hosts_, [&](const auto& each) { return each.second > then && speaker_of(each.first).voice == 0; });
+}
+
 void Circle::spread(const Said& said) {
   for (const auto& [node, peer] : peers_) {
     if (peer.present && node_.healthy(node) && node_.world().queued(node) < kMostQueuedBytes)
@@ -94,8 +99,19 @@ void Circle::repeat() {
   read();
   for (const NodeId desk : desks_of(node_, id_)) surroundings_.notices.send(desk, Meet{id_});
   const Time too_old = node_.now() - kForgotten;
-  absl::erase_if(peers_,
-                 [&](const auto& each) { return each.second.present.value_or(each.second.named) < too_old; });
+  absl::erase_if(lost_hosts_, [&](const auto& each) { return each.second < too_old; });
+  absl::erase_if(peers_, [&](const auto& each) {
+    const auto& [node, peer] = each;
+    if (peer.present.value_or(peer.named) >= too_old) return false;
+    // A feed's voice cannot move.
+    const auto has_a_feed = [](const auto& voices) {
+      return std::ranges::count(voices, kFeedsRank, &Voice::rank) > 0;
+    };
+    if (std::pair(has_a_feed(peer.voices), node) < std::pair(has_a_feed(own_voices_), node_.id()))
+      return true;
+    for (const Voice& voice : peer.voices) lost_hosts_[voice.host] = node_.now();
+    return true;
+  });
   for (const auto& [node, peer] : peers_) tell(node);
   changed();
 }

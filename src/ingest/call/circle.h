@@ -53,6 +53,9 @@ class Circle : public std::enable_shared_from_this<Circle> {
   void set_own_voices(std::vector<Voice> voices);
   // The host's voice with the highest rank, on any node.
   Speaker speaker_of(std::string_view host) const;
+  // Whether a host has lately been lost with her node, after that time, and has not come back by another.
+  // That node may still have her, so of two that are parted, one sends its callers away.
+  bool is_parted_since(Time then) const;
   // To the other nodes.
   void spread(const Said& said);
 
@@ -78,6 +81,7 @@ class Circle : public std::enable_shared_from_this<Circle> {
   bool is_watched_ = false;
   std::vector<Voice> own_voices_;
   absl::btree_map<NodeId, Peer> peers_;
+  absl::btree_map<std::string, Time> lost_hosts_;
   Timer repeat_{node_, [this] { repeat(); }};
   Timer lapse_{node_, [this] { changed(); }};
 };

@@ -12,6 +12,9 @@ namespace duelcast::call {
 inline constexpr Duration kRepeat = 1s;
 inline constexpr Duration kForgotten = 3s;
 
+// Of a feed's voice, which yields to all others.
+inline constexpr Rank kFeedsRank{.since = 1};
+
 // A connection that has a seat in the battle, and sends.
 struct Voice {
   uint64_t id = 0;

@@ -20,7 +20,10 @@ class Lateness {
     // One stray timestamp moves nothing.
     const Duration before = std::exchange(last_, late).value_or(late);
     if (known() && std::max(late, before) < worst() - kLongestBacklog) spells_.clear();
-    if (!known() || now >= spells_.back().began + kSpell) spells_.push_back({now, Duration::min()});
+    // All tracks have the same spells, so sound that leaves out its silences forgets a stall with the
+    // picture.
+    const Time began = now - now.time_since_epoch() % kSpell;
+    if (!known() || began != spells_.back().began) spells_.push_back({began, Duration::min()});
     if (spells_.size() > kSpells) spells_.pop_front();
     spells_.back().worst = std::max(spells_.back().worst, std::min(late, before));
     noted_ = now;

@@ -4,8 +4,8 @@
 
 namespace duelcast::ingest {
 
-SeatDesk::SeatDesk(Node& node, Found found, Known known)
-    : node_(node), found_(std::move(found)), known_(std::move(known)), outbox_(node) {
+SeatDesk::SeatDesk(Node& node, stage::FeedLines& lines, Found found, Known known)
+    : node_(node), lines_(lines), found_(std::move(found)), known_(std::move(known)), outbox_(node) {
   node.on<seats::Notices>([this](NodeId from, const seats::Notices& notices) {
     for (const auto& item : notices.items) std::visit([&](const auto& notice) { take(from, notice); }, item);
     sweep_.set_by(node_.now() + seats::kRepeat);
@@ -22,6 +22,8 @@ void SeatDesk::await(seats::Key key, const Devices& devices) {
 
 void SeatDesk::take(NodeId /*from*/, const seats::Seated& seated) {
   Entry& entry = entries_[seated.key];
+  if (!seated.asks_for.empty() && !entry.devices.encoders.empty())
+    lines_.tell_of(seated.battle, seated.asks_for, entry.devices);
   if (!entry.battles.insert_or_assign(seated.battle, node_.now()).second) return;
   for (const auto& [node, asked] : entry.waiting) tell(node, seated.key, entry);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/feeds/feed_line.h"
 #include "common/feeds/seats.h"
 
 namespace duelcast::ingest {
@@ -11,7 +12,7 @@ class SeatDesk {
   using Found = std::function<void(seats::Key, const BattleId&)>;
   using Known = std::function<void(seats::Key, const Devices&)>;
 
-  SeatDesk(Node& node, Found found, Known known);
+  SeatDesk(Node& node, stage::FeedLines& lines, Found found, Known known);
 
   // To be repeated for as long as the host sends here. `devices` are those that her sender knows of.
   void await(seats::Key key, const Devices& devices);
@@ -36,6 +37,7 @@ class SeatDesk {
   void sweep();
 
   Node& node_;
+  stage::FeedLines& lines_;
   Found found_;
   Known known_;
   stage::Outbox<seats::Notices> outbox_;

@@ -139,11 +139,14 @@ void Sender::on_first_picture() {
     news.encoders.push_back({dial_.encoder, protocol_, grant_.battle.has_value()});
     devices::merge(known_, news);
   }
+  devices::find(known_, dial_.encoder)->expires = grant_.expires;
   surroundings_.on_change(*this);
 }
 
 void Sender::on_chunk(uint64_t output, const ChunkSource::Chunk& chunk) {
   constexpr double kChunksRemembered = 40;
+  // Every feed begins transcoded, which says nothing of what she will cost.
+  if (chunk.hindrance == Hindrance::none && transcoded_share_ == 1) transcoded_share_ = 0;
   transcoded_share_ =
       std::lerp(transcoded_share_, chunk.hindrance == Hindrance::none ? 0 : 1, 1 / kChunksRemembered);
   apply_bars();

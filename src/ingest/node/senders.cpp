@@ -30,7 +30,7 @@ Senders::Senders(Node& node, Keys keys)
       failed_(node.metrics().counter("ingest_failed_total", "Senders whose stream could not be used")),
       gate_(node, time_, reach_, std::move(keys)),
       desk_(
-          node,
+          node, lines_,
           [this](seats::Key host, const BattleId& battle) {
             for (Sender* sender : senders_of(host)) offer(*sender, battle);
           },

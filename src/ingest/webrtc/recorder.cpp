@@ -86,7 +86,10 @@ void Recorder::take(const call::Packet& packet, Time now) {
 
 void Recorder::take(call::Kind kind, const rtcp::SenderReport& report) {
   Track& track = tracks_[kind];
-  if (!track.next_sequence) return;
+  // GStreamer's can be wrong by all the time that it has run, and then tell nothing.
+  if (!track.next_sequence ||
+      std::chrono::abs(span_between(kind, track.timestamp, report.timestamp)) > kMostSkew)
+    return;
   const Duration her_time(av_rescale(static_cast<int64_t>(report.ntp >> 1U), 1'000'000, 1LL << 31U));
   track.start_by_her_clock =
       her_time - span_of(track.ticks + static_cast<int32_t>(report.timestamp - track.timestamp), kind);

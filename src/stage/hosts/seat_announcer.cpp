@@ -19,7 +19,9 @@ void SeatAnnouncer::on_change(const Staged& staged) {
     const seats::Key key = seats::key_of(host.spec.room, host.spec.id);
     if (number < staged.devices.size())
       tell(key, seats::Remember{key, devices::for_other_battles(staged.devices[number].known)});
-    tell(key, seats::Seated{key, battle.id});
+    const bool knows_only_an_app =
+        number < staged.devices.size() && staged.devices[number].known.encoders.empty();
+    tell(key, seats::Seated{key, battle.id, {}, knows_only_an_app ? host.spec.id : ""});
   }
 }
 
@@ -33,10 +35,19 @@ void SeatAnnouncer::tell(seats::Key key, const seats::Notices::Item& notice) {
 }
 
 void SeatAnnouncer::tell_past_devices() {
+  constexpr size_t kToldInATurn = 200;
+  const WallMs now = node_.world().wall_ms();
+  const seats::Key from = std::exchange(next_key_, 0);
+  size_t told = 0;
   for (const auto& [key, kept] : state_.books().past_devices.by_host) {
-    if (kept.until <= node_.world().wall_ms()) continue;
+    if (kept.end() <= now) continue;
+    repeat_.set_by(node_.now() + seats::kRepeat);
+    if (kept.until <= now) {
+      if (key < from) continue;
+      if (++told == kToldInATurn + 1) next_key_ = key;
+      if (told > kToldInATurn) continue;
+    }
     tell(key, seats::Remember{key, kept.devices});
-    repeat_.set_in(seats::kRepeat);
   }
 }
 

@@ -21,6 +21,8 @@ class SeatAnnouncer : public Observer {
   Node& node_;
   const ShardState& state_;
   Outbox<seats::Notices> outbox_;
+  // Where the round of the devices that are told less often goes on.
+  seats::Key next_key_ = 0;
   Timer repeat_{node_, [this] { tell_past_devices(); }};
 };
 

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kMostOffers = 8;
 constexpr size_t kMostChoices = 8;
+constexpr size_t kMostKept = 20'000;
 
 void note_offer(SeatDevices& seat, const EncoderDial& dial, Index newest) {
   const auto known = std::ranges::find(seat.offers, dial, &SeatDevices::Offered::dial);
@@ -46,22 +47,33 @@ void PastDevices::keep(const BattleState& state, WallMs now) {
     const auto has_a_past = [&](const KnownEncoder& encoder) {
       return encoder.picks > 0 || devices::has_left(known, {encoder.id});
     };
-    if (spec.room.empty() || std::ranges::none_of(known.encoders, has_a_past)) continue;
-    std::erase_if(by_host, [now](const auto& each) { return each.second.until <= now; });
+    const bool is_told_often = std::ranges::any_of(known.encoders, has_a_past);
+    WallMs lasts = 0;
+    for (const KnownEncoder& encoder : known.encoders) lasts = std::max(lasts, encoder.expires);
+    if (spec.room.empty() || (!is_told_often && lasts <= now)) continue;
+    std::erase_if(by_host, [now](const auto& each) { return each.second.end() <= now; });
     Kept& kept = by_host[seats::key_of(spec.room, spec.id)];
     devices::merge(kept.devices, known);
     devices::trim(kept.devices);
-    kept.until = now + devices::kRemembered / 1ms;
+    if (is_told_often) kept.until = now + devices::kRemembered / 1ms;
+    kept.lasts = std::max(kept.lasts, std::min<WallMs>(lasts, now + devices::kLongestKept / 1ms));
+    if (lasts != 0 && by_host.size() > kMostKept)
+      by_host.erase(
+          std::ranges::min_element(by_host, {}, [](const auto& each) { return each.second.end(); }));
   }
 }
 
 Devices PastDevices::of(const HostSpec& host, WallMs now) const {
   const auto found = by_host.find(seats::key_of(host.room, host.id));
-  return found != by_host.end() && now < found->second.until ? found->second.devices : Devices();
+  return found != by_host.end() && now < found->second.end() ? found->second.devices : Devices();
 }
 
 void Seating::run(const command::OfferEncoder& offer, const PastDevices& past, uint64_t ticket, WallMs now) {
   const std::optional<HostNumber> number = seated(offer.host);
+  if (number && offer.dial == EncoderDial()) {
+    devices::merge(seat_of(*number).known, offer.known);
+    return devices::trim(seat_of(*number).known);
+  }
   if (!number || devices::find(offer.known, offer.dial.encoder) == nullptr) return;
   const Host& host = state_.battle.hosts[*number];
   SeatDevices& seat = seat_of(*number);

@@ -6,12 +6,18 @@
 
 namespace duelcast::stage {
 
-// The devices of hosts who have left or picked an encoder in a battle that has ended. So her later battles
-// learn of that though every ingest node restarts in the break.
+// The devices of hosts who had an encoder in a battle that has ended. So her later battles learn of them
+// though every ingest node restarts in the break, however long that is.
 struct PastDevices {
   struct Kept {
     Devices devices;
+    // She has left or picked one, so her desks hear of it each second until then.
     WallMs until = 0;
+    wire::Since<12> since12{};
+    // One of them can dial until then.
+    WallMs lasts = 0;
+
+    WallMs end() const { return std::max(until, lasts); }
   };
 
   // Call it when the battle has ended.
