@@ -31,6 +31,7 @@ TEST_P(CallBars, KeepBackAllThatWasSaidUnderThem) {
   const BattleId next = open_battle(2);
   const BattleId battle = open_battle(2, next);
   SimCaller& ana = join_with("host0", {.battle = by_whip ? BattleId() : battle, .token = token_of(0)});
+  ana.most_at_once = 40;
   const SimCaller& bo = join("host1", battle);
   const SimCaller& in_the_lobby = join_with("moderator", {.battle = next});
   sim.run_for(2s);

@@ -42,7 +42,10 @@ class SimCaller::Line final : public call::Line {
       unsent_.push_back({.codec = codec, .timestamp = static_cast<uint32_t>(ticks), .payload = payload});
     }
     if (caller_.is_stalled) return;
-    for (const call::Packet& packet : std::exchange(unsent_, {})) listener.on_packet(packet);
+    for (size_t count = 0; count < caller_.most_at_once && !unsent_.empty(); ++count) {
+      listener.on_packet(unsent_.front());
+      unsent_.pop_front();
+    }
     for (const uint8_t slot : std::exchange(wished_, {})) listener.on_wish(slot, {.keyframe = true});
   }
 
@@ -53,7 +56,7 @@ class SimCaller::Line final : public call::Line {
   int idle_ticks_ = 0;
   std::map<uint8_t, uint32_t> runs_;
   std::vector<uint8_t> wished_;
-  std::vector<call::Packet> unsent_;
+  std::deque<call::Packet> unsent_;
   Timer tick_;
 };
 

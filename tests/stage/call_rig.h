@@ -51,6 +51,8 @@ class SimCaller {
   bool heeds_state = true;
   // Its packets pile up meanwhile.
   bool is_stalled = false;
+  // Of those, in each 20 ms.
+  size_t most_at_once = SIZE_MAX;
 
  private:
   friend class CallRig;

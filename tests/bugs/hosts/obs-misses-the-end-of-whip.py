@@ -7,17 +7,17 @@ import time
 from urllib.parse import urljoin, urlsplit
 
 import air
-import rtc
+import peers
 from rig import CONTROL, main, request
 
 
 def case(fleet):
     (node,) = air.start(fleet)
     key = fleet.token("host", "--room", "room-1", "--host", "ana")
-    location = rtc.Peer(fleet.edge(), "whip", key, sends=("audio", "h264")).location
+    location = peers.Peer(fleet.edge(), "whip", key, sends=("audio", "h264")).location
     base = "http://edge/v1/whip" if CONTROL else "http://edge/"
     status = request(fleet.edge(), "DELETE", urlsplit(urljoin(base, location)).path, None, air.as_host(key))[0]
-    her = rtc.Peer(fleet.edge(), "whip", key, sends=("audio", "h264"))
+    her = peers.Peer(fleet.edge(), "whip", key, sends=("audio", "h264"))
     node.process.send_signal(signal.SIGTERM if CONTROL else signal.SIGKILL)
     limit = time.monotonic() + 10
     while not her.has_an_alert and time.monotonic() < limit:
