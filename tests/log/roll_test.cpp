@@ -493,6 +493,25 @@ TEST_P(RevertedUnseen, ALeaderIsNotFollowedThoughItsSessionHasSurvived) {
   expect_no_commit();
 }
 
+// One member has told the leader, while the other still waits for its account.
+TEST_P(RevertedUnseen, WhatALeaderSentBeforeItWasToldIsNotTakenAfterwards) {
+  halt(a_, true);
+  for (const NodeId id : {b_, c_}) rig_.sim.pause(id, true);
+  rig_.sim.run_for(1100ms);
+  rig_.partition({{a_, b_}, {a_, c_}});
+  rig_.sim.block(c_, a_, true);
+  for (const NodeId id : {b_, c_}) rig_.sim.pause(id, false);
+  rig_.sim.run_for(1ms);
+  halt(a_, false);
+  rig_.propose(a_, "in a forgotten entry's place");
+  ASSERT_TRUE(rig_.sim.run_until([this] { return !rig_.voter(a_); }, 300ms));
+  rig_.sim.run_for(100ms);
+  rig_.sim.crash(a_);
+  rig_.heal();
+  ASSERT_TRUE(rig_.commit("second"));
+  EXPECT_FALSE(rig_.recorder(rig_.leader()).has("in a forgotten entry's place"));
+}
+
 TEST_P(RevertedUnseen, APauseCostsAHealthyCellNoElectionByAll) {
   for (const NodeId id : order_) {
     halt(id, true);

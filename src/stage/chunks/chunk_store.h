@@ -36,7 +36,7 @@ class ChunkStore : public Part {
   // So many members besides one hold each chunk, which is as many as the cell can lose.
   size_t spares() const { return spares_; }
   bool splits() const {
-    return others_.front().size() + 1 == Piece::kCount && node_.format() >= CopyPiece::kSince;
+    return others_.front().size() + 1 == Piece::kCount;
   }
   // The number of the pieces that the member at that place holds.
   uint8_t piece_at(LogNumber log, size_t place) const { return place + (place >= ranks_[log] ? 1 : 0); }
