@@ -11,3 +11,11 @@
 - **A slip on the way:** under a frozen stage, votes waited 5 s for their confirmation, and the next ones 5 s more for a lease. Those are now turned away at once.
 - **Tests:** `ALateGift.ThatIsFirstSentAfterATakeDownDoesNotCount` and `tests/bugs/storage/gift-after-take-down-at-a-stalled-tally.py`. `Counts.NoVoteIsAcknowledgedWhileTheStageIsFrozenAndNoneWaitsLong` expected a vote that was told to retry to be saved, and now expects it to count once when it is sent again. The first was seen to fail without either fix.
 - **Cost:** votes that arrive while a shard has no leader are answered one commit of the lane and one of the stage later. A repeat of a counted vote is told to retry meanwhile. The lease takes five questions a second from each tally node to each stage node that watches it, and applies once the upgrade is finalized.
+
+## What is left, and the attempt to close it
+
+A suspended tally outlives its lease. If its lane then changes its leader, the new one cannot tell a late vote from an acknowledged one that a restored stage has forgotten. Both leave the same entry, and only the old leader knew whether it had answered.
+So either each answer costs a further commit, or the take-down's answer waits for the lanes.
+
+The second was built for 0.12.0, in one line. It failed eight tests, among them `Restored.ATakeDownWaitsForNoTallyButItsFinalDoes`: any restart of a stage beside a silent tally then gave a moderator 503. The late gift still counted, and was only no longer "after the answer".
+That needs two ordinary faults, where this bug needs four and says `forced`. So it was undone. The first would slow every vote, and was not built.

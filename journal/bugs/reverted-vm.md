@@ -70,3 +70,10 @@ Before the last, it had confirmed a gift with the leader while the third was sto
 
 **What remains.** The proof still holds where no clock shows the gap: the VM is back within 1 s and a round trip of its snapshot, or the observer's own clock has stood still too, or it has never heard that process.
 `Reverted.ItLosesNothingThoughItIsOverWithinASecond` is expected to fail.
+
+## Two further rules that were weighed for 0.12.0
+
+| Rule | Verdict |
+|---|---|
+| A voter without a leader takes a process that it has never heard for absent | Built, and the log's 191 tests passed. It was undone, by reasoning: a member that is cut off during a rolling restart would unseat all the others on its return, as in [this bug](restarted-member-unseats-the-others.md). It also leaves the hole open for an observer that has itself restarted cleanly, which has heard nobody and must still elect |
+| Commit without the third member only 1 s after logging it as away | Not built. It would stop every cut and vote for 1 s whenever a follower dies, to catch a VM that is restored within 1 s of its snapshot |
