@@ -9,7 +9,7 @@ import { newPage, openPhone, suspend } from "./browser.js";
 
 const LIGHT = { media: { codec: "h264", fps: 4 }, sizes: ["portrait0", "landscape0"], result_s: 0.5 };
 const [JOIN, VOTE, VOTE_ANSWERS, RUN_ENDED, VOTES, TOKEN_ANSWER] = [16, 18, 23, 24, 25, 31];
-const [LEAVE, JOIN_REFUSED] = [19, 21];
+const [LEAVE, JOIN_REFUSED, FINAL] = [19, 21, 43];
 const READY = 5;
 const [OVERLOADED, OUT_OF_WINDOW, ENDED] = [10, 14, 15];
 const SIX = ["Alexandra", "Alexander", "Alexandria Wolfeschlegelstein-Hausen the Third", "Alexa", "Alexei", "Alexis"];
@@ -879,16 +879,25 @@ test("in a later battle a reload keeps her view, and after a ban it shows no oth
   await takeDown(later);
 });
 
-test("a viewer in line is offered no view", async () => {
-  await page.routeWebSocket(/watch/, (socket) =>
-    socket.onMessage(
-      (message) =>
-        message[0] === JOIN && socket.send(Buffer.of(JOIN_REFUSED, message[1], message[2], OVERLOADED, 0, 1)),
-    ),
-  );
-  const id = await cluster.create(["Ana", "Bo"], LIGHT);
+test("a viewer in line is offered no view, and is told the winner", async () => {
+  // She asks other edges too, but joins only at this one.
+  let viewerSide;
+  await page.routeWebSocket(/watch/, (socket) => {
+    socket.onMessage((message) => {
+      if (message[0] !== JOIN) return;
+      viewerSide = socket;
+      socket.send(Buffer.of(JOIN_REFUSED, message[1], message[2], OVERLOADED, 0, 1));
+    });
+  });
+  const id = await cluster.create(["Ana", "Bo"], { ...LIGHT, result_s: 60 });
   await visit(id);
   await sees("Too many are watching");
   assert.deepEqual([await page.isDisabled("#grid"), await page.isDisabled("#leader")], [true, true]);
+  await gift(id, "host1", 5);
+  await cluster.call("POST", `battles/${id}/close`);
+  await until("the page's result", async () => {
+    viewerSide.send(Buffer.of(FINAL, 0, 2, 0, 5));
+    return (await page.textContent("#status")) === "Bo wins with 5";
+  });
   await takeDown(id);
 });
