@@ -48,7 +48,7 @@ tally::Obeyed Lane::obeyed(const LogId& shard) const {
   tally::Obeyed obeyed = state_.obeyed(shard);
   if (const auto asked = leases_.last_asked(shard)) obeyed.leased_ms_ago = (node_.now() - *asked) / 1ms;
   obeyed.roster_reports = std::max(leases_.roster_reports(shard), state_.roster_reports(shard));
-  obeyed.from_backup = from_backup_;
+  obeyed.from_backup = from_backup_ || state_.is_from_backup_for(shard);
   if (const Boot now = node_.world().boot(); now.id != 0 && now.id == last_votes_.id)
     obeyed.without_votes_ms = now.up_ms - std::min(now.up_ms, last_votes_.up_ms);
   return obeyed;
@@ -163,7 +163,9 @@ void Lane::take(const tally::Confirm::Item& item) {
 
 void Lane::renew_lease(const LogId& shard, Time asked, uint64_t roster_reports) {
   leases_.grant(shard, asked, roster_reports);
-  if (leads_ && node_.format() >= 12 && roster_reports != state_.roster_reports(shard)) {
+  const bool is_news =
+      roster_reports != state_.roster_reports(shard) || from_backup_ || state_.is_from_backup_for(shard);
+  if (leads_ && node_.format() >= 12 && is_news) {
     roster_reports_[shard] = roster_reports;
     roster_timer_.set_by(std::max(node_.now(), next_roster_entry_));
   }
@@ -204,7 +206,9 @@ void Lane::propose() {
   if (!std::ranges::is_sorted(senders, {}, &Sender::round))
     std::ranges::stable_sort(senders, {}, &Sender::round);
   const auto rosters_due = [this] { return !roster_reports_.empty() && node_.now() >= next_roster_entry_; };
-  for (auto next = senders.begin(); next != senders.end() || !orders_.empty() || rosters_due();) {
+  bool tells_of_backup = leads_ && from_backup_ && node_.format() >= 12;
+  for (auto next = senders.begin();
+       next != senders.end() || !orders_.empty() || rosters_due() || tells_of_backup;) {
     if (!roster_reports_.empty()) next_roster_entry_ = node_.now() + kRosterEntryGap;
     roster_timer_.cancel();
     const uint32_t round = next != senders.end() ? next->round : 0;
@@ -216,7 +220,8 @@ void Lane::propose() {
                                          .reign = reign_,
                                          .wall_ms = node_.world().wall_ms(),
                                          .boot = node_.world().boot(),
-                                         .roster_reports = std::exchange(roster_reports_, {})});
+                                         .roster_reports = std::exchange(roster_reports_, {}),
+                                         .from_backup = std::exchange(tells_of_backup, false)});
     entry.reserve(entry.size() + std::min(batch_bytes_, 2 * kLargeEntryBytes));
     Proposal proposal{.made = node_.now(), .number = next_proposal_++};
     for (; next != senders.end() && next->round == round && entry.size() < kLargeEntryBytes; ++next) {
@@ -231,6 +236,7 @@ void Lane::propose() {
 
 void Lane::apply(LogIndex index, const Bytes& entry) {
   const tally::EntryHead head = state_.apply(entry, answers_);
+  if (head.from_backup) from_backup_ = false;
   tally_.applied(answers_.size());
   if (!answers_.empty()) last_votes_ = head.boot;
   if (proposals_.empty() || proposals_.front().index != index) return;
@@ -290,7 +296,7 @@ void Lane::restore(std::vector<Bytes> pieces) {
 }
 
 void Lane::on_reopened(bool from_backup) {
-  from_backup_ = from_backup;
+  from_backup_ |= from_backup;
   if (std::exchange(founded_, true)) briefing_.doubt();
 }
 
@@ -301,6 +307,7 @@ void Lane::on_lead() {
   // The last leader may have committed votes that it never reported.
   held_.lead(applied());
   reporter_.report_all(*this);
+  if (from_backup_) tally_.gathered(0);
 }
 
 void Lane::on_follow() {

@@ -108,7 +108,7 @@ class Lane : public Machine {
   // Of the last entry with votes, unless a snapshot covers that.
   Boot last_votes_;
   bool founded_ = false;
-  // Of its last election by all.
+  // It has been elected by all from copies of its folders, and no entry has said so yet.
   bool from_backup_ = false;
   bool leads_ = false;
   uint32_t reign_ = 0;

@@ -50,6 +50,8 @@ struct EntryHead {
   wire::Since<12> since12{};
   // By shard, those that have changed. See Obeyed.
   std::map<LogId, uint64_t> roster_reports{};
+  // The lane has been elected by all from copies of its folders.
+  bool from_backup = false;
 };
 
 // A battle's gifts counted then, from its ID with this number on.
@@ -93,6 +95,8 @@ struct SavedLane {
   wire::Since<12> since12{};
   std::map<LogId, uint64_t> roster_reports{};
   std::map<Poll, Withdrawals> withdrawals{};
+  // Once it has come from a backup: the shards that have given it a lease since, and so have heard of that.
+  std::optional<std::vector<LogId>> heard_since_backup{};
 };
 
 }  // namespace duelcast::tally

@@ -39,7 +39,11 @@ tally::EntryHead LaneState::apply(const Bytes& entry, std::vector<VoteAnswer>& a
   tally::EntryHead head = read_head(format, reader);
   format_ = format;
   answers.clear();
-  for (const auto& [shard, reports] : head.roster_reports) roster_reports_[shard] = reports;
+  if (head.from_backup) heard_since_backup_.emplace();
+  for (const auto& [shard, reports] : head.roster_reports) {
+    roster_reports_[shard] = reports;
+    if (is_from_backup_for(shard)) heard_since_backup_->push_back(shard);
+  }
   bar(head.orders.bar);
   count(format <= 4 ? frozen::thaw_votes(reader.rest()).view() : reader.rest(), head, answers);
   obey(head.orders);
@@ -596,7 +600,10 @@ bool LaneState::holds(const LogId& shard) const {
 std::vector<Bytes> LaneState::snapshot(Format format) {
   finish_restoring();
   std::vector<Bytes> pieces(1);
-  tally::SavedLane saved{.marks = marks_, .roster_reports = roster_reports_, .withdrawals = withdrawals_};
+  tally::SavedLane saved{.marks = marks_,
+                         .roster_reports = roster_reports_,
+                         .withdrawals = withdrawals_,
+                         .heard_since_backup = heard_since_backup_};
   for (const auto& [poll, box] : boxes_) {
     const size_t before = pieces.size();
     box.ids.share_records(pieces);
@@ -664,6 +671,7 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
   marks_ = std::move(saved.marks);
   roster_reports_ = std::move(saved.roster_reports);
   withdrawals_ = std::move(saved.withdrawals);
+  heard_since_backup_ = std::move(saved.heard_since_backup);
 }
 
 bool LaneState::keep_restoring() {

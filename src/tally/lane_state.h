@@ -75,6 +75,10 @@ class LaneState {
   void add_withdrawals(const Poll& poll, WithdrawalsOf& to) const;
   tally::Obeyed obeyed(const LogId& shard) const;
   uint64_t roster_reports(const LogId& shard) const;
+  // The lane has come from a backup, and that shard may not have heard it since.
+  bool is_from_backup_for(const LogId& shard) const {
+    return heard_since_backup_ && std::ranges::count(*heard_since_backup_, shard) == 0;
+  }
   std::vector<tally::Holdings> holdings(const LogId& lane) const;
   // Above every serial of that stage cell that it holds or has forgotten.
   uint64_t unused_serial(CellNumber stage) const;
@@ -195,6 +199,7 @@ class LaneState {
   Refusals refusals_;
   std::map<Poll, Withdrawals> withdrawals_;
   std::map<LogId, uint64_t> roster_reports_;
+  std::optional<std::vector<LogId>> heard_since_backup_;
   // Of the last entry.
   Format format_ = kFormat;
   uint32_t reign_ = 0;

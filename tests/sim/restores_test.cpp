@@ -121,6 +121,34 @@ TEST_F(Restore, OfBothCellsToSnapshotsLeavesNoGiftOutOfAnExactResult) {
   EXPECT_KNOWN_BUG(EXPECT_NE(final()->outcome, Outcome::exact) << "nothing shows it", "nothing shows it");
 }
 
+TEST_F(Restore, OfBothCellsShowsThoughTheTallyRestartsBeforeTheStageIsUp) {
+  back_up();
+  ASSERT_EQ(send(gift), Verdict::counted);
+  for (const NodeId id : cluster.with_role(Role::stage)) cluster.crash(id);
+  for (const DiskState disk : {DiskState::unpacked, DiskState::intact}) {
+    for (const NodeId id : cluster.with_role(Role::tally)) cluster.crash(id);
+    for (const NodeId id : cluster.with_role(Role::tally)) {
+      // A folder that has served is no copy any more.
+      cluster.disk(id).unreleased_copy = false;
+      cluster.restart(id, disk);
+    }
+    cluster.run_for(3s);
+  }
+  for (const NodeId id : cluster.with_role(Role::stage)) cluster.restart(id, DiskState::unpacked);
+  EXPECT_EQ(final()->outcome, Outcome::forced);
+}
+
+TEST_F(Restore, OfTheStageCostsNoVoteThoughTheTallyWasRestoredEarlier) {
+  back_up();
+  restore(DiskState::intact, DiskState::unpacked);
+  back_up();
+  ASSERT_EQ(send(gift), Verdict::counted);
+  for (const NodeId id : cluster.with_role(Role::stage)) cluster.crash(id);
+  for (const NodeId id : cluster.with_role(Role::stage)) cluster.restart(id, DiskState::unpacked);
+  EXPECT_EQ(final()->outcome, Outcome::exact);
+  EXPECT_EQ(final()->points.at(0).gift, gift.gift);
+}
+
 TEST_F(Restore, OfTheTallyCostsNothingIfItsBackupHasTheWithdrawal) {
   ASSERT_EQ(send(withdrawal_of(gift.id)), Verdict::forbidden);
   back_up();

@@ -22,6 +22,7 @@ class RandomLaneLog {
     tally::EntryHead head{.round = one_in(10) ? 1U : 0U, .reign = reign_, .wall_ms = ++now_ms_};
     if (one_in(20)) head.pause.battle = 10;
     if (one_in(10)) head.roster_reports[kTheShard] = now_ms_;
+    head.from_backup = one_in(30);
     add_order(state, head.orders);
     BatchWriter batch;
     for (uint64_t count = random_() % 6; count > 0; --count) batch.add(any_poll(), any_vote());

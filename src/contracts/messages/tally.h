@@ -137,7 +137,7 @@ struct Obeyed {
   // less.
   uint64_t without_votes_ms = 0;
   wire::Since<12> since12{};
-  // The lane was last elected by all from copies of its folders.
+  // The lane has been elected by all from copies of its folders, and the shard may not have heard it since.
   bool from_backup = false;
 
   Item of(uint64_t serial) const {
