@@ -40,3 +40,5 @@ After `finalize` no machine can run the earlier release, so the proof ends there
 | When it is planned, or given to `finalize` | Chosen. If the file has no marks, only that digit changes, so the operator's comments stay |
 
 `unreleased-copy-misses-the-comment.py` was a known bug, and now holds. The proof stands for a file that still has version 1.
+
+Since 0.12.0 no edit writes version 1, as no release that can run beside it needs that. So every carry is marked by the key, and the last way is closed. `FleetFileTest.TheMarksOfVersion1BecomeKeysThatNeedNoComments` shows it.

@@ -15,8 +15,15 @@ constexpr Duration kLongestPause = 8s;
 
 }  // namespace
 
-FileWatch::FileWatch(std::filesystem::path fleet)
-    : fleet_(std::move(fleet)), version_(version_of_files({fleet_})) {}
+FileWatch::FileWatch(std::filesystem::path fleet) : fleet_(std::move(fleet)) {
+  if (const char* stand_in = std::getenv(kStandInVariable)) stand_in_ = stand_in;
+  version_ = version_of_files({path()});
+}
+
+std::filesystem::path FileWatch::path() const {
+  std::error_code unknown;
+  return !stand_in_.empty() && exists(stand_in_, unknown) ? stand_in_ : fleet_;
+}
 
 void FileWatch::include(std::vector<std::filesystem::path> others) {
   others_ = std::move(others);
@@ -24,7 +31,7 @@ void FileWatch::include(std::vector<std::filesystem::path> others) {
 }
 
 bool FileWatch::poll() {
-  const std::string version = version_of_files({fleet_});
+  const std::string version = version_of_files({path()});
   const std::string others = version_of_files(others_);
   edited_ = version != version_ || others != others_version_;
   if (!edited_ && (trouble_.empty() || std::chrono::steady_clock::now() < retry_)) return false;

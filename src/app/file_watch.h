@@ -8,11 +8,16 @@
 
 namespace duelcast {
 
+// Names the file that stands in for the fleet file while it exists. A supervisor writes it if its disk fails.
+inline constexpr const char* kStandInVariable = "DUELCAST_STAND_IN";
+
 // Has the fleet file taken up after each edit. Make it before the file is first read.
 class FileWatch {
  public:
   explicit FileWatch(std::filesystem::path fleet);
 
+  // The file to read now.
+  std::filesystem::path path() const;
   // An edit of these counts too. Call it before they are read.
   void include(std::vector<std::filesystem::path> others);
   // The next poll takes the files up, changed or not.
@@ -27,6 +32,7 @@ class FileWatch {
 
  private:
   std::filesystem::path fleet_;
+  std::filesystem::path stand_in_;
   std::string version_;
   std::vector<std::filesystem::path> others_;
   std::string others_version_;

@@ -6,6 +6,9 @@
 
 namespace duelcast {
 
+// A node counts on no more cores than this gives, as those that a pod has requested.
+inline constexpr const char* kCoresVariable = "DUELCAST_CORES";
+
 // A node stops this long after SIGTERM at the latest.
 inline constexpr Duration kDrainLimit = 10s;
 

@@ -30,17 +30,6 @@ Result<Epoch> read_founding(const Result<HttpAnswer>& answer) {
   return Error{Code::unavailable, message};
 }
 
-boost::json::object report_of(const NodeEntry& node, const Result<HttpAnswer>& answer) {
-  boost::system::error_code unreadable;
-  const boost::json::value body =
-      answer ? boost::json::parse(answer->body, unreadable) : boost::json::value();
-  if (answer && answer->status == 200 && body.is_object()) return body.as_object();
-  return {{"name", node.member.name},
-          {"role", name_of(node.member.role)},
-          {"ready", false},
-          {"error", answer ? fmt::format("it answered {}", answer->status) : answer.error().message}};
-}
-
 // Empty for a node that gave no answer, or is in no cell.
 std::optional<Epoch> epoch_in(const boost::json::value& report) {
   const boost::json::value* epoch = report.as_object().if_contains("epoch");
@@ -72,6 +61,29 @@ void raise_format(const FleetFile& file, Format format, Duration limit) {
 }
 
 }  // namespace
+
+boost::json::object report_of(const NodeEntry& node, const Result<HttpAnswer>& answer) {
+  const auto failure = [&](const std::string& error) -> boost::json::object {
+    return {
+        {"name", node.member.name}, {"role", name_of(node.member.role)}, {"ready", false}, {"error", error}};
+  };
+  if (!answer) return failure(answer.error().message);
+  boost::system::error_code unreadable;
+  const boost::json::value body = boost::json::parse(answer->body, unreadable);
+  if (answer->status != 200 || !body.is_object())
+    return failure(fmt::format("it answered {}", answer->status));
+  const auto text = [&](const char* key, const std::string& fallback) {
+    const boost::json::value* value = body.as_object().if_contains(key);
+    return value != nullptr && value->is_string() ? std::string(value->as_string()) : fallback;
+  };
+  // Only members of cells name their machines, and one whose file gives it none names its address.
+  const std::string name = text("name", "another program");
+  const std::string machine = text("machine", node.machine_or_address());
+  if (name != node.member.name) return failure(name + " answers there");
+  if (machine != node.machine && machine != node.address)
+    return failure(fmt::format("that of {} answers there", machine));
+  return body.as_object();
+}
 
 std::string challenge_in(const boost::json::value& report) {
   const boost::json::value* challenge = report.as_object().if_contains("challenge");
@@ -138,8 +150,11 @@ std::map<CellNumber, Epoch> found_cells(const FleetFile& file, std::vector<CellN
     const std::vector<Result<HttpAnswer>> statuses = ask_nodes(file, founders, "/status", 3s);
     std::vector<HttpCall> calls;
     calls.reserve(cells.size());
+    std::vector<std::optional<Error>> failures(cells.size());
     for (size_t i = 0; i < cells.size(); ++i) {
       const boost::json::value report = report_of(file.node(founders[i]), statuses[i]);
+      if (const boost::json::value* error = report.as_object().if_contains("error"))
+        failures[i] = Error{Code::unavailable, std::string(error->as_string())};
       if (epoch_in(report) == 0) were_empty.insert(cells[i]);
       const std::string proof = founding_proof(file.secrets.node, challenge_in(report));
       calls.push_back({file.node(founders[i]).admin_url() + "/found", "", {{"Authorization", proof}}, 3s});
@@ -147,7 +162,7 @@ std::map<CellNumber, Epoch> found_cells(const FleetFile& file, std::vector<CellN
     const std::vector<Result<HttpAnswer>> answers = call_http(calls);
     std::string trouble;
     for (size_t i = 0; i < cells.size(); ++i) {
-      if (const Result<Epoch> epoch = read_founding(statuses[i] ? answers[i] : statuses[i])) {
+      if (const Result<Epoch> epoch = failures[i] ? *failures[i] : read_founding(answers[i])) {
         epochs[cells[i]] = *epoch;
       } else {
         trouble =

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/json/array.hpp>
+#include <boost/json/object.hpp>
 #include <map>
 
 #include "base/format.h"
@@ -13,7 +14,9 @@ namespace duelcast {
 // A GET on each of these nodes, many at a time.
 std::vector<Result<HttpAnswer>> ask_nodes(const FleetFile& file, const std::vector<std::string>& names,
                                           const std::string& target, Duration limit = 2s);
-// Each node's /status, in the file's order. Of one that gave none, only its name, its role and an "error".
+// That node's /status. If it gave none, or another node has answered, only its name, its role and an "error".
+boost::json::object report_of(const NodeEntry& node, const Result<HttpAnswer>& answer);
+// The same of each node, in the file's order.
 boost::json::array ask_statuses(const FleetFile& file, const std::string& query = "");
 // Whether that node is known to run on another fleet file than the one with this FleetFile::digest.
 bool has_another_file(const boost::json::value& report, const std::string& digest);

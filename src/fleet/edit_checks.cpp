@@ -2,7 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include "base/http_url.h"
 #include "fleet/admin_client.h"
+#include "fleet/certificates.h"
+#include "fleet/edge_urls.h"
 #include "fleet/fleet_edits.h"
 #include "fleet/joining/post.h"
 #include "fleet/machine_list.h"
@@ -72,6 +75,24 @@ void check_ports(const FleetFile& file) {
   }
 }
 
+// Machines of a plain fleet may each have their own under that name, and all would get one of those.
+void check_shared_certificate(const FleetFile& file) {
+  if (!file.client_tls) return;
+  const std::filesystem::path& cert = file.client_tls->cert;
+  if (std::filesystem::path(file.spellings.at(cert)).is_absolute()) return;
+  std::set<std::string> hosts;
+  for (const std::string& url : file.edge_urls()) hosts.insert(parse_http_url(url).value().host_address());
+  for (const std::string& host : hosts) {
+    if (hosts.size() == 1 || is_for_host(cert, host)) continue;
+    throw Refusal(
+        Code::malformed,
+        fmt::format("all machines would share one {}, and none beside this file is for {}. Give them all "
+                    "one for every edge, or name their own by a path from /. --unchecked makes the edit "
+                    "anyway",
+                    file.spellings.at(cert), host));
+  }
+}
+
 std::string settle_moves(const FleetFile& before, FleetFile& after, bool carry) {
   if (moved_members(before, after).empty()) return "";
   const std::vector<CellNumber> cells = cells_moved_away(before, after);
@@ -86,7 +107,7 @@ std::string settle_moves(const FleetFile& before, FleetFile& after, bool carry) 
             "from. Replace one machine at a time, or give --carry-folders and move their folders yourself",
             fmt::join(cells, " and of cell ")));
   }
-  mark_carried(before, after);
+  if (!is_carried_already(before, after)) mark_carried(before, after);
   return fmt::format(
       "Before you copy the file, carry their folders to the new machines for the members that "
       "move, in place of any that are there. Cell {} waits for them, and starts only on this file.\n",
@@ -116,11 +137,41 @@ std::string settle_removals(const FleetFile& before, FleetFile& after) {
 std::string settle_edit(const FleetFile& before, FleetFile& after, bool carry) {
   const std::string moves = settle_moves(before, after, carry);
   const std::string removals = settle_removals(before, after);
+  if (after.join) {
+    note_proxies(after);
+  } else {
+    after.proxies.clear();
+  }
   const FleetPtr next = after.fleet();
   if (!before.nodes.empty()) check_change(*before.fleet(), *next);
   check_links(before, after);
   check_ports(after);
   return moves + removals;
+}
+
+void check_with_machines(const FleetFile& before, const FleetFile& after) {
+  if (!after.join) return;
+  if (!before.join && !before.nodes.empty()) return check_shared_certificate(after);
+  std::map<std::string, const Member*> places;
+  for (const NodeEntry& node : after.nodes) places.emplace(node.machine, &node.member);
+  for (const NodeEntry& node : before.nodes) {
+    const auto entry = before.machines.find(node.machine);
+    if (entry == before.machines.end() || entry->second.state >= MachineState::leaving) continue;
+    const auto refuse = [&](std::string_view why) {
+      throw Refusal(Code::malformed,
+                    fmt::format("{} {}. --unchecked makes the edit anyway", node.machine, why));
+    };
+    const auto place = places.find(node.machine);
+    if (place == places.end()) {
+      if (after.find(node.member.name) == nullptr)
+        refuse("still runs, and would join again: stop its service, and wait until it is leaving or silent");
+      continue;
+    }
+    const Member& was = node.member;
+    if ((!was.zone.empty() && place->second->zone.empty()) ||
+        (!was.region.empty() && place->second->region != was.region))
+      refuse("would refuse to run if it has a --zone or --region that the fleet no longer gives it");
+  }
 }
 
 // A stage that lacks the file can still give the cell a battle.
@@ -172,7 +223,7 @@ void check_with_nodes(const FleetFile& before, const FleetFile& after) {
                                                  "Finish the upgrade, or give --unchecked",
                                                  node.member.name));
     }
-    // What answers at a member's address may be the machine that an earlier edit has replaced.
+    // What answers may be a machine that went by that address, and that an earlier edit has replaced.
     const boost::json::value* machine = reports[i].as_object().if_contains("machine");
     if (movers.contains(node.member.cell) && machine != nullptr &&
         machine->as_string() != node.machine_or_address())

@@ -7,6 +7,7 @@
 
 #include "base/crypto.h"
 #include "base/http_url.h"
+#include "fleet/edge_urls.h"
 
 namespace duelcast {
 namespace {
@@ -61,6 +62,13 @@ std::optional<std::string> moved_url(const NodeEntry& old, const FleetMachine& f
   return std::string(url.buffer());
 }
 
+// The successor asks for its own.
+void forget_public_name(const FleetFile& file, NodeEntry& node) {
+  node.client_address.clear();
+  if (node.member.role != Role::edge) return;
+  node.member.url = url_for(node, shared_url(file, node.member.region), file.client_tls.has_value());
+}
+
 [[noreturn]] void refuse_member(const Member& member) {
   throw Refusal(Code::malformed,
                 fmt::format("{} is a member of cell {}: name the whole cell, or use --replace on its machine",
@@ -92,6 +100,14 @@ std::vector<std::string> idle_roles(const FleetFile& file, const std::optional<s
     if (cell.draining) draining.insert(cell.number);
   }
   std::set<Role> idle{Role::edge, Role::mixer, Role::stage, Role::tally};
+  // A fleet may do without ingest, so that counts only if a machine has fallen silent with it.
+  for (const NodeEntry& node : file.nodes) {
+    const auto machine = file.machines.find(node.machine);
+    if (node.member.role == Role::ingest && !node.member.draining &&
+        (!region || region == node.member.region) && machine != file.machines.end() &&
+        machine->second.state == MachineState::silent)
+      idle.insert(Role::ingest);
+  }
   for (const NodeEntry& node : file.nodes) {
     const Member& member = node.member;
     const bool serves = member.cell == 0 ? !file.drains(node) : !draining.contains(member.cell);
@@ -100,7 +116,10 @@ std::vector<std::string> idle_roles(const FleetFile& file, const std::optional<s
   std::vector<std::string> roles;
   roles.reserve(idle.size());
   for (const Role role : idle)
-    roles.push_back(fmt::format("{}{}", name_of(role), role >= Role::stage ? " cell" : ""));
+    roles.push_back(fmt::format("{}{}", name_of(role),
+                                role == Role::ingest  ? " node"
+                                : role >= Role::stage ? " cell"
+                                                      : ""));
   return roles;
 }
 
@@ -137,9 +156,10 @@ void put_behind_proxy(FleetFile& file, std::string url, const std::string& regio
     throw Refusal(Code::malformed, fmt::format("\"{}\" is not an address like https://live.example", url));
   if (!url.ends_with('/')) url += '/';
   for (NodeEntry& node : file.nodes) {
-    if (node.member.role == Role::edge && node.member.region == region)
+    if (node.member.role == Role::edge && node.member.region == region && !has_public_name(file, node))
       node.member.url = url + node.member.name;
   }
+  file.proxies[region] = url;
 }
 
 void remove_drained(FleetFile& file, const std::string& name) {
@@ -182,9 +202,23 @@ std::string replace_machine(FleetFile& file, const std::string& old, const Fleet
                       node.member.cell, old, fresh.address));
     }
   }
-  for (NodeEntry& node : file.nodes) node.member.draining &= node.machine != old;
-  file.machines.erase(old);
-  return move_machine(file, old, fresh);
+  std::string notes;
+  for (NodeEntry& node : file.nodes) {
+    if (node.machine != old) continue;
+    node.member.draining = false;
+    if (has_public_name(file, node)) forget_public_name(file, node);
+    if (node.public_address.empty() || node.address == fresh.address) continue;
+    notes += fmt::format("{} has lost its public_address, {}, and sends hosts to {} until you give it one.\n",
+                         node.member.name, std::exchange(node.public_address, ""), fresh.address);
+  }
+  file.asked.erase(old);
+  // With a number it is missed like any other, should it never boot.
+  if (const auto entry = file.machines.extract(old); entry && file.version >= 3) {
+    file.machines[fresh.name] = {
+        .number = entry.mapped().number, .lasting = entry.mapped().lasting, .planned = true};
+    file.asked[fresh.name] = {};
+  }
+  return notes + move_machine(file, old, fresh);
 }
 
 std::string move_machine(FleetFile& file, const std::string& old, const FleetMachine& fresh) {
@@ -246,6 +280,15 @@ std::vector<CellNumber> cells_moved_away(const FleetFile& before, const FleetFil
     if (2 * moved.size() >= size) cells.push_back(cell);
   }
   return cells;
+}
+
+bool is_carried_already(const FleetFile& before, const FleetFile& after) {
+  const auto moved = moved_members(before, after);
+  const std::vector<CellNumber> cells = cells_moved_away(before, after);
+  return !cells.empty() && std::ranges::all_of(cells, [&](CellNumber cell) {
+    return std::ranges::none_of(moved.at(cell),
+                                [&](const auto& name) { return after.node(name).carry.empty(); });
+  });
 }
 
 void mark_carried(const FleetFile& before, FleetFile& after) {

@@ -23,6 +23,8 @@ std::vector<CellNumber> cells_moved_away(const FleetFile& before, const FleetFil
 // Such as "edge" or "stage cell", if all of that kind are draining. So is "mixer in region eu", if that
 // region takes new battles.
 std::vector<std::string> roles_out_of_service(const FleetFile& file);
+// An earlier command has marked all the members that move with those cells, and may have stopped them.
+bool is_carried_already(const FleetFile& before, const FleetFile& after);
 // Sets NodeEntry::carry for the members that move with those cells.
 void mark_carried(const FleetFile& before, FleetFile& after);
 

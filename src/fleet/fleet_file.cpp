@@ -27,10 +27,6 @@ std::string NodeEntry::place_hash() const {
   return fmt::format("{:08x}", static_cast<uint32_t>(hash64(place())));
 }
 
-std::string NodeEntry::carry_comment() const {
-  return fmt::format("# {} was carried here ({}) by carry ", member.name, place_hash());
-}
-
 std::string NodeEntry::admin_url() const { return url_of("http", address, admin_port); }
 
 std::string NodeEntry::default_client_url(bool tls) const {

@@ -45,8 +45,6 @@ struct NodeEntry {
   std::string place() const { return machine_or_address() + "=" + address; }
   // The file keeps `carry` with this hash of the place, so that a later change of address voids it.
   std::string place_hash() const;
-  // How the comment that keeps `carry` in a file of version 1 begins.
-  std::string carry_comment() const;
   // Those that it lacks are 0.
   std::array<uint16_t, 7> ports() const {
     return {link_port, admin_port, client_port, rtmp_port, rtmps_port, srt_port, call_port};
@@ -105,6 +103,8 @@ inline constexpr std::array<std::string_view, 4> kMachineStates = {"serving", "j
 
 // What the fleet's writer knows of a machine that has reported to it.
 struct MachineEntry {
+  bool stays() const { return lasting || planned; }
+
   // From 1. It stands for the machine in reports, and goes to another once the machine is forgotten.
   uint16_t number = 0;
   MachineState state = MachineState::serving;
@@ -116,18 +116,31 @@ struct MachineEntry {
   bool operator==(const MachineEntry&) const = default;
 };
 
+// What a machine has last asked for. Its nodes follow when that changes, so an operator's edit of them stays.
+struct Asked {
+  uint32_t cores = 1;
+  std::optional<Role> role;
+  bool lasting = false;
+  std::string zone;
+  std::string public_name;
+  // The IP address of that name.
+  std::string public_address;
+  // The random name of its data folder, or 0 if the operator has placed it and it has yet to report.
+  uint64_t folder = 0;
+
+  bool operator==(const Asked&) const = default;
+};
+
 // Throws Refusal if running nodes cannot go from the one to the other.
 void check_change(const Fleet& before, const Fleet& after);
 
 struct FleetFile {
-  static constexpr int kVersion = 2;
+  static constexpr int kVersion = 3;
   // A comment keeps `edit`, so that 0.11.0 reads the file too.
   static constexpr const char* kEditComment = "# Edit ";
-  // Keeps a cell in `retiring`, in a file of version 1.
-  static constexpr std::string_view kRetiringComment = "# Cell {} drains on if its region is undrained.";
 
-  // 0.10.0 reads only version 1, which has comments in place of the keys `carry` and `retiring`. So a file
-  // keeps that version until the upgrade is finalized.
+  // 0.11.0 reads up to version 2, which lacks `asked` and `proxies`. So a file keeps that version until the
+  // upgrade is finalized. Version 1, with comments in place of the keys `carry` and `retiring`, is only read.
   int version = kVersion;
   // Only with `join`: when the operator's last edit in this copy was made, or 0 if it does not say. It is in
   // tenths of a second since 1970, and rises with each edit whatever the clock says.
@@ -143,6 +156,9 @@ struct FleetFile {
   std::optional<Joining> join;
   // By name. Only with `join`.
   std::map<std::string, MachineEntry> machines;
+  std::map<std::string, Asked> asked;
+  // By region, and only with `join`: what comes before a new edge's name in its URL.
+  std::map<std::string, std::string> proxies;
   std::optional<Webhook> webhook;
   // Where the hypervisor shows a VM's generation ID. With it, a member that is reverted with its memory gives
   // up its vote. It is unset by default, as no path serves all hypervisors. Set it wherever a VM with a

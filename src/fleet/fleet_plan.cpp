@@ -17,6 +17,7 @@
 #include "contracts/placement/homes.h"
 #include "contracts/placement/placement.h"
 #include "fleet/capacity.h"
+#include "fleet/edge_urls.h"
 #include "fleet/machine_list.h"
 #include "fleet/mixer_size.h"
 
@@ -171,20 +172,6 @@ void grow_cells(FleetFile& file, Role role, size_t wanted, size_t size, LogNumbe
   }
 }
 
-// The address for a new edge behind the proxy or balancer that all its region's edges so far are behind. If
-// theirs end in their names, so does this one.
-std::optional<std::string> shared_url(const FleetFile& file, const Member& edge) {
-  std::set<std::string> urls;
-  for (const NodeEntry& node : file.nodes) {
-    if (node.member.url.empty() || node.member.region != edge.region) continue;
-    if (node.member.url == node.default_client_url(file.client_tls.has_value())) return std::nullopt;
-    const std::string& url = node.member.url;
-    const bool own_path = url.ends_with("/" + node.member.name) && !url.ends_with("//" + node.member.name);
-    urls.insert(own_path ? url.substr(0, url.size() - node.member.name.size()) + edge.name : url);
-  }
-  return urls.size() == 1 ? std::optional(*urls.begin()) : std::nullopt;
-}
-
 void give_ports(FleetFile& file, NodeEntry& node, const std::function<bool(uint16_t)>& is_free) {
   uint16_t next = kUsualRtmpPort;
   const auto take = [&] {
@@ -195,15 +182,14 @@ void give_ports(FleetFile& file, NodeEntry& node, const std::function<bool(uint1
   };
   if (node.member.role == Role::ingest) {
     for (uint16_t* port : {&node.rtmp_port, &node.rtmps_port, &node.srt_port}) *port = take();
-    if (file.version >= 2) node.call_port = take();
+    node.call_port = take();
     // Plain RTMP would show hosts' tokens to a network that the fleet does not trust.
     if (file.client_tls && !is_loopback(node.address)) node.rtmp_port = 0;
   }
   next = std::max(next, kFirstPort);
   if (node.member.role == Role::edge) {
     node.client_port = take();
-    node.member.url =
-        shared_url(file, node.member).value_or(node.default_client_url(file.client_tls.has_value()));
+    node.member.url = url_for(node, shared_url(file, node.member.region), file.client_tls.has_value());
   }
   node.link_port = take();
   node.admin_port = take();

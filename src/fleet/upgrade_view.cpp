@@ -20,6 +20,7 @@ UpgradeView::UpgradeView(const FleetFile& file, const boost::json::array& report
     if (version != nullptr && strverscmp(version->as_string().c_str(), newest_version_.c_str()) > 0)
       newest_version_ = version->as_string().c_str();
     newest_format_ = std::max(newest_format_, format_in(reports[i], "newest_format"));
+    highest_format_ = std::max(highest_format_, format_in(reports[i], "format"));
     if (file.nodes[i].member.cell != 0) format_ = std::max(format_, format_in(reports[i], "format"));
   }
   const std::string digest = file.digest();
@@ -79,6 +80,10 @@ std::string UpgradeView::text(bool well, const Names& needed) const {
                        lead, newest_version_, earlier_.size(), machines_.size(), next_machine(well, needed));
   }
   if (format_ == newest_format_) return lead + "\n";
+  if (highest_format_ == newest_format_) {
+    return fmt::format("{}, but some nodes have {}, so it CANNOT go back. Run `duelcast finalize` again\n",
+                       lead, highest_format_);
+  }
   return fmt::format("{}, and can still go back from {}. {}\n", lead, newest_version_,
                      silent_.empty() ? "`duelcast finalize` ends the upgrade" : next_machine(false, needed));
 }

@@ -32,6 +32,8 @@ class UpgradeView {
   std::string next_machine(bool well, const Names& needed) const;
 
   Format format_ = 0;
+  // Also of the nodes that have no disk.
+  Format highest_format_ = 0;
   Format newest_format_ = 0;
   std::string newest_version_;
   // Each machine's nodes.

@@ -325,7 +325,7 @@ TEST(Mixers, ThatShareTheirMachinesCoresAreOneForEachEight) {
   file.settings.mixer_threads = kShareOfCores;
   const joining::Wish wish{.name = "big", .address = "10.9.0.1", .zone = "a", .cores = 48};
   const joining::Edition first = joining::Edition::given(file, "fleet.toml");
-  const FleetFile next = joining::draft(first, {.wishes = {wish}}, {}, {}).applied_to(first).file();
+  const FleetFile next = joining::draft(first, {.wishes = {wish}}, {}).applied_to(first).file();
   EXPECT_NE(next.find("big-mixer2"), nullptr);
   EXPECT_EQ(next.find("big-mixer3"), nullptr);
 }

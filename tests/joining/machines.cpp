@@ -17,6 +17,7 @@ constexpr size_t kHandshakePackets = 10;
 // As the server has them.
 constexpr Duration kKeptConnection = 2s;
 constexpr Duration kCallLimit = 4s;
+constexpr Duration kInspection = 2s;
 constexpr Duration kNodesStart = 500ms;
 
 std::string address_of(uint32_t number) {
@@ -67,14 +68,17 @@ class Machines::Process : public joining::Surroundings, public std::enable_share
       : sim_(sim),
         machine(machine),
         courier(*this, machine.self, sim.random_() | 1U,
-                joining::edition_at_start(machine.disk.edition, machine.given), machine.disk.vote) {}
+                joining::edition_at_start(machine.disk.edition, machine.given), machine.disk.vote,
+                machine.disk.claim) {}
 
   void tick() {
     courier.tick();
     if (courier.may_run()) running_at_ = std::min(running_at_, now() + kNodesStart);
     if (now() >= running_at_) courier.set_running({{machine.load, 1}, {0, 1}});
     machine.refusal = courier.refusal();
-    if (!machine.refusal.empty() || (leaving && courier.has_left())) return sim_.crash(machine);
+    if (!machine.refusal.empty()) return sim_.crash(machine);
+    if (leaving && courier.has_left())
+      return courier.retire([this] { later(0us, [this] { sim_.crash(machine); }); });
     later(joining::kPeriod, [this] { tick(); });
   }
 
@@ -90,8 +94,16 @@ class Machines::Process : public joining::Surroundings, public std::enable_share
  private:
   Time now() override { return sim_.now_; }
   std::vector<std::string> seeds() override { return sim_.seeds(); }
-  joining::CellHealth inspect(const FleetFile& file, CellNumber cell) override {
-    return sim_.inspect(file, cell);
+  joining::CellsHealth inspect(const FleetFile& file, const std::set<CellNumber>& cells) override {
+    blocked_ += kInspection;
+    joining::CellsHealth health;
+    for (const CellNumber cell : cells) health[cell] = sim_.inspect(file, cell);
+    return health;
+  }
+
+  bool save(const joining::Claim& claim) override {
+    if (!machine.disk_fails) machine.disk.claim = claim;
+    return !machine.disk_fails;
   }
 
   bool save(const joining::Edition& edition) override {
@@ -107,7 +119,7 @@ class Machines::Process : public joining::Surroundings, public std::enable_share
 
   void work(std::function<void()> job, std::function<void()> done) override {
     job();
-    later(delay() + 500us * courier.edition().pages.size(), std::move(done));
+    later(delay() + std::exchange(blocked_, 0us) + 500us * courier.edition().pages.size(), std::move(done));
   }
 
   void call(const std::string& address, joining::Call call, Reply<joining::Answer> reply) override {
@@ -115,6 +127,8 @@ class Machines::Process : public joining::Surroundings, public std::enable_share
         [reply = std::make_shared<Reply<joining::Answer>>(std::move(reply))](Result<joining::Answer> answer) {
           if (*reply) std::exchange(*reply, nullptr)(std::move(answer));
         };
+    if (sim_.strangers.contains(address))
+      return later(delay(), [once] { once(Error{Code::unauthorized, "it has another secret"}); });
     later(kCallLimit, [once] { once(Error{Code::unavailable, "it does not answer"}); });
     const bool is_kept = now() - std::exchange(called_[address], now()) < kKeptConnection;
     machine.traffic.packets += is_kept ? 0 : kHandshakePackets;
@@ -151,6 +165,8 @@ class Machines::Process : public joining::Surroundings, public std::enable_share
 
   Machines& sim_;
   Time running_at_ = kNever;
+  // By the present job.
+  Duration blocked_{};
   std::map<std::string, Time> called_;
 
  public:

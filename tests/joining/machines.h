@@ -24,6 +24,7 @@ class Machines {
   struct Disk {
     joining::Edition edition;
     joining::Vote vote;
+    joining::Claim claim;
   };
 
   // What a machine has sent and received. Packets count a handshake's.
@@ -79,6 +80,8 @@ class Machines {
 
   // By addresses. It holds for each message.
   std::function<bool(const std::string& from, const std::string& to)> is_cut;
+  // The addresses of another fleet's machines.
+  std::set<std::string> strangers;
   double loss = 0;
   Duration longest_delay = 5ms;
   // The addresses that the name to join leads to. By default, those of the lasting machines that run.

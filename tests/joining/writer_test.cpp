@@ -128,10 +128,38 @@ TEST(Writer, IfAllKeepersAreRestoredTheFleetsLongerHistoryWins) {
   EXPECT_TRUE(settles(sim));
 }
 
+TEST(Writer, AForcedEditBuildsOnAnEditionThatOnlyAnotherMachineHas) {
+  Machines sim(planned_file(4, 3));
+  ASSERT_TRUE(settles(sim));
+  const FleetFile copy = sim.newest().file();
+  const auto edit = [&](bool force, const std::function<void(FleetFile&)>& change) {
+    joining::Visit visit = sim.visit(copy);
+    FleetFile file = visit.file();
+    change(file);
+    return visit.submit(file, joining::head_of(file, "fleet.toml"), force).file();
+  };
+  const std::vector<joining::Seat> keepers = sim.newest().keepers;
+  Machine& left = sim[keepers[0].name];
+  sim.crash(left);
+  edit(/*force=*/false, [](FleetFile& file) { file.settings.edge_viewers = 7; });
+  sim.run_for(3s);
+  for (const joining::Seat& keeper : keepers) sim.crash(sim[keeper.name]);
+  // Only the command reaches both.
+  sim.is_cut = [](const std::string& from, const std::string& to) {
+    return !from.starts_with("10.255.") && !to.starts_with("10.255.");
+  };
+  sim.seeds = [&] { return std::vector<std::string>(5, left.self.address); };
+  sim.start(left);
+  EXPECT_EQ(
+      edit(/*force=*/true, [](FleetFile& file) { file.settings.mixer_threads = 2; }).settings.edge_viewers,
+      7U);
+}
+
 // Faults at random, while machines join and leave so that there is always something to write.
 class Storm {
  public:
-  explicit Storm(uint64_t seed) : size_(seed % 2 == 0 ? 3 : 5), sim(planned_file(size_, size_), seed) {
+  Storm(uint64_t seed, bool keepers_stop)
+      : keepers_stop_(keepers_stop), size_(seed % 2 == 0 ? 3 : 5), sim(planned_file(size_, size_), seed) {
     for (size_t i = 0; i < kOthers; ++i)
       sim.start(sim.add(fmt::format("other{}", i), /*lasting=*/i % 2 == 0));
   }
@@ -172,7 +200,7 @@ class Storm {
         machine.disk_fails = pick(3) == 0;
         return;
       case 4:
-        if (machine.courier != nullptr && !machine.self.lasting) sim.leave(machine);
+        if (machine.courier != nullptr && (keepers_stop_ || !machine.self.lasting)) sim.leave(machine);
         return;
       case 5:
         return restart(machine, /*on_old_disk=*/false);
@@ -218,6 +246,7 @@ class Storm {
     if (!is_lost(machine)) sim.after(1ms * pick(2000), [this, &machine] { sim.start(machine); });
   }
 
+  bool keepers_stop_;
   size_t size_;
   std::map<std::string, std::vector<Machines::Disk>> backups_;
 
@@ -228,11 +257,11 @@ class Storm {
   bool lost_ = pick(2) == 0;
 };
 
-TEST(Writer, ThereIsOneHistoryUnderRandomFaultsAndAllEndUpServing) {
+void expect_one_history(bool keepers_stop) {
   uint64_t editions = 0;
   for (const uint64_t seed : wanted_seeds(1, 30)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    Storm storm(seed);
+    Storm storm(seed, keepers_stop);
     Machines& sim = storm.sim;
     ASSERT_TRUE(settles(sim));
     storm.play();
@@ -246,6 +275,9 @@ TEST(Writer, ThereIsOneHistoryUnderRandomFaultsAndAllEndUpServing) {
   }
   fmt::print("{} editions\n", editions);
 }
+
+TEST(Writer, ThereIsOneHistoryUnderRandomFaultsAndAllEndUpServing) { expect_one_history(false); }
+TEST(Writer, ThereIsOneHistoryThoughKeepersAlsoHandOverTheirLives) { expect_one_history(true); }
 
 }  // namespace
 }  // namespace duelcast::test

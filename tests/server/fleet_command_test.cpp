@@ -537,5 +537,30 @@ TEST_F(FleetCommand, ACopyThatIsEditedWithoutItsFleetBecomesTheLaterOne) {
   EXPECT_GT(write("").edit, first);
 }
 
+TEST_F(FleetCommand, AReplacedMachinesIngestNodeLosesItsPublicAddress) {
+  FleetFile file = write(machines(1, 3) + "--cell-size 3 --ingests 1");
+  file.nodes.back().public_address = "192.0.2.7";
+  file.save(folder / "fleet.toml");
+  EXPECT_THAT(run("--replace " + file.nodes.back().machine + " m9=127.9.0.9").output,
+              HasSubstr("ingest0 has lost its public_address"));
+  EXPECT_EQ(write("").node("ingest0").public_address, "");
+}
+
+TEST_F(FleetCommand, AFleetBecomesJoinableOnlyWithOneCertificateForAllEdges) {
+  write("--machines m1=10.0.0.1,m2=10.0.0.2 --cell-size 1");
+  asking = "";
+  expect_refusal("--joinable", "all machines would share one edge.crt");
+  write("--joinable --proxy https://live.example");
+}
+
+TEST_F(FleetCommand, NewNodesGoOnlyToMachinesThatStay) {
+  write(machines(1, 3) + "--joinable --cell-size 3 --edges 3");
+  FleetFile file = write(machines(4, 4) + "--edges 4");
+  file.machines["m4"] = {.number = 1};
+  file.save(folder / "fleet.toml");
+  for (const NodeEntry& node : write("--ingests 6").nodes)
+    EXPECT_FALSE(node.member.role == Role::ingest && node.machine == "m4");
+}
+
 }  // namespace
 }  // namespace duelcast::test

@@ -118,7 +118,7 @@ TEST_F(FleetFileTest, AMistakeIsNamedWithItsLineAndNoSecret) {
     std::string complaint;
   };
   const std::vector<Case> cases = {
-      {"version = 1", "version = 3", ":1: version is 3, but this release reads up to 2"},
+      {"version = 1", "version = 4", ":1: version is 4, but this release reads up to 3"},
       {"version = 1", "version = 1\ncolour = 3", ":2: colour is not a known key"},
       {"[secrets]", "[settings]\nedge_viewer = 5\n[secrets]", ":3: settings.edge_viewer is not a known key"},
       {"[secrets]", "[settings]\nmixer_threads = 0\n[secrets]",
@@ -170,9 +170,13 @@ TEST_F(FleetFileTest, TheMarksOfVersion1BecomeKeysThatNeedNoComments) {
     EXPECT_EQ(file.node(member.member.name).carry, member.carry);
     EXPECT_EQ(file.digest(), marked.digest());
   };
-  const std::string old = saved(marked);
-  EXPECT_THAT(old, testing::AllOf(HasSubstr("version = 1"), testing::Not(HasSubstr("carry = "))));
+  const std::string old = fmt::format(
+      "{}# Cell 1 drains on if its region is undrained.\n# tally0 was carried here ({}) by carry 0123abcd\n",
+      absl::StrReplaceAll(kSmall, {{"logs = 2", "logs = 2\ndraining = true"}}), member.place_hash());
   expect_marks(load(old));
+  const std::string edited = saved(load(old));
+  EXPECT_THAT(edited, testing::AllOf(HasSubstr("version = 2"), testing::Not(HasSubstr("#"))));
+  expect_marks(load(edited));
   EXPECT_NE(load(absl::StrReplaceAll(old, {{"was carried", ""}})).digest(), marked.digest());
 
   load(old);
@@ -191,7 +195,7 @@ TEST_F(FleetFileTest, RaisingTheVersionKeepsTheOperatorsComments) {
   const std::string text = "# version = 1 was written on day 1\n" + kSmall + "# The end.\n";
   const std::string digest = load(text).digest();
   ASSERT_TRUE(FleetFile::raise_version(path));
-  EXPECT_EQ(read_whole_file(path), absl::StrReplaceAll(text, {{"\nversion = 1", "\nversion = 2"}}));
+  EXPECT_EQ(read_whole_file(path), absl::StrReplaceAll(text, {{"\nversion = 1", "\nversion = 3"}}));
   EXPECT_EQ(FleetFile::load(path).digest(), digest);
 }
 

@@ -28,6 +28,7 @@ Error outcome_of_call(Release caller, Release listener, const std::string& calle
     outcome = answer ? Error{Code::ok, answer->from.peer.name} : answer.error();
   });
   while (!outcome) io.run_one();
+  EXPECT_EQ(!from.outdated.empty(), outcome->code == Code::unsupported && listener.fleet > caller.newest);
   return *outcome;
 }
 

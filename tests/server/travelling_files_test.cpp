@@ -83,6 +83,21 @@ TEST_F(TravellingFiles, OneThatHasExpiredInTheFleetHoldsUpNoOtherEdit) {
   EXPECT_EQ(refusal(), "");
 }
 
+TEST_F(TravellingFiles, AMachineKeepsItsOwnWhereThoseBesideTheGivenFileAreMissingOrOlder) {
+  const TempFolder live;
+  joining::fetch_files(in_force, live.path());
+  const auto at_start = [&] {
+    return joining::head_of(file, path,
+                            joining::kept_files(file, live / "fleet.toml", joining::wall_clock_ms()));
+  };
+  remove(folder / "edge.key");
+  EXPECT_EQ(at_start(), *in_force.head);
+  issue(-20, 70);
+  EXPECT_EQ(at_start(), *in_force.head);
+  issue(-1, 90);
+  EXPECT_EQ(at_start(), joining::head_of(file, path));
+}
+
 TEST_F(TravellingFiles, ACopyGetsThoseThatItLacksOrHasOlderAndKeepsNewOnes) {
   remove(folder / "edge.key");
   joining::fetch_files(in_force, folder.path());

@@ -57,6 +57,12 @@ TEST_F(UpgradeStatus, FinalizingBeginsOnlyWithAllNodesAndGoesOnWithoutSome) {
   EXPECT_EQ(view({raised, next, down}).obstacle(), "");
 }
 
+TEST_F(UpgradeStatus, ThereIsNoWayBackOnceAnEdgeHasTheNewFormat) {
+  file.nodes[2].member.cell = 0;
+  EXPECT_THAT(view({next, next, next}).text(true, {}), HasSubstr("can still go back"));
+  EXPECT_THAT(view({next, next, raised}).text(true, {}), HasSubstr("CANNOT go back"));
+}
+
 TEST_F(UpgradeStatus, FinalizingNeedsTheFileThatTheNodesRunOn) {
   boost::json::object told = next;
   told["fleet_file_digest"] = file.digest();

@@ -12,6 +12,7 @@
 #include "contracts/placement/homes.h"
 #include "fleet/capacity.h"
 #include "fleet/carry.h"
+#include "fleet/edge_urls.h"
 #include "fleet/edit_checks.h"
 #include "fleet/fleet_edits.h"
 #include "fleet/handshake_cost.h"
@@ -61,6 +62,16 @@ std::vector<FleetMachine> machines_in(const FleetFile& file, const std::string& 
   return machines;
 }
 
+// Nodes that the operator adds must not go with a machine that an autoscaler stops.
+std::vector<FleetMachine> machines_that_stay(const FleetFile& file, const std::string& region) {
+  std::vector<FleetMachine> machines = machines_in(file, region);
+  std::erase_if(machines, [&](const FleetMachine& machine) {
+    const auto entry = file.machines.find(machine.name);
+    return entry != file.machines.end() && !entry->second.stays();
+  });
+  return machines;
+}
+
 // Their cores are 0 if none are given.
 std::vector<FleetMachine> named_machines(const FleetOptions& options, const FleetFile& file) {
   std::vector<std::string> names = options.machines;
@@ -99,6 +110,7 @@ std::string agree_on_region(const CLI::App& command, const FleetOptions& options
         "the fleet has no regions yet: first name that of its present machines, with --region alone");
   }
   for (NodeEntry& node : file.nodes) node.member.region = options.region;
+  if (const auto proxy = file.proxies.extract("")) file.proxies[options.region] = proxy.mapped();
   return options.region;
 }
 
@@ -314,6 +326,18 @@ std::unique_ptr<joining::Visit> visit_fleet(const FleetFile& copy, const FleetOp
   }
 }
 
+// Only an edit changes the head, so a copy of the same edit with another head was changed by hand.
+void keep_changes_by_hand(const FleetFile& copy, const joining::Visit& visit,
+                          const std::filesystem::path& path) {
+  if (!visit.has_another_head(copy)) return;
+  const std::string kept = path.string() + ".old";
+  replace_file(kept, read_whole_file(path));
+  fmt::print(
+      "Warning: the fleet LACKS changes that were made to this copy by hand. They are kept in {}. Make them "
+      "with --edit.\n",
+      kept);
+}
+
 // With the files that are to travel. Throws Refusal if machines could not pass the edit on, or use those.
 joining::Head checked_head(const joining::Visit& visit, const FleetFile& before, const FleetFile& after,
                            const FleetOptions& options) {
@@ -344,14 +368,20 @@ joining::Head checked_head(const joining::Visit& visit, const FleetFile& before,
 std::string put_in_force(joining::Visit& visit, const FleetFile& before, const FleetFile& after,
                          const FleetOptions& options) {
   joining::Head head = checked_head(visit, before, after, options);
-  if (!options.without_writer && !cells_moved_away(before, after).empty()) visit.expect_writer();
+  const bool was_behind = visit.is_behind_copy();
+  if (!cells_moved_away(before, after).empty()) {
+    if (!options.without_writer) visit.expect_writer();
+    // So that a repeat finishes the carry, should this command end before the fleet has it.
+    FleetFile pending = after;
+    pending.edit = visit.date_copy();
+    pending.save(options.path);
+  }
   // Members that have the edit are no longer there to release their folders.
   const std::vector<std::string> unreleased = stop_for_carrying(before, after);
   const joining::Edition& outcome = visit.submit(after, std::move(head), options.without_writer);
   outcome.file(options.path).save(options.path);
   return joining::fetch_files(outcome, absolute(options.path).parent_path()) +
-         (visit.is_behind_copy() ? "This copy had a later edit than the fleet, and the fleet now has that.\n"
-                                 : "") +
+         (was_behind ? "This copy had a later edit than the fleet, and the fleet now has that.\n" : "") +
          steps_for_unreleased(unreleased, options.unchecked);
 }
 
@@ -387,20 +417,30 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
   if (!visit && (options.renew || options.without_writer))
     throw Refusal(Code::malformed, "--renew and --without-writer are for a running fleet that has [join]");
   const FleetFile before = visit ? visit->file() : file;
+  if (visit) keep_changes_by_hand(file, *visit, options.path);
   if (visit) file = visit->is_behind_copy() ? joining::with_edits_of(file, before) : before;
+  const bool resumes_carry = is_carried_already(before, file);
+  if (resumes_carry && options.edit)
+    throw Refusal(Code::malformed,
+                  "this copy has a carry that is not in force: finish it with --carry-folders");
+  if (resumes_carry) options.replace.clear();
   if (options.edit) file = edited_by_hand(file, options.path);
+  if (file.join) note_proxies(file);
   if (options.joinable && !file.join) file.join.emplace();
   options.region = agree_on_region(command, options, file);
   if (options.no_battles && file.cells.empty())
     throw Refusal(Code::malformed, "the first region needs battles of its own");
   std::string notes;
-  for (const auto& [old, fresh] : options.replace)
+  for (const auto& [old, fresh] : options.replace) {
     notes += replace_machine(file, old, parse_machine(fresh, file));
+    if (visit && std::ranges::count(file.nodes, old, &NodeEntry::machine) == 0)
+      notes += fmt::format("If {} runs, it joins again as a new machine, so stop its service.\n", old);
+  }
   for (const std::string& name : options.drain) set_draining(file, name, true);
   for (const std::string& name : options.undrain) set_draining(file, name, false);
   const size_t edges_before = file.edge_urls().size();
   const std::vector<FleetMachine> named = named_machines(options, file);
-  std::vector<FleetMachine> machines = named.empty() ? machines_in(file, options.region) : named;
+  std::vector<FleetMachine> machines = named.empty() ? machines_that_stay(file, options.region) : named;
   for (FleetMachine& machine : machines) machine.cores = std::max(machine.cores, 1U);
   const std::string tls_note = file.nodes.empty() && !options.plain
                                    ? add_tls(file, machines, absolute(options.path).parent_path())
@@ -435,7 +475,11 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
   const double ingest_cores =
       options.load.senders * cores_of_a_sender + options.load.callers / kCallersPerCore;
   if (options.load.is_given()) check_cores(file, named, threads + std::ceil(ingest_cores), options.region);
-  if (!options.unchecked) check_with_nodes(before, file);
+  if (!options.unchecked) {
+    check_with_machines(before, file);
+    if (!resumes_carry) check_with_nodes(before, file);
+  }
+  options.unchecked |= resumes_carry;
   const std::string outcome =
       visit ? put_in_force(*visit, before, file, options) : write_copy(before, file, options);
 

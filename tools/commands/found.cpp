@@ -14,7 +14,7 @@ struct FoundOptions {
 };
 
 void found(FoundOptions options) {
-  const FleetFile file = joining::load_current(options.fleet);
+  const FleetFile file = joining::CurrentFile(options.fleet).file;
   if (options.cells.empty()) {
     for (const Cell& cell : file.cells) options.cells.push_back(cell.number);
   }

@@ -6,8 +6,11 @@
 
 #include "app/log_sink.h"
 #include "app/machine/supervisor.h"
+#include "app/node_process.h"
 #include "base/files.h"
 #include "commands/options.h"
+#include "fleet/joining/live_visit.h"
+#include "fleet/joining/travelling_files.h"
 #include "runtime/net/usable_cores.h"
 
 namespace duelcast {
@@ -65,7 +68,9 @@ void start_machine(const CLI::App& command, MachineOptions options) {
       throw Refusal(Code::malformed,
                     fmt::format("{} has another node secret than the given one", options.fleet.string()));
     join.secret = file.secrets.node;
-    join.given = joining::Edition::given(file, options.fleet);
+    join.given = joining::Edition::given(
+        file, options.fleet,
+        joining::kept_files(file, MachineDisk(options.data).fleet_file(), joining::wall_clock_ms()));
   }
   if (join.secret.empty())
     throw Refusal(Code::malformed,
@@ -74,6 +79,8 @@ void start_machine(const CLI::App& command, MachineOptions options) {
   for (const Role role : kAllRoles) {
     if (name_of(role) == options.role) join.self.role = role;
   }
+  join.has_host_name = command.count("name") == 0;
+  if (command.count("--cores") > 0) setenv(kCoresVariable, std::to_string(join.self.cores).c_str(), 1);
   run_machine(join, options.data);
 }
 
@@ -103,7 +110,8 @@ void add_machine(CLI::App& app) {
       "Its private IP address; by default the one that leads to the fleet");
   add("--public-name", "DUELCAST_PUBLIC_NAME", self.public_name,
       "The host name or address to which clients are sent; by default the fleet's proxy, or else --address");
-  add("--cores", "DUELCAST_CORES", self.cores, "The cores to plan nodes for; by default all that it may use")
+  add("--cores", kCoresVariable, self.cores,
+      "The cores that its nodes are planned for and count on; by default all that it may use")
       ->check(CLI::Range(1, 1024));
   add("--role", "DUELCAST_ROLE", options->role, "Gives it only such nodes, in place of both edges and mixers")
       ->check(CLI::IsMember({"edge", "mixer", "ingest"}));

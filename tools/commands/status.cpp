@@ -3,15 +3,13 @@
 #include <boost/json.hpp>
 #include <thread>
 
-#include "base/files.h"
 #include "base/json_text.h"
 #include "commands/options.h"
 #include "fleet/admin_client.h"
 #include "fleet/cell_view.h"
 #include "fleet/edit_checks.h"
 #include "fleet/fleet_edits.h"
-#include "fleet/joining/later_copy.h"
-#include "fleet/joining/live_visit.h"
+#include "fleet/joining/machines_view.h"
 #include "fleet/upgrade_view.h"
 
 namespace duelcast {
@@ -93,9 +91,11 @@ void print_nodes(const FleetFile& file, const json::array& reports, bool with_ba
     }
     const char* state = report.at("ready").as_bool() ? "ready" : "waiting";
     if (faulty(reports[i])) state = "faulty";
+    if (report.at("draining").as_bool()) state = "draining";
+    const auto machine = file.machines.find(node.machine);
+    if (machine != file.machines.end() && machine->second.state == MachineState::joining) state = "joining";
     row(node.member.name, place_of(node), node.address, json::value_to<std::string>(report.at("version")),
-        report.at("draining").as_bool() ? "draining" : state,
-        fmt::format("{:.0f}%", 100 * report.at("cores").to_number<double>()),
+        state, fmt::format("{:.0f}%", 100 * report.at("cores").to_number<double>()),
         fmt::format("{} MB", report.at("resident_bytes").to_number<uint64_t>() / 1'000'000),
         with_battle ? json_text(report.at("load")) : "", notes_on(report, digest));
   }
@@ -117,15 +117,6 @@ void print_short_machines(const FleetFile& file, const json::array& reports) {
   for (const auto& [machine, nodes] : machines)
     fmt::print("{} is short of CPU ({}), and hands on work if others have room\n", machine,
                fmt::join(nodes, ", "));
-}
-
-void print_machines_away(const FleetFile& file) {
-  std::map<std::string_view, std::vector<std::string>> names;
-  for (const auto& [name, machine] : file.machines) {
-    if (machine.state != MachineState::serving)
-      names[kMachineStates[static_cast<size_t>(machine.state)]].push_back(name);
-  }
-  for (const auto& [state, machines] : names) fmt::print("{}: {}\n", state, fmt::join(machines, ", "));
 }
 
 void print_regions(const FleetFile& file, const json::array& reports) {
@@ -214,21 +205,20 @@ bool all_nodes_are_well(const FleetFile& file, const json::array& reports) {
 }
 
 void status(const StatusOptions& options) {
-  const FleetFile file = joining::load_current(options.fleet);
+  const joining::CurrentFile current(options.fleet);
+  const FleetFile& file = current.file;
   const std::string query =
       options.battle.empty() ? "" : "?battle=" + to_string(parse_battle_id(options.battle));
   const json::array reports = ask_statuses(file, query);
   const std::vector<std::string> idle_roles = roles_out_of_service(file);
-  const FleetFile copy = FleetFile::parse(read_whole_file(options.fleet), options.fleet);
-  const bool is_behind = copy.edit > file.edit && joining::lacks_edits_of(copy, file);
-  const bool well = all_nodes_are_well(file, reports) && idle_roles.empty() && !is_behind &&
+  const joining::MachinesView machines(current, reports);
+  const bool well = all_nodes_are_well(file, reports) && idle_roles.empty() && machines.is_well &&
                     !a_link_stays_broken(file, reports);
   if (options.as_json) {
     fmt::print("{}\n", json_text(reports));
   } else {
     print_nodes(file, reports, !query.empty());
-    fmt::print("\n");
-    print_machines_away(file);
+    fmt::print("\n{}", machines.text);
     print_regions(file, reports);
     std::set<std::string> needed;
     for (const CellView& cell : view_cells(file, reports)) {
@@ -239,12 +229,6 @@ void status(const StatusOptions& options) {
     fmt::print("{}", UpgradeView(file, reports).text(well, needed));
     print_short_machines(file, reports);
     for (const std::string& role : idle_roles) fmt::print("NO {} takes new work\n", role);
-    if (is_behind) {
-      fmt::print(
-          "the fleet LACKS an edit that this copy has, as after a restore: `duelcast fleet {}` gives it "
-          "that\n",
-          options.fleet.string());
-    }
   }
   if (!well) throw CLI::RuntimeError(1);
 }

@@ -9,6 +9,9 @@ namespace {
 
 constexpr const char* kEditionName = "fleet.edition";
 constexpr const char* kVoteName = "fleet.vote";
+constexpr const char* kClaimName = "fleet.claim";
+// Nothing here has changed since that format, and the release before this one must read it.
+constexpr Format kUnchangedSince = 11;
 
 void write_if_other(const std::filesystem::path& path, std::string_view text) {
   create_directories(path.parent_path());
@@ -17,7 +20,7 @@ void write_if_other(const std::filesystem::path& path, std::string_view text) {
 
 template <class Value>
 void write_checked(const std::filesystem::path& path, const Value& value) {
-  const std::string body = wire::encode(kFormat, value);
+  const std::string body = wire::encode(kUnchangedSince, value);
   create_directories(path.parent_path());
   replace_file(path, wire::encode(hash64(body)) + body);
 }
@@ -55,14 +58,20 @@ void MachineDisk::save(const joining::Edition& edition) const {
 
 void MachineDisk::save(const joining::Vote& vote) const { write_checked(folder_ / kVoteName, vote); }
 
+joining::Claim MachineDisk::claim() const { return read_checked<joining::Claim>(folder_ / kClaimName); }
+
+void MachineDisk::save(const joining::Claim& claim) const { write_checked(folder_ / kClaimName, claim); }
+
 void MachineDisk::forget_edition() const {
   std::error_code stays;
-  for (const char* name : {kEditionName, kVoteName}) remove(folder_ / name, stays);
+  for (const char* name : {kEditionName, kVoteName, kClaimName}) remove(folder_ / name, stays);
 }
 
-void MachineDisk::publish(const joining::Edition& edition, const joining::Page& own) const {
-  for (const auto& [name, contents] : edition.head->files) write_if_other(folder_ / name, contents);
-  write_if_other(fleet_file(), edition.text(&own));
+void publish(const joining::Edition& edition, const joining::Page& own,
+             const std::filesystem::path& fleet_file) {
+  for (const auto& [name, contents] : edition.head->files)
+    write_if_other(fleet_file.parent_path() / name, contents);
+  write_if_other(fleet_file, edition.text(&own));
 }
 
 }  // namespace duelcast

@@ -14,11 +14,13 @@ namespace {
 
 constexpr size_t kMostConnections = 64;
 
-// Those that run, or are about to. A member stays listed, so that its absence is seen.
+// Those that run, or are about to. So that its absence is seen, a member stays listed, and so does a machine
+// that was to stay and has fallen silent.
 bool is_present(const FleetFile& file, const NodeEntry& node) {
   const auto machine = file.machines.find(node.machine);
   return node.member.cell != 0 || machine == file.machines.end() ||
-         machine->second.state < MachineState::leaving;
+         machine->second.state < MachineState::leaving ||
+         (machine->second.state == MachineState::silent && machine->second.stays());
 }
 
 std::string endpoint_of(const std::string& address, uint16_t port) {
@@ -33,11 +35,12 @@ boost::json::array targets_of(const FleetFile& file) {
   for (const NodeEntry& node : file.nodes) {
     if (!is_present(file, node)) continue;
     const auto add = [&](const std::string& name, std::string_view role, uint16_t port) {
-      const boost::json::object labels = {{"instance", name},
-                                          {"role", role},
-                                          {"machine", node.machine},
-                                          {"zone", node.member.zone},
-                                          {"region", node.member.region}};
+      boost::json::object labels = {{"instance", name},
+                                    {"role", role},
+                                    {"machine", node.machine},
+                                    {"zone", node.member.zone},
+                                    {"region", node.member.region}};
+      if (node.member.cell != 0 && port == node.admin_port) labels["cell"] = std::to_string(node.member.cell);
       targets.push_back(
           {{"targets", boost::json::array{endpoint_of(node.address, port)}}, {"labels", labels}});
     };
@@ -68,6 +71,7 @@ std::string metrics_of(const joining::Courier& courier, bool is_ready) {
   };
   const joining::Edition& edition = courier.edition();
   put("machine_ready", "1 if this machine's /readyz answers 200", is_ready);
+  put("machine_returning", "1 from this machine's restart until it serves again", courier.is_returning());
   put("fleet_edition", "The count of the newest edition that this machine has", edition.stamp.count);
   put("fleet_has_writer", "1 while this machine has word of a writer, without which joins and edits wait",
       courier.has_writer());
@@ -121,8 +125,11 @@ void MachinePort::handle(const HttpRequest& request, const Respond& respond) {
   } else if (path == "/targets") {
     with_file([respond](const FleetFile& file) { respond(HttpResponse::json(targets_of(file))); });
   } else {
-    with_file([respond, region = courier_.own_page()->region](const FleetFile& file) {
-      respond(HttpResponse::text(edges_of(file, region)));
+    with_file([this, respond, region = courier_.own_page()->region](const FleetFile& file) {
+      HttpResponse response = HttpResponse::text(edges_of(file, region));
+      response.with_header("Duelcast-Edition", std::to_string(read_.count))
+          .with_header("Duelcast-Writer", courier_.has_writer() ? "1" : "0");
+      respond(std::move(response));
     });
   }
 }

@@ -29,18 +29,27 @@ void add_reading(NodeReadings& readings, const Member& node, const Result<HttpAn
   readings.load.mixers.add({std::max(metric_in(answer->body, "mixer_load_share"), is_short), 1});
 }
 
+void add_status(NodeReadings& readings, const Member& node, const Result<HttpAnswer>& answer) {
+  if (answer && answer->status == 200) readings.statuses[node.name] = answer->body;
+}
+
 }  // namespace
 
-void read_nodes(boost::asio::io_context& io, const std::vector<NodeEntry>& nodes,
+void read_nodes(boost::asio::io_context& io, const std::vector<NodeEntry>& nodes, bool with_statuses,
                 const std::function<void(const NodeReadings&)>& reply) {
   const auto readings = std::make_shared<NodeReadings>(NodeReadings{.run = true});
-  const auto left = std::make_shared<size_t>(nodes.size());
-  for (const NodeEntry& node : nodes) {
-    call_http(io, {.url = node.admin_url() + "/metrics"},
+  const auto left = std::make_shared<size_t>();
+  const auto read = [&](const NodeEntry& node, const std::string& path, auto add) {
+    ++*left;
+    call_http(io, {.url = node.admin_url() + path},
               [=, member = node.member](const Result<HttpAnswer>& answer) {
-                add_reading(*readings, member, answer);
+                add(*readings, member, answer);
                 if (--*left == 0) reply(*readings);
               });
+  };
+  for (const NodeEntry& node : nodes) {
+    read(node, "/metrics", add_reading);
+    if (with_statuses && node.member.cell != 0) read(node, "/status", add_status);
   }
 }
 

@@ -14,10 +14,12 @@ struct NodeReadings {
   joining::Load load;
   // The highest that any knows of, or 0.
   Format format = 0;
+  // See Answer::statuses.
+  std::map<std::string, std::string> statuses;
 };
 
 // Replies later on `io`.
-void read_nodes(boost::asio::io_context& io, const std::vector<NodeEntry>& nodes,
+void read_nodes(boost::asio::io_context& io, const std::vector<NodeEntry>& nodes, bool with_statuses,
                 const std::function<void(const NodeReadings&)>& reply);
 
 }  // namespace duelcast

@@ -1,6 +1,7 @@
 #include "app/machine/supervisor.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "app/file_watch.h"
 #include "app/node_process.h"
@@ -36,25 +37,35 @@ class Supervisor {
     stop_nodes(stop);
   }
 
-  void run(const JoinOptions& options) {
+  void run(JoinOptions options) {
     const StopSignals stop([this] { hang_up(); });
+    while (std::optional<joining::Edition> edition = take_part(options, stop))
+      options.fetched = std::move(*edition);
+  }
+
+ private:
+  // Gives an edition if it must start over.
+  std::optional<joining::Edition> take_part(const JoinOptions& options, const StopSignals& stop) {
     boost::asio::io_context io;
     Membership membership(io, options, data_);
+    machine_ = membership.name();
     watch_.force();
     Membership::Standing standing;
     for (bool leaving = false; !standing.has_left && standing.refusal.empty();
          standing = membership.standing()) {
+      if (standing.starts_over) return leaving ? std::nullopt : standing.starts_over;
       if (standing.may_run) keep_nodes();
       if (!stop.wait(kPeriod)) continue;
-      if (std::exchange(leaving, true)) return;
+      if (std::exchange(leaving, true)) return std::nullopt;
       spdlog::info("leaves the fleet");
       membership.leave();
     }
     stop_nodes(stop);
     if (!standing.refusal.empty()) throw Refusal(Code::malformed, "cannot join: " + standing.refusal);
+    membership.retire();
+    return std::nullopt;
   }
 
- private:
   void hang_up() {
     watch_.force();
     for (const std::string& name : children_.wanted()) children_.signal(name, SIGHUP);
@@ -89,7 +100,7 @@ class Supervisor {
   }
 
   void reload() {
-    FleetFile next = FleetFile::load(path_);
+    FleetFile next = FleetFile::load(watch_.path());
     file_.check_change(next);
     if (next.join) set_old_folders_aside(next);
     for (const std::string& name : children_.wanted()) {
@@ -139,6 +150,9 @@ void run_machine(const std::filesystem::path& fleet, const std::string& machine,
 }
 
 void run_machine(const JoinOptions& options, const std::filesystem::path& data) {
+  // In memory, where the system has a folder for that.
+  const std::filesystem::path spare = access("/dev/shm", W_OK) == 0 ? "/dev/shm" : "/tmp";
+  setenv(kStandInVariable, (spare / fmt::format("duelcast-{:x}/fleet.toml", joining::new_life())).c_str(), 1);
   Supervisor(MachineDisk(data).fleet_file(), options.self.name, data).run(options);
 }
 

@@ -19,11 +19,12 @@ inline Duration wish_gap(const Edition& edition) { return edition_gap(edition) /
 
 // What a machine wants the file to say of it.
 struct Wish {
-  bool is_met_by(const Page* page) const {
-    if (page == nullptr) return state == MachineState::leaving;
-    return page->entry.number != 0 && page->address == address && (page->entry.lasting || !lasting) &&
-           (state == MachineState::joining || state == page->entry.state);
-  }
+  // Whether granting it would change nothing. That takes long only if `has_place_in` holds.
+  bool is_met_by(const Edition& edition) const { return has_place_in(edition) && has_options_in(edition); }
+  // Its address and state.
+  bool has_place_in(const Edition& edition) const;
+  bool has_options_in(const Edition& edition) const;
+  Asked asked() const { return {cores, role, lasting, zone, public_name, public_address, folder}; }
 
   std::string name;
   std::string address;
@@ -39,6 +40,18 @@ struct Wish {
   MachineState state = MachineState::joining;
   // Machines that have passed it on. Those without a writer may call each other in a circle.
   uint8_t hops = 0;
+  wire::Since<12> since_12;
+  // See Asked. The folder is 0 only if the wish has come in format 11.
+  std::string public_address;
+  uint64_t folder = 0;
+};
+
+// A data folder has held a machine's name.
+struct Claim {
+  std::string name;
+  uint64_t folder = 0;
+
+  bool operator==(const Claim&) const = default;
 };
 
 // A bit for each machine's number.
@@ -131,6 +144,14 @@ struct Card {
   bool has_writer() const { return 1ms * writer_age_ms < kFresh; }
 };
 
+// What a keeper leaves with one other at a clean stop. Its next run goes on under that life if its disk is as
+// it was then, since it remembers every vote. The other gives this to one run only.
+struct Handover {
+  Life life = 0;
+  Stamp edition;
+  uint64_t vote_hash = 0;
+};
+
 struct Call {
   Card from;
   std::string to;
@@ -138,6 +159,9 @@ struct Call {
   std::vector<Diff> diffs;
   Report report;
   std::optional<Proposal> proposal;
+  wire::Since<12> since_12;
+  std::optional<Handover> handover;
+  bool wants_statuses = false;
 };
 
 struct Answer {
@@ -146,6 +170,10 @@ struct Answer {
   std::optional<Vote> vote;
   // By region: the share of its serving machines' capacity that is in use.
   std::map<std::string, double> use;
+  wire::Since<12> since_12;
+  std::optional<Handover> handover;
+  // The /status of each of its members of cells that it has read just now, by name.
+  std::map<std::string, std::string> statuses;
 };
 
 // What a cell's members say of themselves, by name.
@@ -154,6 +182,7 @@ struct CellHealth {
   // None, unless every log has a leader.
   std::set<std::string> caught_up;
 };
+using CellsHealth = std::map<CellNumber, CellHealth>;
 
 // The server implements it with sockets and files, and the simulator with its own. No call below calls back
 // before it returns, nor after the rules that made it are gone.
@@ -170,10 +199,11 @@ class Surroundings {
   // Durable if they return true.
   virtual bool save(const Edition& /*edition*/) { return true; }
   virtual bool save(const Vote& /*vote*/) { return false; }
+  virtual bool save(const Claim& /*claim*/) { return true; }
   // Runs `job` on another thread, and then `done` on this one.
   virtual void work(std::function<void()> job, std::function<void()> done) = 0;
   // For such a job. It may block.
-  virtual CellHealth inspect(const FleetFile& file, CellNumber cell) = 0;
+  virtual CellsHealth inspect(const FleetFile& file, const std::set<CellNumber>& cells) = 0;
 };
 
 }  // namespace duelcast::joining

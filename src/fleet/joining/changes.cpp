@@ -7,7 +7,9 @@
 
 #include <boost/asio/ip/address.hpp>
 
+#include "fleet/edge_urls.h"
 #include "fleet/fleet_edits.h"
+#include "fleet/joining/spares.h"
 #include "fleet/machine_list.h"
 #include "fleet/mixer_size.h"
 #include "runtime/node/mixing_threads.h"
@@ -17,8 +19,6 @@ namespace {
 
 // Of a node's 64 characters. The rest are for its role and number.
 constexpr size_t kLongestPrefix = 50;
-// Enough to tell whether a region's edges are all behind one proxy.
-constexpr size_t kSampleEdges = 8;
 
 // A relay takes little of a core, and the cores that no edge has are the mixers'.
 std::vector<Role> roles_for(const Wish& wish, const FleetFile& file) {
@@ -34,50 +34,61 @@ std::vector<Role> roles_for(const Wish& wish, const FleetFile& file) {
   return roles;
 }
 
-void make_public(NodeEntry& node, const std::string& name, bool tls) {
-  if (name.empty() || (node.member.role != Role::edge && node.member.role != Role::ingest)) return;
-  node.client_address = boost::asio::ip::make_address(node.address).is_v6() ? "::" : "0.0.0.0";
-  if (node.member.role == Role::edge)
-    node.member.url = NodeEntry{.address = name, .client_port = node.client_port}.default_client_url(tls);
+bool is_address(const std::string& name) {
   boost::system::error_code is_a_name;
   boost::asio::ip::make_address(name, is_a_name);
-  if (node.member.role == Role::ingest && !is_a_name) node.public_address = name;
+  return !is_a_name;
 }
 
 bool is_host(const std::string& name) {
-  boost::system::error_code is_a_name;
-  boost::asio::ip::make_address(name, is_a_name);
-  return !is_a_name ||
+  return is_address(name) ||
          std::ranges::all_of(name, [](char c) { return absl::ascii_isalnum(c) || std::strchr("-._", c); });
+}
+
+// What the names of a machine's own nodes begin with.
+std::string prefix_of(std::string machine) {
+  machine.resize(std::min(machine.size(), kLongestPrefix));
+  std::ranges::replace_if(machine, std::not_fn(absl::ascii_isalnum), '-');
+  // `duelcast node` would take it for an option.
+  machine.erase(0, machine.find_first_not_of('-'));
+  return (machine.empty() ? "machine" : machine) + "-";
 }
 
 // Makes changes in a fleet file. Each throws Refusal if it cannot be made.
 class Drafter {
  public:
-  Drafter(const Edition& edition, FleetFile start, const Inspector& inspect)
-      : file(std::move(start)), edition_(edition), inspect_(inspect) {
-    for (const NodeEntry& node : file.nodes) note(node);
+  Drafter(const Edition& edition, FleetFile start) : file(std::move(start)), edition_(edition) {
+    for (const NodeEntry& node : file.nodes) ids_.insert(node.member.id());
     for (const auto& [name, machine] : file.machines) numbers_.insert(machine.number);
+    for (const std::string& region : file.regions()) shared_urls_[region] = shared_url(file, region);
   }
 
+  // It changes only what follows from the options that differ from the last wish's.
   void grant(const Wish& wish) {
     const Page* page = edition_.find(wish.name);
     if (const std::string why = why_refused(edition_, wish); !why.empty())
       throw Refusal(Code::malformed, why);
     const bool is_new = page == nullptr || page->address != wish.address;
-    if (page == nullptr) {
-      add_nodes(wish);
-    } else if (is_new) {
-      move_machine(file, wish.name, {wish.name, wish.address, 1, wish.zone.empty() ? page->zone : wish.zone});
-    }
-    for (NodeEntry& node : is_new ? std::span(file.nodes) : std::span<NodeEntry>()) {
-      if (node.machine == wish.name) make_public(node, wish.public_name, file.client_tls.has_value());
-    }
     MachineEntry& entry = file.machines[wish.name];
     if (entry.number == 0) entry = {.number = new_number(), .planned = page != nullptr};
+    const Asked asked = wish.asked();
+    const Asked had = last_asked(wish, is_new);
+    if (page != nullptr && is_new) move_machine(file, wish.name, {wish.name, wish.address, 1, page->zone});
+    const bool is_resized = !entry.planned && (had.cores != asked.cores || had.role != asked.role);
+    if (page == nullptr || is_resized) plan_nodes(wish, page);
+    const bool is_renamed =
+        had.public_name != asked.public_name || had.public_address != asked.public_address;
+    const bool has_public_name = !asked.public_name.empty();
+    for (NodeEntry& node : file.nodes) {
+      if (node.machine != wish.name) continue;
+      if (had.zone != asked.zone && !asked.zone.empty()) node.member.zone = asked.zone;
+      if (is_renamed || (is_new && has_public_name)) lead_clients_to(node, wish);
+    }
+    if (had.lasting && !entry.planned) entry.lasting = false;
     entry.lasting |= wish.lasting || (page != nullptr && page->has_members);
     if (is_new || wish.state != MachineState::joining)
       entry.state = is_new ? MachineState::joining : wish.state;
+    if (wish.folder != 0) file.asked[wish.name] = asked;
   }
 
   void silence(const std::string& name) { file.machines.at(name).state = MachineState::silent; }
@@ -85,23 +96,44 @@ class Drafter {
   void forget(const std::string& name) {
     std::erase_if(file.nodes, [&](const NodeEntry& node) { return node.machine == name; });
     file.machines.erase(name);
+    file.asked.erase(name);
   }
 
-  void reseat_members_of(const std::string& name) {
-    for (NodeEntry& node : file.nodes) {
-      if (node.machine != name || node.member.cell == 0) continue;
-      std::optional<NodeEntry> moved = on_a_spare(node);
-      if (moved && can_spare_seat(node)) node = std::move(*moved);
-    }
+  void reseat(const std::string& member) {
+    NodeEntry& node = *std::ranges::find(file.nodes, member, [](auto& each) { return each.member.name; });
+    std::optional<NodeEntry> moved = on_a_spare(file, node);
+    if (!moved) return;
+    const NodeEntry old = std::exchange(node, std::move(*moved));
+    if (std::ranges::count(file.nodes, old.machine, &NodeEntry::machine) > 0) return;
+    // A machine is listed by its nodes, and this one is to be a spare if it returns.
+    const Member& seat = old.member;
+    add_nodes({Role::relay}, {old.machine, old.address, 1, seat.zone, seat.region}, seat.draining);
   }
 
   FleetFile file;
 
  private:
-  void note(const NodeEntry& node) {
-    ids_.insert(node.member.id());
-    std::vector<NodeEntry>& samples = sample_edges_[node.member.region];
-    if (node.member.role == Role::edge && samples.size() < kSampleEdges) samples.push_back(node);
+  // Where the file does not say, its nodes are taken to fit the machine's size, and to lack the rest. A
+  // wish or a file that cannot keep the options applies them only at a new address.
+  Asked last_asked(const Wish& wish, bool is_new) const {
+    const bool is_kept = wish.folder != 0 && file.version >= 3;
+    if (const auto had = file.asked.find(wish.name); is_kept && had != file.asked.end()) return had->second;
+    return is_kept || is_new ? Asked{wish.cores, wish.role} : wish.asked();
+  }
+
+  void lead_clients_to(NodeEntry& node, const Wish& wish) {
+    if (node.member.role != Role::edge && node.member.role != Role::ingest) return;
+    const std::string& name = wish.public_name;
+    const bool tls = file.client_tls.has_value();
+    const char* everywhere = boost::asio::ip::make_address(node.address).is_v6() ? "::" : "0.0.0.0";
+    node.client_address = name.empty() ? "" : everywhere;
+    if (node.member.role == Role::ingest) {
+      node.public_address = is_address(name) ? name : wish.public_address;
+    } else if (name.empty()) {
+      node.member.url = url_for(node, shared_urls_[node.member.region], tls);
+    } else {
+      node.member.url = NodeEntry{.address = name, .client_port = node.client_port}.default_client_url(tls);
+    }
   }
 
   uint16_t new_number() {
@@ -111,102 +143,67 @@ class Drafter {
   }
 
   // Nodes go by a hash of their names, and in a large fleet some would collide.
-  std::string new_name(std::string machine, Role role) {
-    machine.resize(std::min(machine.size(), kLongestPrefix));
-    std::ranges::replace_if(machine, std::not_fn(absl::ascii_isalnum), '-');
-    // `duelcast node` would take it for an option.
-    machine.erase(0, machine.find_first_not_of('-'));
-    if (machine.empty()) machine = "machine";
+  std::string new_name(const std::string& machine, Role role) {
     for (size_t number = 0;; ++number) {
-      std::string name = fmt::format("{}-{}{}", machine, name_of(role), number);
+      std::string name = fmt::format("{}{}{}", prefix_of(machine), name_of(role), number);
       if (ids_.insert(node_id(name)).second) return name;
     }
   }
 
-  // It is planned in a file of its own, since the plan of a large fleet takes long.
-  void add_nodes(const Wish& wish) {
-    FleetFile plan{.nodes = sample_edges_[wish.region], .client_tls = file.client_tls};
-    std::erase_if(plan.nodes, [&](const NodeEntry& sample) { return sample.address == wish.address; });
-    const auto samples = std::ssize(plan.nodes);
-    for (const Role role : roles_for(wish, file))
-      plan.nodes.push_back({{.name = new_name(wish.name, role), .role = role, .region = wish.region}});
-    place_on_machines(plan, {{wish.name, wish.address, wish.cores, wish.zone, wish.region}});
-    file.nodes.insert(file.nodes.end(), plan.nodes.begin() + samples, plan.nodes.end());
-  }
-
-  // The lasting machine that has the fewest members, in the member's own zone if there is one.
-  std::optional<NodeEntry> on_a_spare(const NodeEntry& member) const {
-    std::map<std::string, size_t> members;
-    for (const NodeEntry& node : file.nodes) members[node.machine] += node.member.cell != 0 ? 1 : 0;
-    std::vector<const Page*> spares;
-    for (const Shared<Page>& page : edition_.pages) {
-      const auto entry = file.machines.find(page->name);
-      if (page->entry.lasting && page->entry.state == MachineState::serving && entry != file.machines.end() &&
-          entry->second == page->entry && page->region == member.member.region)
-        spares.push_back(&*page);
-    }
-    std::ranges::stable_sort(spares, {}, [&](const Page* page) {
-      return std::pair(page->zone != member.member.zone, members[page->name]);
+  // In place of those that it has got for its earlier size. It stays drained if they were.
+  void plan_nodes(const Wish& wish, const Page* page) {
+    const std::string prefix = prefix_of(wish.name);
+    std::set<bool> drains;
+    std::erase_if(file.nodes, [&](const NodeEntry& node) {
+      if (node.machine != wish.name || node.member.cell != 0 || !node.member.name.starts_with(prefix))
+        return false;
+      ids_.erase(node.member.id());
+      drains.insert(node.member.draining);
+      return true;
     });
-    for (const Page* spare : spares) {
-      FleetFile plan;
-      std::ranges::copy_if(file.nodes, std::back_inserter(plan.nodes), [&](const NodeEntry& node) {
-        return &node != &member && (node.machine == spare->name || node.member.cell == member.member.cell);
-      });
-      const auto is_drained = [&](const NodeEntry& node) {
-        return node.machine == spare->name && node.member.draining;
-      };
-      if (std::ranges::any_of(plan.nodes, is_drained)) continue;
-      const Member& old = member.member;
-      plan.nodes.push_back({{.name = old.name, .role = old.role, .cell = old.cell, .region = old.region}});
-      try {
-        place_on_machines(plan, {{spare->name, spare->address, 1, spare->zone, spare->region}});
-        return plan.nodes.back();
-      } catch (const Refusal&) {
-        // It has a member of that cell, or would give its zone a majority.
-        continue;
-      }
-    }
-    return std::nullopt;
+    const size_t kept = file.nodes.size();
+    add_nodes(roles_for(wish, file),
+              {wish.name, wish.address, wish.cores, page != nullptr ? page->zone : wish.zone,
+               page != nullptr ? page->region : wish.region},
+              drains == std::set{true});
+    for (NodeEntry& node : std::span(file.nodes).subspan(kept)) lead_clients_to(node, wish);
   }
 
-  // A majority has the cell's data, and the last member that was moved has caught up.
-  bool can_spare_seat(const NodeEntry& member) const {
-    const CellHealth health = inspect_(file, member.member.cell);
-    size_t size = 0;
-    for (const NodeEntry& node : file.nodes) {
-      if (node.member.cell != member.member.cell) continue;
-      ++size;
-      const auto entry = file.machines.find(node.machine);
-      const bool is_away = entry != file.machines.end() && entry->second.state >= MachineState::leaving;
-      if (!is_away && !health.caught_up.contains(node.member.name)) return false;
+  // They are planned in a file of their own, since the plan of a large fleet takes long.
+  void add_nodes(const std::vector<Role>& roles, const FleetMachine& machine, bool draining) {
+    FleetFile plan{.client_tls = file.client_tls};
+    std::ranges::copy_if(file.nodes, std::back_inserter(plan.nodes),
+                         [&](const NodeEntry& node) { return node.machine == machine.name; });
+    const auto present = std::ssize(plan.nodes);
+    for (const Role role : roles) {
+      plan.nodes.push_back({{.name = new_name(machine.name, role), .role = role, .region = machine.region}});
+      plan.nodes.back().member.draining = draining;
     }
-    return !health.running.contains(member.member.name) && 2 * health.caught_up.size() > size;
+    place_on_machines(plan, {machine});
+    file.nodes.insert(file.nodes.end(), plan.nodes.begin() + present, plan.nodes.end());
   }
 
   const Edition& edition_;
-  const Inspector& inspect_;
   absl::flat_hash_set<NodeId> ids_;
   absl::flat_hash_set<uint16_t> numbers_;
   uint16_t last_number_ = 0;
   // By region.
-  std::map<std::string, std::vector<NodeEntry>> sample_edges_;
+  std::map<std::string, std::optional<SharedUrl>> shared_urls_;
 };
 
 using Step = std::function<void(Drafter&)>;
 
 // Makes as many of the steps as leave a valid file, so that one which cannot be made holds up no other.
-void take_steps(std::span<const Step> steps, const Edition& edition, const Inspector& inspect,
-                FleetFile& file, Diff& diff) {
+void take_steps(std::span<const Step> steps, const Edition& edition, FleetFile& file, Diff& diff) {
   try {
-    Drafter drafter(edition, file, inspect);
+    Drafter drafter(edition, file);
     for (const Step& step : steps) step(drafter);
     diff = Diff::to(drafter.file, edition);
     file = std::move(drafter.file);
   } catch (const Refusal& refusal) {
     if (steps.size() < 2) return spdlog::warn("cannot change the fleet: {}", refusal.what());
-    take_steps(steps.first(steps.size() / 2), edition, inspect, file, diff);
-    take_steps(steps.subspan(steps.size() / 2), edition, inspect, file, diff);
+    take_steps(steps.first(steps.size() / 2), edition, file, diff);
+    take_steps(steps.subspan(steps.size() / 2), edition, file, diff);
   }
 }
 
@@ -239,8 +236,7 @@ std::string why_refused(const Edition& edition, const Wish& wish) {
                      fmt::join(regions, ", "));
 }
 
-Diff draft(const Edition& edition, const Changes& changes, std::span<const Seat> lives,
-           const Inspector& inspect) {
+Diff draft(const Edition& edition, const Changes& changes, std::span<const Seat> lives) {
   std::vector<Step> steps;
   steps.reserve(changes.size());
   for (const std::string& name : changes.silent)
@@ -248,12 +244,12 @@ Diff draft(const Edition& edition, const Changes& changes, std::span<const Seat>
   for (const std::string& name : changes.forgotten)
     steps.emplace_back([&](Drafter& next) { next.forget(name); });
   for (const Wish& wish : changes.wishes) steps.emplace_back([&](Drafter& next) { next.grant(wish); });
-  for (const std::string& name : changes.lost)
-    steps.emplace_back([&](Drafter& next) { next.reseat_members_of(name); });
+  for (const std::string& name : changes.movable)
+    steps.emplace_back([&](Drafter& next) { next.reseat(name); });
   Diff diff{.keepers = edition.keepers};
   if (!steps.empty()) {
     FleetFile file = edition.file();
-    take_steps(steps, edition, inspect, file, diff);
+    take_steps(steps, edition, file, diff);
   }
   diff.name_lives(lives);
   diff.follow(edition.stamp);

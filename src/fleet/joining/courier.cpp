@@ -20,13 +20,26 @@ constexpr Duration kLongestAsking = kPeriod + kPatience;
 // Listed machines in each period of that.
 constexpr size_t kListedAsked = 8;
 
+// The folder that has the name: 0 if the operator has put it there and none has reported since, and nothing
+// if the file does not say.
+std::optional<uint64_t> folder_on(const Edition& edition, const Page& page) {
+  if (page.entry.number == 0) return 0;
+  const std::optional<Asked> asked = edition.asked_by(page);
+  return asked ? std::optional(asked->folder) : std::nullopt;
+}
+
 }  // namespace
 
-Courier::Courier(Surroundings& world, Wish self, Life life, Edition edition, Vote vote)
+Courier::Courier(Surroundings& world, Wish self, Life life, Edition edition, Vote vote, Claim claim)
     : world_(world),
       wish_(std::move(self)),
       exchange_(world, {wish_.name, wish_.address}, life, std::move(edition)),
-      vote_(std::move(vote)) {
+      vote_(std::move(vote)),
+      claim_(claim.name == wish_.name ? std::move(claim) : Claim()) {
+  wish_.folder = claim_.folder != 0 ? claim_.folder : life;
+  keeper_.on_answer = [this](const Answer& answer) {
+    if (answer.handover) take_over(*answer.handover);
+  };
   exchange_.on_edition = [this](const Edition& before) { take_edition(before); };
   if (const Page* page = own_page()) {
     known_at_ = kLongAgo;
@@ -45,6 +58,8 @@ void Courier::take_edition(const Edition& before) {
   const bool is_leaving = page == nullptr || page->entry.state == MachineState::leaving;
   known_as_leaving_at_ = is_leaving ? std::min(known_as_leaving_at_, spread) : kNever;
   if (std::string why = why_refused(edition(), wish_); !why.empty()) refusal_ = std::move(why);
+  if (std::string why = why_replaced(); !why.empty()) refusal_ = std::move(why);
+  keep_claim();
   keeper_.on_edition(before);
 
   std::vector<Peer> parents = parents_of(edition(), wish_.name);
@@ -54,6 +69,32 @@ void Courier::take_edition(const Edition& before) {
   parents_ = std::move(parents);
   parent_until_ = world_.now() + kPatience;
   on_news();
+}
+
+// A name never returns to a folder that has lost it, whose members the logs would keep out for good.
+std::string Courier::why_replaced() const {
+  const Page* page = edition().find(wish_.name);
+  if (claim_.folder == 0 || page == nullptr || page->address == wish_.address) return "";
+  const uint64_t holder = folder_on(edition(), *page).value_or(claim_.folder);
+  if (holder == claim_.folder || (holder != 0 && !page->has_members)) return "";
+  return fmt::format(
+      "the name {} is in use by the machine at {}, which has replaced this one. Stop this one's service, or "
+      "give it another name. If that machine is gone for good, start this one on an empty data folder",
+      page->name, page->address);
+}
+
+void Courier::keep_claim() {
+  const Page* page = own_page();
+  if (page == nullptr) return;
+  if (const std::pair seen(page->text, edition().format()); std::exchange(judged_, seen) != seen) {
+    const std::optional<uint64_t> holder = folder_on(edition(), *page);
+    // This folder may be a carried copy, whose original must not pass for it.
+    if (holder == 0 && claim_.folder == wish_.folder) wish_.folder = mix64(life(), claim_.folder) | 1U;
+    has_name_ = holder.value_or(wish_.folder) == wish_.folder;
+    has_options_ = wish_.has_options_in(edition());
+  }
+  const Claim claim = has_name_ ? Claim{wish_.name, wish_.folder} : Claim();
+  if (claim != claim_ && world_.save(claim)) claim_ = claim;
 }
 
 // Its cells may have gone on elsewhere, on images of their disks, which pass for the originals. So a machine
@@ -69,6 +110,7 @@ void Courier::ask_around() {
   addresses.erase(wish_.address);
   for (const std::string& address : addresses) {
     exchange_.call({"", address}, {}, [this](const Result<Answer>& answer) {
+      if (answer && answer->handover) take_over(*answer->handover);
       if (!is_asking() || !answer || !answer->from.has_writer()) return;
       asks_until_ = kLongAgo;
       on_news();
@@ -94,10 +136,42 @@ void Courier::leave() {
   leaves_by_ = std::min(leaves_by_, world_.now() + kLongestLeave);
 }
 
+void Courier::retire(std::function<void()> done) {
+  is_retired_ = true;
+  const std::optional<Peer> holder = keeper_.any_other();
+  if (!holder || !exchange_.is_saved()) return done();
+  const Handover handover{life(), edition().stamp, hash64(wire::encode(vote_))};
+  exchange_.call(*holder, {.handover = handover},
+                 [done = std::move(done)](const Result<Answer>&) { done(); });
+}
+
+void Courier::hold_or_give(const Call& call, Answer& answer) {
+  const Card& caller = call.from;
+  if (call.handover) handovers_[caller.peer.name] = {*call.handover, 0};
+  const auto held = handovers_.find(caller.peer.name);
+  if (held == handovers_.end()) return;
+  auto& [handover, heir] = held->second;
+  if (heir == 0 && caller.life != handover.life) heir = caller.life;
+  if (caller.life == heir) answer.handover = handover;
+}
+
+void Courier::take_over(const Handover& handover) {
+  const Seat* seat = edition().seat_of(wish_.name);
+  if (!is_retired_ && seat != nullptr && seat->life == handover.life && edition().stamp >= handover.edition &&
+      hash64(wire::encode(vote_)) == handover.vote_hash)
+    exchange_.go_on_as(handover.life);
+}
+
 bool Courier::has_left() const {
   const Time now = world_.now();
   if (known_as_leaving_at_ != kNever) return now >= known_as_leaving_at_ || !may_run();
   return !has_writer() || now >= leaves_by_;
+}
+
+bool Courier::is_returning() const {
+  const Page* page = own_page();
+  return page != nullptr && wish_.state != MachineState::leaving &&
+         (page->entry.state >= MachineState::leaving || wish_.state == MachineState::joining);
 }
 
 std::map<std::string, double> Courier::use() const {
@@ -106,6 +180,7 @@ std::map<std::string, double> Courier::use() const {
 }
 
 void Courier::tick() {
+  if (is_retired_) return;
   if (is_asking()) {
     ask_around();
   } else if (keeper_.has_seat()) {
@@ -120,7 +195,8 @@ void Courier::tick() {
 Answer Courier::answer(const Call& call) {
   Answer answer = exchange_.answer(call);
   if (!call.to.empty() && call.to != wish_.name) return answer;
-  if (call.proposal) answer.vote = cast_vote(exchange_, vote_, call);
+  if (call.proposal && !is_retired_) answer.vote = cast_vote(exchange_, vote_, call);
+  hold_or_give(call, answer);
   answer.use = use();
   if (keeper_.meet(call.from, call.report)) return answer;
   from_below_.heard.add(call.report.heard);
@@ -138,8 +214,10 @@ Report Courier::take_report() {
     report.heard.add(page->entry.number);
     if (page->entry.state == MachineState::serving) report.loads[page->region].add(load_);
   }
-  if (edition().exists() && refusal_.empty() && world_.now() >= next_wish_ &&
-      !wish_.is_met_by(edition().find(wish_.name))) {
+  // Only a current edition shows whether the name is still this folder's.
+  const bool may_wish = own_page() != nullptr || edition().find(wish_.name) == nullptr || has_writer();
+  const bool is_met = wish_.has_place_in(edition()) && (has_options_ || own_page() == nullptr);
+  if (edition().exists() && refusal_.empty() && world_.now() >= next_wish_ && may_wish && !is_met) {
     report.wishes.push_back(wish_);
     next_wish_ = world_.now() + wish_gap(edition());
   }
@@ -170,9 +248,15 @@ void Courier::call_parent() {
 void Courier::hear_from(const Peer& peer, Time asked, const Result<Answer>& answer) {
   if (!answer) {
     trouble_ = fmt::format("{}: {}", peer.address, answer.error().message);
+    if (edition().exists()) return;
+    // Another fleet's machine may have got that address, so it gives up only once it has tried all.
     const Code code = answer.error().code;
-    // A machine that has been in the fleet goes on, since another fleet's may have got that address.
-    if (!edition().exists() && (code == Code::unauthorized || code == Code::unsupported)) refusal_ = trouble_;
+    if (code == Code::unauthorized || code == Code::unsupported) turned_away_ = trouble_;
+    tried_.insert(peer.address);
+    const auto is_tried = [this](const std::string& seed) {
+      return seed == wish_.address || tried_.contains(seed);
+    };
+    if (std::ranges::all_of(world_.seeds(), is_tried)) refusal_ = turned_away_;
     return;
   }
   if (!answer->from.has_writer()) {
@@ -190,7 +274,7 @@ void Courier::hear_from(const Peer& peer, Time asked, const Result<Answer>& answ
 
 void Courier::check_name() {
   const Page* page = edition().find(wish_.name);
-  if (page == nullptr || page->address == wish_.address) return;
+  if (page == nullptr || page->address == wish_.address || !refusal_.empty()) return;
   const Peer listed{page->name, page->address};
   exchange_.call(listed, {}, [this, listed](const Result<Answer>& answer) {
     if (answer && own_page() == nullptr && answer->from.life != exchange_.life())

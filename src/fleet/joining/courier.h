@@ -8,8 +8,8 @@ namespace duelcast::joining {
 // machine wants, and passes both on for the machines below it. It does no I/O and reads no clock.
 class Courier {
  public:
-  // The edition and the vote are from its disk, if it has them.
-  Courier(Surroundings& world, Wish self, Life life, Edition edition = {}, Vote vote = {});
+  // The edition, the vote and the claim are from its disk, if it has them.
+  Courier(Surroundings& world, Wish self, Life life, Edition edition = {}, Vote vote = {}, Claim claim = {});
   Courier(const Courier&) = delete;
   Courier& operator=(const Courier&) = delete;
 
@@ -20,6 +20,8 @@ class Courier {
   void set_running(const Load& load);
   // Has the fleet drain the machine.
   void leave();
+  // The last step of a clean stop, after which it takes no part. See Handover.
+  void retire(std::function<void()> done);
 
   const Edition& edition() const { return exchange_.edition(); }
   Life life() const { return exchange_.life(); }
@@ -29,6 +31,8 @@ class Courier {
   bool may_run() const { return world_.now() >= known_at_ && !is_asking(); }
   // After `leave`: whether the others know of it, or there is no use in waiting for that.
   bool has_left() const;
+  // It is listed and not leaving, but its nodes do not all run yet, or the fleet still has it as away.
+  bool is_returning() const;
   bool has_writer() const { return exchange_.card().has_writer(); }
   // See Answer::use. Empty without a writer.
   std::map<std::string, double> use() const;
@@ -48,12 +52,29 @@ class Courier {
   void call_parent();
   void hear_from(const Peer& peer, Time asked, const Result<Answer>& answer);
   void check_name();
+  void keep_claim();
+  std::string why_replaced() const;
+  void hold_or_give(const Call& call, Answer& answer);
+  void take_over(const Handover& handover);
 
   Surroundings& world_;
   Wish wish_;
   Exchange exchange_;
   Keeper keeper_{exchange_};
   Vote vote_;
+  // As its disk has it.
+  Claim claim_;
+  // The next two follow from this text of its own page, and the edition's format.
+  std::pair<std::string, Format> judged_;
+  bool has_name_ = false;
+  bool has_options_ = false;
+  // Other keepers' by their names, each with the run that it is kept for once one has called.
+  std::map<std::string, std::pair<Handover, Life>> handovers_;
+  bool is_retired_ = false;
+  // The addresses that have not let it in, while it has no edition, and what one with another secret has
+  // said.
+  std::set<std::string> tried_;
+  std::string turned_away_;
   Load load_;
   Report from_below_;
   std::vector<Peer> parents_;

@@ -1,6 +1,7 @@
 #include "fleet/joining/edition.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/files.h"
 
@@ -61,8 +62,8 @@ Edition edition_at_start(Edition on_disk, Edition given) {
   return given.stamp.count >= on_disk.stamp.count ? std::move(given) : std::move(on_disk);
 }
 
-Edition Edition::given(const FleetFile& file, const std::filesystem::path& path) {
-  Diff diff = Diff::to(file, {}, head_of(file, path));
+Edition Edition::given(const FleetFile& file, const std::filesystem::path& path, const Head& known) {
+  Diff diff = Diff::to(file, {}, head_of(file, path, known));
   diff.follow({}, Stamp::count_of_given(file.edit));
   return diff.applied_to({});
 }
@@ -88,6 +89,16 @@ FleetFile Edition::file(const std::filesystem::path& path) const { return FleetF
 
 FleetFile Edition::file_of(const Page& page) const {
   return FleetFile::parse(head->text + page.text, "fleet.toml");
+}
+
+std::optional<Asked> Edition::asked_by(const Page& page) const {
+  try {
+    const FleetFile file = file_of(page);
+    if (const auto asked = file.asked.find(page.name); asked != file.asked.end()) return asked->second;
+  } catch (const Refusal& refusal) {
+    spdlog::debug("cannot read the page of {}: {}", page.name, refusal.what());
+  }
+  return std::nullopt;
 }
 
 Diff Diff::whole(const Edition& edition) {

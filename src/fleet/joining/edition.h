@@ -73,10 +73,13 @@ struct Seat {
 };
 
 struct Edition {
-  // Of a file that the operator hands to a machine. The files that it names lie in the folder of `path`.
-  static Edition given(const FleetFile& file, const std::filesystem::path& path);
+  // Of a file that the operator hands to a machine. The files that it names lie in the folder of `path`,
+  // unless `known` has them.
+  static Edition given(const FleetFile& file, const std::filesystem::path& path, const Head& known = {});
 
   bool exists() const { return stamp.count != 0; }
+  // The oldest that a machine may have which takes part in it.
+  Format format() const { return !exists() || head->text.starts_with("version = 2\n") ? 11 : 12; }
   // Null for a machine that is not listed.
   const Page* find(std::string_view name) const;
   // Null for a machine that is no keeper.
@@ -87,6 +90,8 @@ struct Edition {
   FleetFile file(const std::filesystem::path& path = "fleet.toml") const;
   // The same with no other machine.
   FleetFile file_of(const Page& page) const;
+  // None if it has not said, or a later release has written the page.
+  std::optional<Asked> asked_by(const Page& page) const;
 
   Stamp stamp;
   Shared<Head> head{Head()};

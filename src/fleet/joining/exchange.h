@@ -15,6 +15,8 @@ class Exchange {
   Surroundings& world() const { return world_; }
   const Peer& self() const { return self_; }
   Life life() const { return life_; }
+  // See Handover.
+  void go_on_as(Life life) { life_ = life; }
   // References into it last until the next one.
   const Edition& edition() const { return edition_; }
   // Tries again if the last write has failed.

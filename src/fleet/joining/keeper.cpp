@@ -8,10 +8,23 @@ namespace {
 // For each earlier keeper to draft an edition and have it decided, beyond the gap between editions.
 constexpr Duration kTurn = 2s;
 constexpr int kGapsWhileStuck = 5;
+// Until the next inspection has ended.
+constexpr Duration kMovesHold = 6s;
 
 uint64_t hash_of(Changes changes) {
   for (Wish& wish : changes.wishes) wish.hops = 0;
   return hash64(wire::encode(changes));
+}
+
+// Whether the page of any machine with members has changed.
+bool members_differ(const Edition& before, const Edition& after) {
+  const auto lacks_any = [](const Edition& one, const Edition& other) {
+    return std::ranges::any_of(other.pages, [&](const Shared<Page>& page) {
+      const Page* own = page->has_members ? one.find(page->name) : &*page;
+      return own == nullptr || (own != &*page && own->text != page->text);
+    });
+  };
+  return lacks_any(before, after) || lacks_any(after, before);
 }
 
 void log_edition(const Edition& before, const Diff& diff) {
@@ -32,6 +45,10 @@ void Keeper::on_edition(const Edition& before) {
   const Edition& edition = exchange_.edition();
   edition_at_ = exchange_.world().now();
   due_since_ = kNever;
+  if (members_differ(before, edition)) {
+    ++reseatings_;
+    moves_.movable.clear();
+  }
   std::erase_if(contacts_, [&](const auto& contact) { return edition.seat_of(contact.first) == nullptr; });
   if (edition.seat_of(exchange_.self().name) == nullptr) {
     watch_.reset();
@@ -64,10 +81,7 @@ void Keeper::tick(Report report) {
   watch_.value().look(exchange_.edition(), has_quorum, now);
   report.heard_second_hand = std::exchange(heard_from_keepers_, {});
   for (const Peer& peer : peers()) {
-    if (peer == exchange_.self()) continue;
-    exchange_.call(peer, {.report = report}, [this](const Result<Answer>& answer) {
-      if (answer) meet(answer->from);
-    });
+    if (peer != exchange_.self()) greet(peer, report);
   }
   look_for_others(has_quorum);
   if (has_quorum && !writing_ && may_write()) write_if_due();
@@ -78,16 +92,24 @@ void Keeper::tick(Report report) {
 void Keeper::look_for_others(bool has_quorum) {
   Surroundings& world = exchange_.world();
   const uint64_t turn = searches_++;
-  const auto call = [this](const Peer& peer) {
-    exchange_.call(peer, {}, [this](const Result<Answer>& answer) {
-      if (answer) meet(answer->from);
-    });
-  };
   const std::vector<Peer> missing = watch_.value().missing(exchange_.edition(), world.now());
-  if (!missing.empty()) call(missing[(exchange_.life() + turn) % missing.size()]);
+  if (!missing.empty()) greet(missing[(exchange_.life() + turn) % missing.size()]);
   if (has_quorum) return;
   if (const std::vector<std::string> seeds = world.seeds(); !seeds.empty())
-    call({"", seeds[turn % seeds.size()]});
+    greet({"", seeds[turn % seeds.size()]});
+}
+
+void Keeper::greet(const Peer& peer, Report report) {
+  exchange_.call(peer, {.report = std::move(report)}, [this](const Result<Answer>& answer) {
+    if (!answer) return;
+    meet(answer->from);
+    on_answer(*answer);
+  });
+}
+
+std::optional<Peer> Keeper::any_other() const {
+  const auto latest = std::ranges::max_element(contacts_, {}, [](auto& each) { return each.second.heard; });
+  return latest != contacts_.end() ? std::optional(latest->second.card.peer) : std::nullopt;
 }
 
 std::vector<Peer> Keeper::peers() const {
@@ -129,6 +151,34 @@ bool Keeper::may_write() const {
          });
 }
 
+// Beside the drafts, since it waits for members that are dead.
+void Keeper::inspect_if_due(const std::vector<std::string>& lost) {
+  Surroundings& world = exchange_.world();
+  if (lost.empty() || world.now() < next_inspection_) return;
+  next_inspection_ = kNever;
+  auto moves = std::make_shared<Moves>();
+  world.work(
+      [&world, moves, lost, edition = exchange_.edition()] {
+        try {
+          *moves = judge_moves(edition.file(), lost, world);
+        } catch (const std::exception& error) {
+          moves->held = {fmt::format("cannot move members: {}", error.what())};
+        }
+      },
+      [this, &world, moves, reseatings = reseatings_] {
+        const bool is_current = reseatings == reseatings_;
+        const bool rests = is_current && moves->movable.empty();
+        next_inspection_ =
+            world.now() + (rests ? kGapsWhileStuck * edition_gap(exchange_.edition()) : kPeriod);
+        if (!is_current) return;
+        for (const std::string& line : moves->held) {
+          if (std::ranges::count(moves_.held, line) == 0) spdlog::warn("{}", line);
+        }
+        moves_ = std::move(*moves);
+        moves_until_ = world.now() + kMovesHold;
+      });
+}
+
 void Keeper::write_if_due() {
   const Edition& edition = exchange_.edition();
   Surroundings& world = exchange_.world();
@@ -136,6 +186,8 @@ void Keeper::write_if_due() {
   const Duration gap = edition_gap(edition);
   if (now < edition_at_ + gap) return;
   Changes changes = watch_.value().due(edition, now);
+  inspect_if_due(changes.lost);
+  if (!changes.lost.empty() && now < moves_until_) changes.movable = moves_.movable;
   std::vector<Seat> lives = present();
   std::erase_if(lives, [&](const Seat& seat) { return *edition.seat_of(seat.name) == seat; });
   const uint64_t reasons = hash_of(changes);
@@ -148,9 +200,9 @@ void Keeper::write_if_due() {
   writing_ = true;
   auto diff = std::make_shared<Diff>();
   world.work(
-      [&world, diff, edition, changes = std::move(changes), lives = std::move(lives)] {
+      [diff, edition, changes = std::move(changes), lives = std::move(lives)] {
         try {
-          *diff = draft(edition, changes, lives, std::bind_front(&Surroundings::inspect, &world));
+          *diff = draft(edition, changes, lives);
         } catch (const std::exception& error) {
           // As when a later release has written a key. Another keeper may be able to.
           spdlog::error("cannot write an edition: {}", error.what());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fleet/joining/spares.h"
 #include "fleet/joining/voting.h"
 #include "fleet/joining/watch.h"
 
@@ -12,6 +13,9 @@ class Keeper {
  public:
   explicit Keeper(Exchange& exchange) : exchange_(exchange), proposer_(exchange) {}
 
+  // Hears each answer to its calls of other keepers.
+  std::function<void(const Answer&)> on_answer = [](const Answer&) {};
+
   // Also for the first, with none before it.
   void on_edition(const Edition& before);
   // Takes any call's card, and gives whether it is a keeper's. That one's report is then heard here, and must
@@ -20,6 +24,8 @@ class Keeper {
   // In each period, with what has come from below.
   void tick(Report report);
 
+  // Another keeper that is in touch, if there is one.
+  std::optional<Peer> any_other() const;
   bool has_seat() const { return watch_.has_value(); }
   const std::map<std::string, double>& use() const { return watch_.value().use(); }
 
@@ -31,6 +37,7 @@ class Keeper {
   };
 
   std::vector<Peer> peers() const;
+  void greet(const Peer& peer, Report report = {});
   // With this one.
   std::vector<Seat> present() const;
   // The keepers before this one that could write.
@@ -38,6 +45,7 @@ class Keeper {
   bool is_in_place(const Peer& keeper) const;
   bool may_write() const;
   void look_for_others(bool has_quorum);
+  void inspect_if_due(const std::vector<std::string>& lost);
   void write_if_due();
   void propose(Diff diff, uint64_t reasons);
 
@@ -48,6 +56,11 @@ class Keeper {
   Numbers heard_from_keepers_;
   uint64_t searches_ = 0;
   bool writing_ = false;
+  // What the last inspection has found. It holds for a moment, and only while no member moves.
+  Moves moves_;
+  Time moves_until_;
+  uint64_t reseatings_ = 0;
+  Time next_inspection_;
   Time edition_at_;
   Time due_since_ = kNever;
   // A hash of changes of which none could be made, and when to try them again.

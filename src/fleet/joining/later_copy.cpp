@@ -27,7 +27,8 @@ FleetFile with_edits_of(FleetFile copy, const FleetFile& fleet) {
   const std::map<std::string, NodeEntry> listed = first_nodes(fleet);
   std::map<std::string, MachineEntry> entries;
   for (const auto& [name, node] : first_nodes(copy)) {
-    if (!copy.machines.contains(name)) continue;
+    const auto asked = copy.asked.find(name);
+    if (!copy.machines.contains(name) || (asked != copy.asked.end() && asked->second.folder == 0)) continue;
     if (const auto entry = fleet.machines.find(name); entry != fleet.machines.end()) {
       entries[name] = entry->second;
       entries[name].lasting |= copy.machines.at(name).lasting;
@@ -45,6 +46,11 @@ FleetFile with_edits_of(FleetFile copy, const FleetFile& fleet) {
     copy.nodes.push_back(node);
   }
   copy.machines = std::move(entries);
+  // A machine whose options the copy's nodes do not follow asks again.
+  for (const auto& [name, asked] : fleet.asked) {
+    if (!kept.contains(name)) copy.asked[name] = asked;
+    if (const auto own = copy.asked.find(name); own != copy.asked.end()) own->second.folder = asked.folder;
+  }
   return copy;
 }
 

@@ -45,14 +45,14 @@ std::unique_ptr<Visit> visit_fleet(const FleetFile& copy, const std::filesystem:
   return std::make_unique<Visit>(std::make_unique<LiveVisitor>(copy.secrets.node), copy, path);
 }
 
-FleetFile load_current(const std::filesystem::path& path) {
-  FleetFile copy = FleetFile::load(path);
-  if (!copy.join) return copy;
+CurrentFile::CurrentFile(const std::filesystem::path& path) : copy(FleetFile::load(path)) {
+  if (!copy.join) return;
   try {
-    return visit_fleet(copy, path)->file();
+    visit = visit_fleet(copy, path);
+    file = visit->file();
   } catch (const Refusal& refusal) {
+    visit.reset();
     spdlog::warn("goes by a copy that may be old: {}", refusal.what());
-    return copy;
   }
 }
 

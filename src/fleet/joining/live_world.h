@@ -18,7 +18,7 @@ class LiveWorld : public Surroundings {
     post.call(address, call, std::move(reply));
   }
   void work(std::function<void()> job, std::function<void()> done) override;
-  CellHealth inspect(const FleetFile& file, CellNumber cell) override;
+  CellsHealth inspect(const FleetFile& file, const std::set<CellNumber>& cells) override;
 
   Post post;
 
@@ -32,8 +32,8 @@ class LiveWorld : public Surroundings {
   boost::asio::io_context& io_;
 
  private:
-  // A draft that waits for a dead member holds up no other job.
-  boost::asio::thread_pool workers_{2};
+  // An inspection that waits for a dead member and a look-up that waits for DNS hold up no draft.
+  boost::asio::thread_pool workers_{3};
 };
 
 }  // namespace duelcast::joining

@@ -42,27 +42,6 @@ class Deadline {
   std::shared_ptr<asio::steady_timer> timer_;
 };
 
-// Throws Refusal(unsupported) for a release that cannot be in one fleet with `own`.
-template <class Message>
-Message message_in(std::string_view frame, Release own) {
-  wire::Reader reader(frame);
-  const auto theirs = reader.get<Release>();
-  const Format fleet = std::max(theirs.fleet, own.fleet);
-  if (std::abs(theirs.newest - own.newest) > 1 || fleet > std::min(theirs.newest, own.newest)) {
-    throw Refusal(Code::unsupported,
-                  fmt::format("its release has format {}{}, and this one has {}: install the fleet's release",
-                              theirs.newest, fleet != 0 ? fmt::format(" in a fleet of format {}", fleet) : "",
-                              own.newest));
-  }
-  std::string body(std::min(reader.get<uint32_t>(), kMostBytes), 0);
-  thread_local const std::unique_ptr<libdeflate_decompressor, decltype(&libdeflate_free_decompressor)>
-      decompressor(libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
-  if (libdeflate_deflate_decompress(decompressor.get(), reader.rest().data(), reader.rest().size(),
-                                    body.data(), body.size(), nullptr) != LIBDEFLATE_SUCCESS)
-    throw Refusal(Code::malformed, "its message is damaged");
-  return wire::decode<Message>(std::string_view(body));
-}
-
 asio::awaitable<std::string> read_frame(net::AsyncSocket& stream) {
   uint32_t size = 0;
   co_await asio::async_read(stream, asio::buffer(&size, sizeof size), asio::use_awaitable);
@@ -95,6 +74,29 @@ std::string frame_of(Release release, std::string_view body) {
       libdeflate_deflate_compress(compressor.get(), body.data(), body.size(), packed.data(), packed.size()));
   const std::string rest = wire::encode(release, static_cast<uint32_t>(body.size())) + packed;
   return wire::encode(static_cast<uint32_t>(rest.size())) + rest;
+}
+
+// Throws Refusal(unsupported) for a release that cannot be in one fleet with `own`.
+template <class Message>
+Message Post::message_in(std::string_view frame) {
+  const Release own = release;
+  wire::Reader reader(frame);
+  const auto theirs = reader.get<Release>();
+  const Format fleet = std::max(theirs.fleet, own.fleet);
+  if (std::abs(theirs.newest - own.newest) > 1 || fleet > std::min(theirs.newest, own.newest)) {
+    const std::string why = fmt::format(
+        "its release has format {}{}, and this one has {}: install the fleet's release", theirs.newest,
+        fleet != 0 ? fmt::format(" in a fleet of format {}", fleet) : "", own.newest);
+    if (fleet > own.newest) outdated = why;
+    throw Refusal(Code::unsupported, why);
+  }
+  std::string body(std::min(reader.get<uint32_t>(), kMostBytes), 0);
+  thread_local const std::unique_ptr<libdeflate_decompressor, decltype(&libdeflate_free_decompressor)>
+      decompressor(libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
+  if (libdeflate_deflate_decompress(decompressor.get(), reader.rest().data(), reader.rest().size(),
+                                    body.data(), body.size(), nullptr) != LIBDEFLATE_SUCCESS)
+    throw Refusal(Code::malformed, "its message is damaged");
+  return wire::Reader(std::string_view(body)).in_format(format_of(theirs)).get<Message>();
 }
 
 void Post::listen(const std::string& address, std::function<Answer(const Call&)> answer) {
@@ -138,7 +140,8 @@ asio::awaitable<void> Post::serve(net::StreamPtr stream) {
     const std::string frame = co_await read_frame(*stream);
     std::string body;
     try {
-      body = wire::encode(answer_(message_in<Call>(frame, release)));
+      const Answer answer = answer_(message_in<Call>(frame));
+      body = wire::encode_in(format_of(release), answer);
     } catch (const Refusal& refusal) {
       if (refusal.code() != Code::unsupported) throw;
     }
@@ -147,8 +150,12 @@ asio::awaitable<void> Post::serve(net::StreamPtr stream) {
   }
 }
 
+void Post::call_from(const std::string& address) {
+  if (std::exchange(source_, address) != address) idle_.clear();
+}
+
 void Post::call(const std::string& address, const Call& call, Reply<Answer> reply) {
-  asio::co_spawn(io_, exchange(address, frame_of(release, wire::encode(call))),
+  asio::co_spawn(io_, exchange(address, frame_of(release, wire::encode_in(format_of(release), call))),
                  [this, reply = std::move(reply)](const std::exception_ptr& failure, Answer answer) mutable {
                    Result<Answer> result = failure ? Result<Answer>(error_of(failure)) : std::move(answer);
                    asio::post(io_, std::bind_front(std::move(reply), std::move(result)));
@@ -165,13 +172,17 @@ asio::awaitable<Answer> Post::exchange(std::string address, std::string frame) {
   co_await asio::async_write(*stream, asio::buffer(frame), asio::use_awaitable);
   const std::string answer = co_await read_frame(*stream);
   idle_[address] = {stream, std::chrono::steady_clock::now()};
-  co_return message_in<Answer>(answer, release);
+  co_return message_in<Answer>(answer);
 }
 
 asio::awaitable<net::StreamPtr> Post::connect(std::string address) {
   auto stream = std::make_shared<net::AsyncSocket>(tcp::socket(io_), tls_);
   const Deadline deadline(stream, kGreetingTime);
   const tcp::endpoint endpoint(asio::ip::make_address(address), kCourierPort);
+  if (!source_.empty()) {
+    stream->socket.open(endpoint.protocol());
+    stream->socket.bind({asio::ip::make_address(source_), 0});
+  }
   co_await stream->socket.async_connect(endpoint, asio::use_awaitable);
   stream->socket.set_option(tcp::no_delay(true));
   co_await stream->start_tls(*tls_, net::TlsSession::Side::client);

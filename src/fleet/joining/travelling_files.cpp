@@ -114,6 +114,23 @@ void check_new_files(const Edition& in_force, const FleetFile& file, const Head&
   }
 }
 
+Head kept_files(const FleetFile& given, const Path& live, WallMs now) {
+  Head kept;
+  const auto last = [&](const Path& path) {
+    return path.empty() ? path : live.parent_path() / given.spellings.at(path);
+  };
+  for (const auto& tls : {given.client_tls, given.link_tls, authority_of_webhook(given)}) {
+    if (!tls) continue;
+    const TlsFiles own{last(tls->cert), last(tls->key), last(tls->ca)};
+    const bool is_renewed = is_earlier(tls->cert, own.cert) && why_worse(own, tls, given, now).empty();
+    if (!contents_of(own) || (contents_of(tls) && !is_renewed)) continue;
+    for (const Path& path : {tls->cert, tls->key, tls->ca}) {
+      if (!path.empty()) kept.files[given.spellings.at(path)] = read_whole_file(last(path));
+    }
+  }
+  return kept;
+}
+
 std::string fetch_files(const Edition& edition, const Path& folder) {
   const Head& head = *edition.head;
   if (head.files.empty()) return "";

@@ -30,6 +30,17 @@ std::vector<Peer> keepers_in(const Edition& edition) {
   return peers;
 }
 
+// Some that serve, from all parts of the list.
+std::vector<Peer> others_in(const Edition& edition) {
+  std::vector<Peer> peers;
+  for (size_t i = 0; i < edition.pages.size(); i += 1 + edition.pages.size() / kMostAsked) {
+    const Page& page = *edition.pages[i];
+    if (page.entry.state == MachineState::serving && edition.seat_of(page.name) == nullptr)
+      peers.push_back({page.name, page.address});
+  }
+  return peers;
+}
+
 }  // namespace
 
 Visit::Visit(std::unique_ptr<Visitor> visitor, const FleetFile& copy, std::filesystem::path path)
@@ -56,8 +67,21 @@ Visit::Visit(std::unique_ptr<Visitor> visitor, const FleetFile& copy, std::files
     throw Refusal(Code::unavailable,
                   fmt::format("no machine of {} answers ({}). If all have moved, name one in DUELCAST_JOIN",
                               path_.string(), trouble_));
-  ask(keepers_in(exchange_.edition()));
+  const std::vector<Seat> lives = lives_in(exchange_.edition());
+  has_writer_ = is_quorum(exchange_.edition(), lives);
+  // The keepers that are left may lack an edition that has reached other machines.
+  if (!has_writer_) ask(others_in(exchange_.edition()));
   fetched_ = exchange_.edition();
+}
+
+bool Visit::has_another_head(const FleetFile& copy) const {
+  return copy.edit != 0 && copy.edit == fetched_.stamp.edit() &&
+         copy.head_text(absolute(path_).parent_path()) != file().head_text(absolute(path_).parent_path());
+}
+
+uint64_t Visit::date_copy() {
+  return copys_edit_ =
+             FleetFile::next_edit(std::max(fetched_.stamp.edit(), copys_edit_), visitor_->wall_ms());
 }
 
 std::vector<Card> Visit::ask(const std::vector<Peer>& peers, bool until_one) {
@@ -92,13 +116,15 @@ void Visit::expect_writer() {
 const Edition& Visit::submit(const FleetFile& edited, Head head, bool force) {
   const Diff edit = Diff::to(edited, fetched_, std::move(head));
   const Time limit = visitor_->world().now() + kEditLimit;
-  if (force) {
-    const std::vector<Seat> lives = lives_in(edit.applied_to(fetched_));
-    const Diff diff = rebased(edit, lives);
-    exchange_.take({&diff, 1});
-  }
   while (!has(edit)) {
-    if (visitor_->world().now() > limit)
+    const bool is_late = visitor_->world().now() > limit;
+    if (force && (is_late || !has_writer_)) {
+      const std::vector<Seat> lives = lives_in(edit.applied_to(fetched_));
+      const Diff diff = rebased(edit, lives);
+      exchange_.take({&diff, 1});
+      break;
+    }
+    if (is_late)
       throw std::runtime_error(fmt::format(kNoWriter, "The edit may still take effect when they return."));
     std::optional<bool> decided;
     proposer_.propose(rebased(edit), keepers_in(exchange_.edition()),

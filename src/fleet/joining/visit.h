@@ -29,12 +29,18 @@ class Visit {
   FleetFile file() const { return fetched_.file(path_); }
   // The copy has an edit that is later than the fleet's last, as after a restore.
   bool is_behind_copy() const { return fetched_.stamp.edit() < copys_edit_; }
-  // Throws unless enough keepers answer to decide an edit.
+  // Whether that copy of the fleet's last edit has other settings, keys or cells.
+  bool has_another_head(const FleetFile& copy) const;
+  // Gives the edit for a copy that is ahead of the fleet until `submit`.
+  uint64_t date_copy();
+  // Whether enough keepers have answered to decide an edit.
+  bool has_writer() const { return has_writer_; }
+  // Throws unless they still do.
   void expect_writer();
   // Makes the edit from `file()` to `edited` with that head, and gives the outcome, which has what has
   // changed meanwhile. It throws if that includes what the edit changes.
   //
-  // `force` needs no quorum. Editions that the keepers write meanwhile are lost.
+  // With `force` it goes on without a quorum, and editions that only absent machines have are then lost.
   const Edition& submit(const FleetFile& edited, Head head, bool force);
 
  private:
@@ -54,6 +60,7 @@ class Visit {
   Edition fetched_;
   // The machine that has answered first.
   Peer reached_;
+  bool has_writer_ = false;
   std::string trouble_;
 };
 

@@ -48,7 +48,7 @@ struct Proposer::Round {
 void Proposer::propose(Diff diff, std::vector<Peer> keepers, std::function<void(bool)> done) {
   invariant(diff.base == exchange_.edition().stamp, "a proposal follows the proposer's edition");
   const Stamp wanted = diff.stamp;
-  ask(std::make_shared<Round>(Round{.proposal = {{++highest_round_, exchange_.life()}},
+  ask(std::make_shared<Round>(Round{.proposal = {{++highest_round_, life_}},
                                     .diff = std::move(diff),
                                     .wanted = wanted,
                                     .keepers = std::move(keepers),

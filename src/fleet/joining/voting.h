@@ -18,7 +18,7 @@ std::optional<Vote> cast_vote(Exchange& exchange, Vote& vote, const Call& call);
 // The side of a keeper or command that has a change to make.
 class Proposer {
  public:
-  explicit Proposer(Exchange& exchange) : exchange_(exchange) {}
+  explicit Proposer(Exchange& exchange) : exchange_(exchange), life_(exchange.life()) {}
 
   // Calls `done` once, with whether that diff has been decided. If it has not, it still may be, unless the
   // exchange has a later edition. The diff must follow the present one.
@@ -31,6 +31,8 @@ class Proposer {
   void count(const std::shared_ptr<Round>& round, const Result<Answer>& answer);
 
   Exchange& exchange_;
+  // Its ballots stay its own when it goes on under another run's life.
+  Life life_;
   uint64_t highest_round_ = 0;
 };
 

@@ -33,7 +33,7 @@ void Watch::look(const Edition& edition, bool has_quorum, Time now) {
   audible_since_ = std::move(audible);
   std::erase_if(wishes_, [&](const auto& each) {
     const auto& [wish, when] = each.second;
-    return now - when > wish_gap(edition) + kFresh || wish.is_met_by(edition.find(wish.name));
+    return now - when > wish_gap(edition) + kFresh || wish.is_met_by(edition);
   });
   if (now - loads_since_ < kFresh) return;
   loads_since_ = now;
@@ -51,7 +51,7 @@ Changes Watch::due(const Edition& edition, Time now) const {
     const bool is_in_use = page != nullptr && page->address != wish.address &&
                            (wish.state == MachineState::leaving || able_since_ == kNever ||
                             now - std::max(able_since_, heard_[page->entry.number]) < kFresh);
-    if (!is_in_use && !wish.is_met_by(page)) changes.wishes.push_back(wish);
+    if (!is_in_use && !wish.is_met_by(edition)) changes.wishes.push_back(wish);
   }
   for (const Shared<Page>& page : edition.pages) {
     const Duration silence = silence_of(*page, now);
@@ -60,7 +60,8 @@ Changes Watch::due(const Edition& edition, Time now) const {
     const bool has_left = entry.state == MachineState::leaving && !entry.lasting;
     if (entry.state < MachineState::leaving) {
       changes.silent.push_back(page->name);
-    } else if (page->has_members && silence >= kLost) {
+    } else if (page->has_members &&
+               silence >= (entry.state == MachineState::leaving ? kLostAfterAStop : kLost)) {
       changes.lost.push_back(page->name);
     } else if (!page->has_members && !entry.planned && (has_left || silence >= kForgotten)) {
       changes.forgotten.push_back(page->name);

@@ -11,6 +11,9 @@ class Watch {
   static constexpr Duration kSilent = 10s;
   static constexpr Duration kLost = 2min;
   static constexpr Duration kForgotten = 10min;
+  // In place of kLost after a clean stop. Backups of machines whose members move meanwhile do not fit
+  // together.
+  static constexpr Duration kLostAfterAStop = 30min;
 
   Watch(const Edition& edition, Time now) { follow({}, edition, now); }
 

@@ -10,6 +10,8 @@
 namespace duelcast::net {
 namespace {
 
+size_t most_cores = SIZE_MAX;
+
 // Version 2 has both numbers in one file, and "max" for no quota. Version 1 has two files, and -1.
 size_t quota_in(const std::filesystem::path& group) {
   int64_t quota = 0;
@@ -41,7 +43,9 @@ size_t usable_cores() {
   static const size_t quota = quota_of_cores();
   cpu_set_t allowed{};
   ::sched_getaffinity(0, sizeof allowed, &allowed);
-  return std::clamp<size_t>(CPU_COUNT(&allowed), 1, quota);
+  return std::clamp<size_t>(CPU_COUNT(&allowed), 1, std::min(quota, most_cores));
 }
+
+void limit_usable_cores(size_t cores) { most_cores = cores > 0 ? cores : SIZE_MAX; }
 
 }  // namespace duelcast::net

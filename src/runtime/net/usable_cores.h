@@ -9,5 +9,7 @@ namespace duelcast::net {
 size_t quota_of_cores(const std::filesystem::path& root = "/");
 // Those that this process may run on now, within the quota that it had at the first call.
 size_t usable_cores();
+// Makes it no higher than that, unless that is 0. Call it before any thread starts.
+void limit_usable_cores(size_t cores);
 
 }  // namespace duelcast::net

@@ -16,7 +16,7 @@ def case(fleet):
     fleet.gift(battle, 10, "a")
     need(lambda: len(glob.glob(f"{old.data}/*/original")) == 2, "the folders note where they are")
     if os.environ.get("NO_COMMENTS"):
-        fleet.rewrite(fleet.text().replace("version = 2", "version = 1"))
+        fleet.rewrite(fleet.text().replace("version = 3", "version = 1"))
         fleet.tool("finalize", "--fleet", fleet.file)
     fleet.stop()
     new, place = old, "m1=127.0.1.7"

@@ -1,0 +1,11 @@
+# `status` exited 0 beside a machine whose edge had not come back
+
+**Found by** a model-made test of the operator's tools.
+
+**How it showed.** The upgrade's loop took three machines' edges down in turn.
+
+**Cause.** A restarted machine is `leaving` until its nodes run, and such machines' nodes are excused.
+
+**Fix.** `status` asks those machines whether they run again, and exits 1 until they serve.
+
+**Test.** `operator/joinable-machines-restart.py`.
