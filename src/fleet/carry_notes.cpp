@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -11,6 +13,7 @@
 
 #include "base/files.h"
 #include "base/hash.h"
+#include "fleet/disk_serials.h"
 #include "runtime/log/disk_job.h"
 #include "runtime/log/moves.h"
 #include "runtime/log/recovery.h"
@@ -20,6 +23,7 @@ namespace {
 
 constexpr const char* kPlacesLeft = "places-left";
 constexpr const char* kOriginal = "original";
+constexpr const char* kDisks = "disks";
 constexpr const char* kArrived = "arrived";
 constexpr const char* kOthersAreLost = "others-are-lost";
 constexpr const char* kStampPrefix = "served-";
@@ -118,6 +122,8 @@ void CarryNotes::settle(const NodeEntry& node, Epoch epoch) const {
   }
   if (!exists(stamp)) replace_file(stamp, "");
   if (!is_original(node.machine)) replace_file(folder_ / kOriginal, own);
+  if (const std::string disks = absl::StrJoin(serials(), "\n"); disks != text_of(folder_ / kDisks))
+    replace_file(folder_ / kDisks, disks);
   if (!node.carry.empty() && arrived(node) != epoch)
     replace_file(folder_ / kArrived, fmt::format("{} {}\n", node.carry, epoch));
   remove(folder_ / kPlacesLeft);
@@ -145,7 +151,19 @@ bool CarryNotes::is_original(const std::string& machine) const {
 }
 
 bool CarryNotes::is_copy(const std::string& machine) const {
-  return exists(folder_ / kOriginal) && !is_original(machine);
+  return exists(folder_ / kOriginal) && (!is_original(machine) || is_an_image());
+}
+
+bool CarryNotes::is_an_image() const {
+  const std::set<std::string> now = serials();
+  const std::vector<std::string> then = absl::StrSplit(text_of(folder_ / kDisks), '\n', absl::SkipEmpty());
+  return !now.empty() && !then.empty() &&
+         std::ranges::none_of(then, [&](const std::string& serial) { return now.contains(serial); });
+}
+
+std::set<std::string> CarryNotes::serials() const {
+  struct stat state {};
+  return stat(folder_.c_str(), &state) == 0 ? disk_serials(state.st_dev, root_) : std::set<std::string>();
 }
 
 bool CarryNotes::others_are_lost() const { return exists(folder_ / kOthersAreLost); }

@@ -15,7 +15,9 @@ std::string destination_line(std::string_view place);
 
 class CarryNotes {
  public:
-  explicit CarryNotes(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  // See disk_serials for `root`.
+  explicit CarryNotes(std::filesystem::path folder, std::filesystem::path root = "/")
+      : folder_(std::move(folder)), root_(std::move(root)) {}
 
   // The disk is this folder's.
   static void release(Disk& disk, std::string_view note);
@@ -29,7 +31,7 @@ class CarryNotes {
   void settle(const NodeEntry& node, Epoch epoch) const;
   // The epoch of the logs that have settled in this folder since the node's carry, or 0.
   Epoch arrived(const NodeEntry& node) const;
-  // It has settled in another folder or machine. The folders of 0.9.0 and earlier do not say where.
+  // It has settled in another folder, disk or machine. The folders of 0.9.0 and earlier do not say where.
   bool is_copy(const std::string& machine) const;
   // By the operator's word, the other members' folders will never arrive.
   bool others_are_lost() const;
@@ -38,11 +40,15 @@ class CarryNotes {
  private:
   // It has settled in this very folder and machine, whose address may have changed since.
   bool is_original(const std::string& machine) const;
+  // It has settled on disks of which none is below it now.
+  bool is_an_image() const;
+  std::set<std::string> serials() const;
   std::string identity(const std::string& machine) const;
   // A folder that has served has one, named after its identity. So a copy over it leaves two.
   std::vector<std::filesystem::path> stamps() const;
 
   std::filesystem::path folder_;
+  std::filesystem::path root_;
 };
 
 }  // namespace duelcast
