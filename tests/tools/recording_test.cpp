@@ -90,6 +90,14 @@ TEST_F(ARecording, ThatWasDeletedBeforeItsEndIsSavedUnderANewName) {
   remove(saved);
 }
 
+TEST_F(ARecording, KeepsItsMode) {
+  using enum std::filesystem::perms;
+  add(fragment(0, 100, 7));
+  permissions(path_, owner_read | owner_write | group_write);
+  recording_.finish();
+  EXPECT_EQ(status(path_).permissions(), owner_read | owner_write | group_write);
+}
+
 TEST_F(ARecording, RefusesASegmentThatIsCutShort) {
   const std::string whole = fragment(0, 100);
   for (const size_t missing : {1, 100, 350})

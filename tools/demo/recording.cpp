@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 namespace duelcast::tools {
@@ -160,6 +161,13 @@ void Recording::copy_to(const std::filesystem::path& path) const {
   av::check(avformat_open_input(&opened, link_to(*held_).c_str(), av_find_input_format("mp4"), nullptr),
             writing_);
   const av::Ptr<AVFormatContext> fragments(opened);
+  // Before it has any picture, since the recording may be private.
+  const OpenFile made(path, O_WRONLY | O_CREAT);
+  if (struct stat held{}; fstat(held_->descriptor(), &held) == 0) {
+    const bool has_group = fchown(made.descriptor(), -1, held.st_gid) == 0;
+    std::ignore = fchown(made.descriptor(), held.st_uid, -1);
+    fchmod(made.descriptor(), S_IWUSR | (has_group ? held.st_mode : held.st_mode & ~S_IRWXG));
+  }
   const File plain = create(path, "faststart");
   const auto packet = av::own(av_packet_alloc());
   while (av::got(av_read_frame(opened, packet.get()), writing_)) {
@@ -169,7 +177,7 @@ void Recording::copy_to(const std::filesystem::path& path) const {
   }
   close(*plain);
   // Or a loss of power just after the rename could leave neither file.
-  if (fsync(OpenFile(path, O_WRONLY).descriptor()) != 0) av::check(AVERROR(errno), writing_);
+  if (fsync(made.descriptor()) != 0) av::check(AVERROR(errno), writing_);
 }
 
 void Recording::end() {
