@@ -1,10 +1,24 @@
 # Example Prometheus rules. They expect a job named "duelcast" that scrapes every node's admin port, as in prometheus.yml.
 groups:
   - name: duelcast
+    # A rule with `for` needs two judgements, which are a minute apart by default.
+    interval: 5s
     rules:
       - alert: NodeDown
         expr: up{job="duelcast"} == 0
         for: 30s
+      - alert: RoleHasNoNode
+        expr: >
+          count by (region, role) (max_over_time(up{job="duelcast", role=~"edge|mixer|ingest"}[10m]))
+          unless count by (region, role) (up{job="duelcast"} == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "The last {{ $labels.role }} node of a region is gone. Run `duelcast status`."}
+      - alert: FleetOutOfSight
+        expr: absent(up{job="duelcast"} == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No node answers, or Prometheus finds none, so no other rule can fire."}
       - alert: NodeWaits
         expr: duelcast_ready == 0
         for: 1m
@@ -82,10 +96,8 @@ groups:
       - alert: GiftsNotStored
         expr: min_over_time(duelcast_stage_ledgers_wanted[10m]) > 20
         annotations: {summary: "Finals wait for their gifts to be copied from a tally cell or another member."}
-      - alert: WebhookGivenUp
-        expr: increase(duelcast_stage_webhooks_given_up_total[1h]) > 0
-        labels: {severity: page}
-        annotations: {summary: "A final never reached the platform. The stage's log names the battle."}
       - alert: WebhooksWaiting
         expr: duelcast_stage_webhooks_waiting > 0 and on(instance) rate(duelcast_webhook_posts_total{outcome="failed"}[10m]) > 0
-        for: 10m
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The platform's webhook does not take finals. They wait, and none is given up."}

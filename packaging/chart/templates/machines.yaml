@@ -29,8 +29,8 @@ spec:
   serviceName: {{ $.Release.Name }}-lasting
   replicas: {{ $.Values.lasting.perZone }}
   podManagementPolicy: Parallel
-  # The zones' sets would roll at once, and could stop most of a cell together.
-  updateStrategy: {type: {{ ternary "RollingUpdate" "OnDelete" (empty $zone) }}}
+  # A set would roll on beside a pod that is down, and the zones' sets at once. Either can stop a cell.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {{- include "duelcast.labels" $lasting | nindent 6 }}
   template: {{- include "duelcast.machine" $lasting | nindent 4 }}

@@ -7,7 +7,7 @@ data:
   nginx.conf: |
     daemon off;
     pid /tmp/nginx.pid;
-    error_log stderr alert;
+    error_log stderr crit;
     worker_processes {{ .Values.proxy.workers }};
     worker_rlimit_nofile 17000;
     events { worker_connections 16384; }
@@ -20,12 +20,15 @@ data:
     }
   start: |
     recipes=/usr/share/duelcast/examples/proxies
-    sed -e 's/^server {/& listen 8080;/' -e '/access_log/d' -e 's|/var/log/nginx/[a-z.-]*|stderr|' $recipes/nginx.conf >/tmp/recipe
+    listen='listen 8080;'
+    if grep -qs . /proc/net/if_inet6; then listen="$listen listen [::]:8080;"; fi
+    sed -e "s/^server {/& $listen/" -e '/access_log/d' -e 's|/var/log/nginx/[a-z.-]*|stderr|' $recipes/nginx.conf >/tmp/recipe
     rm -f /tmp/site.conf
     trap '' HUP
-    $recipes/follow-fleet {{ .Release.Name }}-lasting /tmp/recipe /tmp/site.conf kill -HUP $$ &
+    nginx='/usr/sbin/nginx -e stderr -c /etc/duelcast-proxy/nginx.conf'
+    $recipes/follow-fleet {{ .Release.Name }}-lasting /tmp/recipe /tmp/site.conf sh -c "$nginx -tq && kill -HUP $$" &
     until [ -e /tmp/site.conf ]; do sleep 0.2; done
-    exec /usr/sbin/nginx -e stderr -c /etc/duelcast-proxy/nginx.conf
+    exec $nginx
 ---
 apiVersion: apps/v1
 kind: Deployment
