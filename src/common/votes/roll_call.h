@@ -83,6 +83,7 @@ class RollCall {
   calls::Stamp full_ = 0;
   calls::Stamp overloaded_ = 0;
   calls::Stamp shut_ = 0;
+  bool players_lag_ = false;
   NodeId door_ = NodeId::none;
 };
 

@@ -236,6 +236,9 @@ struct Numbers {
   std::vector<std::pair<Number, Pass>> moves{};
   // The visits of new numbers whose clients take no pass, in rising order.
   std::vector<std::pair<Number, uint64_t>> passless{};
+  wire::Since<12> since12{};
+  // The same for visits over HTTP, which have a number at each edge that they call.
+  std::vector<std::pair<Number, uint64_t>> http{};
 };
 
 // A *life* is a time in which one process of an edge keeps a battle's voters. Each of its reports has all

@@ -303,7 +303,7 @@ uint64_t Crowd::note(Name name, uint64_t visit_id, HttpUse use) {
   const Time now = used_ = node_.now();
   if (use == HttpUse::watch && too_late()) return 0;
   if (use < HttpUse::goodbye) used_http_ = now;
-  if (use == HttpUse::vote) voted_ = now;
+  if (use == HttpUse::send_vote || use == HttpUse::vote) voted_ = now;
   const roster::Stamp stamp = reporter.stamp_of(now);
   Person& person = person_of(name);
   Entry& entry = person.entry;
@@ -319,6 +319,10 @@ uint64_t Crowd::note(Name name, uint64_t visit_id, HttpUse use) {
   if (use == HttpUse::watch) {
     visit.date_fetch(stamp, visit_id == 0);
     visit.take(fetched);
+  } else if (use == HttpUse::send_vote) {
+    visit.date_fetch(stamp, false);
+    visit.take(fetched);
+    entry.voted.set(stamp);
   } else {
     visit.date_call(stamp);
     visit.take(use == HttpUse::banned ? passed_by : called);
@@ -336,6 +340,8 @@ uint64_t Crowd::note(Name name, uint64_t visit_id, HttpUse use) {
     if (stale) entry.heard.set(stamp);
   }
   change(person, known, [&] { known = visit; });
+  if (const roster::Number number = known.run().number; number != visit.run().number && number != 0)
+    reporter.note_http(number, known.id());
   if (changed) {
     known.set_report(reporter.next());
     reporter.note(0us);

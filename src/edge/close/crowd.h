@@ -43,6 +43,8 @@ class Crowd {
   // `visit` is 0 if the request has none. Gives the report that its answer must await.
   uint64_t note(roster::Name name, uint64_t visit, HttpUse use);
   void note_poll();
+  // Its playlists have stood still. See Mark::players_lag.
+  void note_stall() { players_lag_ |= summary_.polled && serves_http(); }
   // See Visit::report. It is 0 if the attendee has no visit here.
   uint64_t report_of(const Attendee& attendee);
   // Whether the name has a visit here that may yet tap.
@@ -140,6 +142,7 @@ class Crowd {
   SentVoters sent_on_;
   roster::Summary summary_;
   bool draining_ = false;
+  bool players_lag_ = false;
   Time voted_ = kLongAgo;
   Time used_http_ = kLongAgo;
   Time used_ = node_.now();

@@ -46,6 +46,7 @@ void Crowd::answer(const calls::Call& call, calls::Mark& mark) {
   }
   if (!closing()) called_ = now;
   mark.has_voters = true;
+  mark.players_lag = players_lag_;
   if (auto report = reporter.overdue()) mark.reports.push_back(std::move(*report));
 }
 

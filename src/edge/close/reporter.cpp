@@ -85,6 +85,10 @@ void RosterReporter::note_passless(roster::Number number, uint64_t visit) {
   unsaved_passless_[number] = {visit, next()};
 }
 
+void RosterReporter::note_http(roster::Number number, uint64_t visit) {
+  unsaved_http_[number] = {visit, next()};
+}
+
 void RosterReporter::note(Duration within) {
   if (node_.now() + within >= due_) return;
   due_ = node_.now() + within;
@@ -141,6 +145,7 @@ void RosterReporter::take(const roster::Reported& reported) {
   absl::erase_if(unsaved_standings_, is_saved);
   absl::erase_if(unsaved_moves_, is_saved);
   absl::erase_if(unsaved_passless_, is_saved);
+  absl::erase_if(unsaved_http_, is_saved);
   const bool answered = saved_ >= usual_.last;
   if (answered) patience_ = std::clamp(2 * (node_.now() - sent_at_), kLeastPatience, kMostPatience);
   unanswered_since_ = answered ? kNever : sent_at_;
@@ -159,7 +164,8 @@ roster::Report RosterReporter::make(Way& way) {
     for (auto& [name, entry] : std::exchange(held_, {})) unsaved_[name] = {std::move(entry), next()};
   }
   roster::Report report{battle_, node_.id(), life_, ++made_, {stamp_of(now).count()}, summarize_()};
-  const bool few = unsaved_.size() + unsaved_moves_.size() + unsaved_passless_.size() <= kFewItems;
+  const bool few =
+      unsaved_.size() + unsaved_moves_.size() + unsaved_passless_.size() + unsaved_http_.size() <= kFewItems;
   const bool repeats = !numbered_ || few || now >= way.repeated + kRepeatEvery;
   report.after = repeats ? saved_ : std::max(saved_, way.last);
   way = {made_, report.after == saved_ ? now : way.repeated};
@@ -174,6 +180,7 @@ roster::Report RosterReporter::make(Way& way) {
   roster::Numbers& numbers = report.numbers;
   copy(unsaved_moves_, numbers.moves);
   copy(unsaved_passless_, numbers.passless);
+  copy(unsaved_http_, numbers.http);
   numbers.given = given_;
   const std::array sets{&numbers.reopened, &numbers.heard, &numbers.left, &numbers.withdrawn};
   for (const auto& [number, standing] : unsaved_standings_)

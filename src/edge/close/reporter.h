@@ -45,6 +45,7 @@ class RosterReporter {
   void void_heard();
   // The client of a new number can show no pass if it moves.
   void note_passless(roster::Number number, uint64_t visit);
+  void note_http(roster::Number number, uint64_t visit);
 
   // The summary has changed, or that entry. A report is to go within that time.
   void note(Duration within);
@@ -107,6 +108,7 @@ class RosterReporter {
   Unsaved<roster::Number, Standing> unsaved_standings_;
   Unsaved<roster::Number, roster::Pass> unsaved_moves_;
   Unsaved<roster::Number, uint64_t> unsaved_passless_;
+  Unsaved<roster::Number, uint64_t> unsaved_http_;
   // The numbers of the last report, and of the last that the log has.
   uint64_t made_ = 0;
   uint64_t saved_ = 0;

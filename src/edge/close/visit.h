@@ -17,7 +17,8 @@ class Visit {
     came_late,
     // It has shown its pass, so this run stands for all its earlier ones.
     took_over,
-    // It has fetched a segment, which a page also does after its sign-off.
+    // It has fetched a segment, which a page also does after its sign-off, or a vote has come that may be
+    // old.
     fetched,
     // It has voted, opened HLS, enrolled or said a goodbye that does not hold, all over HTTP.
     called,

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kTick = 500ms;
 static_assert(kTick + deadline::kCallEvery <= roster::kReportAtEnd);
+// An HLS player has no more than this in hand.
+constexpr Duration kPlayersStall = 1s;
 // From the last report of an edge until its voters have moved.
 constexpr Duration kMove = roster::kReportEvery + deadline::kQuietAfterLoss;
 
@@ -42,7 +44,7 @@ const Battle* Voters::open(const BattleId& id) {
   const Battle* battle = battles_.find(id);
   if (battle == nullptr || battle->phase != Phase::voting) return nullptr;
   crowds_.try_emplace(id, node_, battles_, *battle);
-  if (!tick_.pending()) tick_.set_in(kTick);
+  if (!tick_.pending()) tick_.set(tick_due_ = node_.now() + kTick);
   return battle;
 }
 
@@ -136,15 +138,16 @@ void Voters::note(const BattleId& id, const Grant& grant, HttpUse use, RosterRep
 
 void Voters::note_vote(const BattleId& id, const Grant& grant) {
   if (const std::optional<roster::Name> name = admit(id, grant))
-    find(id)->note(*name, grant.visit, HttpUse::vote);
+    find(id)->note(*name, grant.visit, HttpUse::send_vote);
 }
 
 // The battle may come here only for this vote, so it is noted again with its answer.
 Voters::Answered Voters::note_vote(const BattleId& id, const Grant& grant, Answered answered) {
   note_vote(id, grant);
   return [this, id, grant, answered = std::move(answered)](VoteAnswer answer) {
+    if (answer.verdict == Verdict::retry) note(id, grant, HttpUse::vote, [](bool /*saved*/) {});
     if (!answer.saved()) return answered(answer);
-    note(id, grant, HttpUse::vote,
+    note(id, grant, answer.verdict == Verdict::counted ? HttpUse::vote : HttpUse::send_vote,
          [=](bool saved) { answered(saved ? answer : VoteAnswer{Verdict::retry}); });
   };
 }
@@ -163,6 +166,7 @@ bool Voters::drained() const { return std::ranges::all_of(std::views::values(cro
 void Voters::tick() {
   // The few voters of a closing battle may be silent because no client gets through. The others then tell.
   const bool in_doubt = std::exchange(missed_, false) && node_.now() > last_message_ + kTick;
+  const bool stood_still = node_.now() - kPlayersStall > std::exchange(tick_due_, kNever);
   Crowd::Hearing all;
   for (auto at = crowds_.begin(); at != crowds_.end();) {
     Crowd& crowd = at->second;
@@ -171,6 +175,7 @@ void Voters::tick() {
       crowds_.extract(at++).mapped().reporter.end_waits(false);
       continue;
     }
+    if (stood_still) crowd.note_stall();
     crowd.reporter.end_waits(true);
     crowd.note_version(*battle);
     if (battle->overtime) crowd.set_overtime(true);
@@ -181,7 +186,7 @@ void Voters::tick() {
   absl::erase_if(all.missed, [&](const auto& missed) { return missed.second < last - roster::kQuiet; });
   const bool deaf = in_doubt && all.missed.size() >= roster::kFewVoters && all.missed.size() > all.answering;
   for (Crowd& crowd : std::views::values(crowds_)) crowd.set_deaf(deaf);
-  if (!crowds_.empty()) tick_.set_in(kTick);
+  if (!crowds_.empty()) tick_.set(tick_due_ = node_.now() + kTick);
 }
 
 }  // namespace duelcast

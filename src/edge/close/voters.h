@@ -51,6 +51,7 @@ class Voters : public Part {
   Battles& battles_;
   std::map<BattleId, Crowd> crowds_;
   Time last_message_ = kLongAgo;
+  Time tick_due_ = kNever;
   // A battle that is closing had a silent voter at the last tick.
   bool missed_ = false;
   Timer tick_{node_, [this] { tick(); }};

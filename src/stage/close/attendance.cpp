@@ -323,12 +323,15 @@ struct Attendance::Audience {
     Span stay{kStillHeard, kNoStamp};
     const Entry* last = nullptr;
     bool plays = false;
+    bool done = false;
     for (const Entry& entry : std::views::values(entries)) {
       if (!entry.has(Entry::kHttp) || entry.runs == 0) continue;
       stay = {std::min(stay.from, *entry.came), std::max({stay.to, *entry.came, *entry.heard, *entry.voted})};
       if (last == nullptr || *entry.voted > *last->voted) last = &entry;
       plays |= entry.has(Entry::kPlayer);
+      done |= entry.cleared > 0;
     }
+    has_players |= plays && !done;
     if (last == nullptr) return;
     const bool may_yet_sign_off = last->runs > last->cleared && moment.now < moment.last_ping();
     if (last->signed_off > 0 || may_yet_sign_off) return heard.push_back({stay.from, kStillHeard});
@@ -397,6 +400,7 @@ struct Attendance::Audience {
   absl::flat_hash_set<const Roster::Life*> dead;
   // When an HLS player last asked for a playlist.
   Stamp polled;
+  bool has_players = false;
   // All edges list the names that are kept after so many halvings.
   uint8_t sample;
   Weights weights;
@@ -516,8 +520,10 @@ void Attendance::find_vacated(const Roster& roster, const Audience& audience, co
   }
   vacated_.clear();
   has_stranded_ = false;
+  has_players_ = audience.has_players && audience.polled >= moment.zero - kPollEvery;
   for (const auto& [id, life] : roster.lives) {
     if (!is_lost(life)) continue;
+    has_lost_players_ |= *life.summary.polled >= *life.told - kPollEvery;
     const bool all_moved = !just_missed.contains(&life) && !audience.may_be_at(roster, id, spectators);
     has_stranded_ |= !all_moved && moment.now < *life.told + deadline::kMoverAwaited;
     if (all_moved || audience.has_mostly_moved(roster, id, spectators)) vacated_.insert(id);

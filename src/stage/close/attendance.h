@@ -47,6 +47,10 @@ class Attendance {
   bool is_vacated(uint64_t life) const { return vacated_.contains(life); }
   // An edge that was lost in the last minute had somebody who has been heard nowhere since.
   bool has_stranded() const { return has_stranded_; }
+  // HLS is in use, and a voter who has opened it has yet to sign off.
+  bool has_players() const { return has_players_; }
+  // An edge was lost while it served playlists.
+  bool has_lost_players() const { return has_lost_players_; }
   // A lost edge of a region that is awaited, or none.
   NodeId silent_abroad() const { return silent_abroad_; }
   // When voters were last cut off, or one of them last came back.
@@ -78,6 +82,8 @@ class Attendance {
 
   absl::flat_hash_set<uint64_t> vacated_;
   bool has_stranded_ = false;
+  bool has_players_ = false;
+  bool has_lost_players_ = false;
   NodeId silent_abroad_ = NodeId::none;
   absl::btree_set<NodeId> sought_;
   // When each of those last answered.

@@ -23,6 +23,8 @@ constexpr Duration kLastClearing = 400ms;
 constexpr Duration kVeryLastClearing = 750ms;
 // It waits so much longer at most for an edge that is behind, from when the marks have reached the deadline.
 constexpr Duration kMostBehind = 2s;
+// With the grace, this covers a playlist's 7 s, its age in a cache, and a vote that meets one hung edge.
+constexpr Duration kLaggingPlayers = 7s;
 // The log says what held up a close that is this late.
 constexpr Duration kLateClose = 1s;
 constexpr size_t kLoggedWaits = 8;
@@ -213,7 +215,7 @@ Time Close::step(const Schedule& schedule) {
   hear_voters(schedule.due);
   const bool settled = time_of(roll_.sum().settled) >= std::max(quiet_.deadline, attended_);
   const bool signed_off = staged_.battle.signed_off || !staged_.battle.spec.await_sign_off;
-  const bool cleared = !awaits_clearings();
+  const bool cleared = !awaits_clearings() && !awaits_players(schedule);
   const bool complete = signed_off && ((witnessed && settled && cleared) ||
                                        (all_have_spoken_ && time_of(roll_.sum().settled) >= schedule.due));
   const bool ripe = schedule.fixed && (complete || (now >= schedule.due && is_full(staged_)));
@@ -266,6 +268,7 @@ void Close::note_wait(const Schedule& schedule, bool signed_off, bool settled) {
   } else if (attended_ == kNever) {
     note({"voters"}, at_doors_.empty() ? "missing voters" : std::string(at_doors_));
   }
+  if (attended_ != kNever && awaits_players(schedule)) note({"voters"}, "HLS players who may lag");
   if (!signed_off) note({"sign_off"}, "the platform's sign-off");
   if (!settled && now - deadline::kCallEvery > std::max(quiet_.deadline, attended_))
     note({"votes"}, "the edges' last votes");
@@ -384,6 +387,14 @@ bool Close::awaits_clearings() {
   const Time latest = std::max(quiet_.deadline, settled_at_) + kMostBehind;
   if (now < std::clamp(behind_, quiet_.deadline, latest) + kLastClearing) return true;
   return now < quiet_.deadline + kVeryLastClearing && has_few_open_runs(staged_.roster);
+}
+
+// An HLS player uses most of the grace, and never makes up for a stall.
+bool Close::awaits_players(const Schedule& schedule) const {
+  const Time until =
+      std::min(schedule.due + kLaggingPlayers, schedule.on_time + deadline::kLatestClose - kLateClose);
+  return attendance_.has_players() && term_.node.now() < until &&
+         (attendance_.has_lost_players() || roll_.sum().players_lag);
 }
 
 const absl::flat_hash_set<roster::Name>& Close::banned_names() {

@@ -83,6 +83,7 @@ class Close {
   // Says whom, for the log, or is empty.
   std::string_view awaited_at_doors(Time due) const;
   bool awaits_clearings();
+  bool awaits_players(const Schedule& schedule) const;
   const absl::flat_hash_set<roster::Name>& banned_names();
   bool awaits_lanes() const;
   roster::Stamp age_at(Time time) const;

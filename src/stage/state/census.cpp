@@ -73,7 +73,7 @@ class Census {
         const bool answered = life.has_answered(entry);
         uint64_t without_visit = entry.runs - entry.cleared;
         for (roster::Visit visit : entry.visits) {
-          if (!life.numbers.passless.empty()) with_entry_[&life].add(visit.number);
+          if (!life.numbers.passless.empty() || roster_.halvings > 0) with_entry_[&life].add(visit.number);
           const bool counted = visit.counted && !life.late;
           const bool open = counted && visit.state == roster::Visit::State::open;
           const bool in_voters = roster_.numbered ? life.numbers.counts(visit.number) : counted;
@@ -98,6 +98,32 @@ class Census {
       if (visitor.previews && visitor.runs == 1) continue;
       count_.voters += visitor.voter ? 1 : 0;
       if (visitor.unheard()) add_unheard(1, visitor.heard);
+    }
+  }
+
+  // A visit on HTTP whose name the roster has dropped is one voter, and is cleared at any edge.
+  void join_by_http_numbers() {
+    struct Runs {
+      uint32_t counted = 0;
+      uint32_t open = 0;
+      bool cleared = false;
+    };
+    if (roster_.halvings == 0) return;
+    absl::flat_hash_map<uint64_t, Runs> visits;
+    for (const Roster::Life& life : std::views::values(roster_.lives)) {
+      const Numbering& numbers = life.numbers;
+      const NumberSet& with_entry = with_entry_[&life];
+      for (const auto& [number, id] : numbers.http) {
+        if (with_entry.has(number)) continue;
+        Runs& runs = visits[id];
+        runs.counted += numbers.counts(number) ? 1 : 0;
+        runs.open += numbers.is_open(number) ? 1 : 0;
+        runs.cleared |= numbers.heard.has(number) || (numbers.counts(number) && !numbers.staying.has(number));
+      }
+    }
+    for (const Runs& runs : std::views::values(visits)) {
+      count_.voters -= runs.counted - std::min(runs.counted, 1U);
+      count_.unheard -= runs.open - std::min(runs.open, runs.cleared ? 0U : 1U);
     }
   }
 
@@ -195,6 +221,7 @@ VoterCount take_census(const Roster& roster, roster::Stamp zero) {
   Census census(roster, zero);
   if (roster.by_visits) {
     census.join_by_visit();
+    census.join_by_http_numbers();
     census.add_silent_edges();
   } else {
     census.join_by_name();

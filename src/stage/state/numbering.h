@@ -30,6 +30,12 @@ struct Numbering {
       heard.remove(*ended);
     }
   }
+  void take_http(const roster::Numbers& changes, size_t room) {
+    const size_t most = http.size() + room;
+    for (const auto& visit : changes.http) {
+      if (http.size() < most && (http.empty() || visit.first > http.back().first)) http.push_back(visit);
+    }
+  }
   // Its voter has another number now.
   void pass_on(roster::Number number) {
     staying.remove(number);
@@ -58,6 +64,8 @@ struct Numbering {
   NumberSet uncounted{};
   // See roster::Numbers.
   std::vector<std::pair<roster::Number, uint64_t>> passless{};
+  wire::Since<12> since12{};
+  std::vector<std::pair<roster::Number, uint64_t>> http{};
 };
 
 }  // namespace duelcast::stage

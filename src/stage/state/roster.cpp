@@ -34,6 +34,8 @@ uint64_t Roster::take(const roster::Report& report, roster::Stamp now, bool late
   if (numbered) {
     whole &= report.saved <= last;
     life.numbers.take(report.numbers, life.late, outdated);
+    if (!report.numbers.http.empty())
+      life.numbers.take_http(report.numbers, kMostHttpNumbers - http_numbers());
     for (const auto& [number, pass] : report.numbers.moves) take_pass(pass);
     set_sample(report.life, report.sample);
   }
@@ -66,6 +68,12 @@ uint64_t Roster::take(const roster::Report& report, roster::Stamp now, bool late
   }
   limit_names();
   return report.number;
+}
+
+size_t Roster::http_numbers() const {
+  size_t numbers = 0;
+  for (const Life& life : std::views::values(lives)) numbers += life.numbers.http.size();
+  return numbers;
 }
 
 void Roster::take_pass(const roster::Pass& pass) {

@@ -26,6 +26,8 @@ struct Roster {
   // the first limits the entries.
   static constexpr size_t kMostNames = 65'536;
   static constexpr size_t kMostEntries = 4 * kMostNames;
+  // Over all lives. Visits on HTTP are tied together by so many numbers, whether or not their names are kept.
+  static constexpr size_t kMostHttpNumbers = 2'000'000;
 
   struct Life {
     NodeId edge = NodeId::none;
@@ -100,6 +102,7 @@ struct Roster {
   bool numbered = false;
 
  private:
+  size_t http_numbers() const;
   void take_pass(const roster::Pass& pass);
   void set_sample(uint64_t id, uint8_t sample);
   // Whether no other life has an entry under its name.
