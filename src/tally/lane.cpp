@@ -258,14 +258,14 @@ void Lane::answer(Proposal& proposal) {
   for (Sender& sender : proposal.senders) {
     const bool looked_up = !sender.known.empty();
     if (sender.pending) pending_.remove(sender.logged.view());
-    // A copy of a vote that has not counted stays kSpilled, so it comes again and gets an entry of its own.
+    // A copy of a vote that is still undecided stays kSpilled, so it comes again and gets an entry of its own.
     std::vector<VoteAnswer> since;
-    if (std::ranges::count(sender.known, LaneState::kSpilled) > 0) state_.look_up(sender.batch.view(), since);
+    if (std::ranges::count(sender.known, LaneState::kSpilled) > 0) since = state_.foresee(sender.batch.view());
     for (size_t place = 0; place < sender.known.size(); ++place) {
       VoteAnswer& answer = sender.known[place];
       if (answer == VoteAnswer{Verdict::retry}) {
         answer = *next++;
-      } else if (answer == LaneState::kSpilled && since[place].saved()) {
+      } else if (answer == LaneState::kSpilled && since[place].verdict != Verdict::retry) {
         answer = since[place];
       }
     }

@@ -250,6 +250,25 @@ Bytes LaneState::look_up(std::string_view batch, std::vector<VoteAnswer>& answer
   return others.take();
 }
 
+std::vector<VoteAnswer> LaneState::foresee(std::string_view batch) {
+  std::vector<VoteAnswer> answers;
+  look_up(batch, answers);
+  BatchReader reader(batch);
+  Poll poll;
+  Vote vote;
+  const Box* box = nullptr;
+  for (VoteAnswer& answer : answers) {
+    if (reader.read(poll, vote)) box = find(poll);
+    if (answer.saved() || box == nullptr || box->status != Status::open || box->shut) continue;
+    if (const std::optional<Verdict> earlier = refusals_.find(poll, vote)) {
+      answer = {*earlier};
+    } else if (vote.objection == Objection::none && (box->barred >> vote.host & 1U) != 0) {
+      answer = {Verdict::unknown_host};
+    }
+  }
+  return answers;
+}
+
 std::map<LaneState::Place, LaneState::Part> LaneState::split(std::string_view batch, const Place& own,
                                                              std::span<const uint64_t> unspilled) {
   Poll poll;

@@ -46,6 +46,8 @@ class LaneState {
   // Changes nothing. Appends `already_counted` for each vote that the lane has and `retry` for the others,
   // and gives a batch of those.
   Bytes look_up(std::string_view batch, std::vector<VoteAnswer>& answers);
+  // What each vote would be answered if it came in the next entry, or `retry` if that may change something.
+  std::vector<VoteAnswer> foresee(std::string_view batch);
   // The batch by the lanes that must decide its votes, of which `own` is this one. Empty if it decides them
   // all. A limited vote goes on with what is left of its quota. It may have forgotten a spill of the
   // `unspilled` battles, so it gives their new IDs to kNowhere.

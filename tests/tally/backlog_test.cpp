@@ -211,7 +211,7 @@ Duration wait_of_copied_gifts(bool some_are_refused) {
 TEST(CopiedGifts, WaitAtMostTwiceAsLongIfAnEighthAreRefused) {
   const double usual_s = to_seconds(wait_of_copied_gifts(false));
   const double longest_s = to_seconds(wait_of_copied_gifts(true));
-  EXPECT_KNOWN_BUG(EXPECT_LE(longest_s, 2 * usual_s), "longest_s");
+  EXPECT_LE(longest_s, 2 * usual_s);
 }
 
 TEST_F(Backlog, OtherBattlesAndVotesCastAloneTakeTurnsWithIt) {
