@@ -27,6 +27,8 @@ The result is `lost` only once the lane counts a vote, or takes another withdraw
 If both come from copied folders, the result is `forced`. That keeps the points, and tells the platform to review them.
 The lane's sign was at first only in its members' memory. A model-made test of the fix restarted the tally before the stage was up, and got `exact` again. The sign also outlived its use, and forced results after a later restore of the stage alone.
 So the lane logs it, and keeps it for each shard until that one has given it a lease, which a shard in doubt does only once it has heard the lane. Two tests in `Restore.*` failed without that.
+The sign was also a fact about one process. So it was missing if a member without a backup answered first, as that test showed too, or if the leader was a member that had been down, on its own disk.
+Votes now say whether their folder is a copy, and the opening entry has the verdict for all members. `RestoreOfMost.*` failed in the second case without that.
 
 **If both go back to snapshots of their file systems, no fix is possible.** Every disk is then as after a loss of power at the time of the snapshots, and that must give an `exact` result. Only the operator knows, so the runbook has such folders copied before they run.
 `Restore.OfBothCellsToSnapshotsLeavesNoGiftOutOfAnExactResult` is expected to fail. A backup that is released for other machines has no sign either, since it looks like a carried folder.

@@ -258,9 +258,11 @@ void Lane::answer(Proposal& proposal) {
   for (Sender& sender : proposal.senders) {
     const bool looked_up = !sender.known.empty();
     if (sender.pending) pending_.remove(sender.logged.view());
-    // A copy of a vote that is still undecided stays kSpilled, so it comes again and gets an entry of its own.
+    // A copy of a vote that is still undecided stays kSpilled, so it comes again and gets an entry of its
+    // own.
     std::vector<VoteAnswer> since;
-    if (std::ranges::count(sender.known, LaneState::kSpilled) > 0) since = state_.foresee(sender.batch.view());
+    if (std::ranges::count(sender.known, LaneState::kSpilled) > 0)
+      since = state_.foresee(sender.batch.view());
     for (size_t place = 0; place < sender.known.size(); ++place) {
       VoteAnswer& answer = sender.known[place];
       if (answer == VoteAnswer{Verdict::retry}) {

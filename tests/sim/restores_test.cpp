@@ -138,6 +138,32 @@ TEST_F(Restore, OfBothCellsShowsThoughTheTallyRestartsBeforeTheStageIsUp) {
   EXPECT_EQ(final()->outcome, Outcome::forced);
 }
 
+// The third member of each cell has no backup, or has been down since just after the others' backups.
+class RestoreOfMost : public Restore, public testing::WithParamInterface<std::tuple<DiskState, size_t>> {};
+INSTANTIATE_TEST_SUITE_P(, RestoreOfMost,
+                         testing::Combine(testing::Values(DiskState::empty, DiskState::intact),
+                                          testing::Range<size_t>(0, 3)));
+
+TEST_P(RestoreOfMost, ShowsWhicheverMemberLeads) {
+  const auto [disk, place] = GetParam();
+  back_up();
+  ASSERT_EQ(send({{2, 2}, 1, 5}), Verdict::counted);
+  cluster.run_for(1s);
+  for (const Role role : {Role::stage, Role::tally}) cluster.crash(cluster.with_role(role)[place]);
+  ASSERT_EQ(send(gift), Verdict::counted);
+  for (const Role role : {Role::stage, Role::tally}) {
+    for (const NodeId id : cluster.with_role(role))
+      if (cluster.sim().running(id)) cluster.crash(id);
+  }
+  for (const Role role : {Role::tally, Role::stage}) {
+    const std::vector<NodeId> members = cluster.with_role(role);
+    for (const NodeId id : members) cluster.restart(id, id == members[place] ? disk : DiskState::unpacked);
+    cluster.run_for(6s);
+  }
+  EXPECT_EQ(final()->outcome, Outcome::forced);
+  EXPECT_EQ(final()->voter_count, std::nullopt);
+}
+
 TEST_F(Restore, OfTheStageCostsNoVoteThoughTheTallyWasRestoredEarlier) {
   back_up();
   restore(DiskState::intact, DiskState::unpacked);
@@ -165,6 +191,8 @@ TEST_F(Restore, OfOneMemberCostsNoCountWhenTheOthersCrashLater) {
     cluster.crash(id);
     cluster.restart(id, DiskState::unpacked);
     cluster.run_for(2s);
+    // It has served.
+    cluster.disk(id).unreleased_copy = false;
   }
   const NodeId leader = cluster.stage_leader(battle);
   for (const NodeId id : stage)

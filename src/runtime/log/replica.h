@@ -29,7 +29,7 @@ class Machine {
   // Committed entries, in order. The indexes have gaps where the log has entries of its own.
   virtual void apply(LogIndex index, const Bytes& entry) = 0;
   // In the same order: a leader that all members elected has begun. Only there can the log have gone back.
-  // `from_backup`: it is the first to admit this process, whose folder is a copy that was not released.
+  // `from_backup`: that leader's folder was a copy that had not been released, or most were such or empty.
   virtual void on_reopened(bool /*from_backup*/) {}
   // This member's log is dropped, as it may be of a history that the cell has given up. So may whatever else
   // the member has stored. A `restore` follows.

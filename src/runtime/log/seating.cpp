@@ -22,7 +22,8 @@ Standing Log::standing() const {
           .wall_ms = node_.world().wall_ms(),
           .roll = entries_.roll_changed(),
           .commit = leader_commit_,
-          .lineage = lineage.empty() ? 0 : lineage.back()};
+          .lineage = lineage.empty() ? 0 : lineage.back(),
+          .is_copy = is_copy_};
 }
 
 void Log::note_admission() {
@@ -151,8 +152,17 @@ std::vector<Admission> Log::admitted_by_all() const {
   return members;
 }
 
-void Log::append_admissions(Kind kind, const std::vector<Admission>& members) {
-  append({term(), kind, Bytes(wire::encode(members))}, node_.now());
+// Otherwise most members have their own disks, and one of those has each committed entry.
+bool Log::elected_from_backups() const {
+  const size_t others = std::ranges::count_if(
+      grants_, [](const Grant& grant) { return grant.standing->is_copy || grant.standing->last.index == 0; });
+  return is_copy_ || (entries_.last().index > 0 && others >= context_.majority());
+}
+
+// Earlier releases pass over the last byte.
+void Log::append_admissions(Kind kind, const std::vector<Admission>& members, bool from_backup) {
+  append({term(), kind, Bytes(from_backup ? wire::encode(members, true) : wire::encode(members))},
+         node_.now());
 }
 
 // An admission that cannot commit would only unseat a holder who may yet return.

@@ -85,6 +85,8 @@ struct BattleState {
   std::map<LogId, std::pair<uint64_t, uint32_t>> withdrawals{};
   // See step::DoubtCounts. It holds until its lanes are heard.
   bool from_backup = false;
+  // In place of `roster_reports_at_doubt`, for the lanes that were heard before a further doubt.
+  std::map<LogId, uint64_t> roster_reports_by_lane{};
 
   uint64_t serial() const { return battle.ballot.poll.serial; }
   Duration period() const { return battle.spec.media.segment(); }

@@ -46,6 +46,7 @@ struct EntryRules {
   // What becomes of a chunk depends on its seat's queue alone, and on nothing that an outline leaves out.
   bool goes_by_queues = format >= 12;
   bool notices_two_backups = format >= 12;
+  bool doubts_each_lane_apart = format >= 12;
   // Also one that is named after `end`.
   bool late_next_keeps_the_result = format >= 12;
 };

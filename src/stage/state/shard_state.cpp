@@ -349,6 +349,12 @@ class ShardState::Applier {
       if (!shard_.doubts(staged)) {
         staged.roster_reports_at_doubt = books_.roster_reports;
         staged.doubt_proposed = proposed_;
+        staged.roster_reports_by_lane.clear();
+      } else if (rules_.doubts_each_lane_apart) {
+        for (const LogId& lane : staged.battle.ballot.lanes) {
+          if (std::ranges::count(staged.unheard, lane) == 0)
+            staged.roster_reports_by_lane[lane] = books_.roster_reports;
+        }
       }
       if (step.from_backup) staged.roster.whole = false;
       if (rules_.notices_two_backups)
@@ -363,7 +369,10 @@ class ShardState::Applier {
     for (auto& [serial, staged] : shard_.battles_) {
       if (!shard_.doubts(staged)) continue;
       if (std::ranges::count(staged.unheard, step.lane) == 0) continue;
-      if (step.roster_reports > staged.roster_reports_at_doubt && staged.give_up_voters()) changed(staged);
+      const auto own = staged.roster_reports_by_lane.find(step.lane);
+      const uint64_t had =
+          own != staged.roster_reports_by_lane.end() ? own->second : staged.roster_reports_at_doubt;
+      if (step.roster_reports > had && staged.give_up_voters()) changed(staged);
       // Nobody is left who would know of later votes or withdrawals, unless a seal shows that none came.
       staged.forced |= step.from_backup && staged.from_backup && !staged.recalled_winners;
       hear(staged, step.lane);

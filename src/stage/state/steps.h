@@ -200,7 +200,7 @@ struct SkipSerials {
 // counts on, even after a close, until it has been heard. The final waits for that.
 struct DoubtCounts {
   wire::Since<11> since11{};
-  // The leader came to the election on a copy of its folder, so the log may lack voters too.
+  // It was elected from backups, so the log may lack voters too.
   bool from_backup = false;
 };
 // The log has all that the lane had counted when this leader began.
