@@ -2,6 +2,8 @@
 
 A *bar* is a moderator's muting or blanking of a host.
 
+[A later entry](bars-outlast-battles.md) carries this from one battle and connection to the next.
+
 ## The problem
 
 A bar acted on cuts, and a cut shows what was captured about half a second earlier. So the end of each bar went on air. A model-made trial, whose frames and tones told when they were captured,

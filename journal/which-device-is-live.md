@@ -22,6 +22,19 @@ A shard also keeps what an ended battle knew for 30 minutes, and tells the desks
 **What remains.** The first offer to a new battle is judged without the past only if all of these meet: her connection has broken, both her desks have restarted, the new battle is in another shard, and the earlier shard has not reached a desk since.
 An encoder that was disconnected during the whole battle in which she first used an app is known only to the desks. So a restart of both forgets it.
 
+## As long as its token
+
+From format 12, both of those gaps are narrower. An encoder can dial for as long as its token lasts, and was forgotten after an hour. So a shard now keeps every host's encoders until their tokens expire, for 30 days and 20,000 hosts at most.
+A battle in which she uses only an app says so to her desks, and they tell it of her encoders. So a log has that she has left them.
+
+| Telling the desks | Verdict |
+|---|---|
+| All of them each second, as for the first 30 minutes | It grows with a month's hosts |
+| When a desk starts or changes | A leader need not have a link to an idle ingest node, so it can miss that |
+| **200 hosts a second in turn** | Up to 200 it is as before. At the bound, two desks that restart together lack some for 100 s |
+
+The first two lost on paper. The cost is a tap: a host with a lasting stream key who has once used her phone must pick her encoder on the next evening.
+
 ## Two encoders with one token
 
 Nothing tells them apart, so one of them can always pass for the other's redial.

@@ -184,16 +184,28 @@ TEST(Lateness, OfSoundWithoutItsSilencesForgetsAStallWithThePictures) {
   }
 }
 
-TEST(SenderClock, TellsThatAConnectionHasBegunWithABacklog) {
-  for (const int percent : {100, 115, 150, 10'000}) {
-    SenderClock clock(0us);
-    const Duration backlog = percent == 100 ? 0s : 6s;
-    for (Duration made{}; made < 60s; made += 33ms) {
-      const Duration arrival = std::max<Duration>(made, backlog + made * 100 / percent) + made % 7ms;
-      clock.note(made, Time(1h) + arrival, 1);
-      const bool says_so = clock.is_catching_up(Time(1h) + arrival);
-      ASSERT_TRUE(says_so || arrival - made < 100ms) << percent << "% at " << made / 1ms;
-      ASSERT_TRUE(!says_so || made < 50s) << percent << "%";
+TEST(Pace, TellsThatAConnectionHasBegunWithABacklogAlsoIfThatStalls) {
+  for (const int percent : {115, 150, 500, 10'000}) {
+    for (const Duration stall : {0s, 1s}) {
+      Pace pace;
+      for (Duration made{}; made < 70s; made += 33ms) {
+        const Duration behind = 6s + made * 100 / percent + (made > 2s ? stall : 0s);
+        const Time now = Time(1h) + std::max(made, behind) + made % 7ms;
+        pace.note(now.time_since_epoch() - made, now);
+        ASSERT_TRUE(pace.caught_up(now) > now || behind < made + 100ms) << percent << "% at " << made / 1ms;
+        ASSERT_TRUE(pace.caught_up(now) < now || behind > made - 1s) << percent << "% at " << made / 1ms;
+      }
+    }
+  }
+}
+
+TEST(Pace, HoldsUpAPromptOrASlowSenderForOnlyHalfASecond) {
+  for (const int percent : {100, 70}) {
+    Pace pace;
+    for (Duration made{}; made < 10s; made += 33ms) {
+      const Duration arrival = made * 100 / percent + (made == 0s ? 30ms : made % 20ms);
+      pace.note(arrival - made, Time(1h) + arrival);
+      ASSERT_TRUE(arrival < 650ms || pace.caught_up(Time(1h) + arrival) == kLongAgo) << made / 1ms;
     }
   }
 }

@@ -349,6 +349,14 @@ TEST_P(Lifting, AirsNothingOfAnEncoderThatIsStillCatchingUp) {
   expect_nothing_barred_on_air();
 }
 
+TEST_P(Lifting, AirsNothingOfSuchAnEncoderInABattleThatKnowsOfNoBar) {
+  bars.emplace_back(sim.now() - 6s, sim.now());
+  SimEncoder& obs = encoder("obs");
+  for (obs.unseen_lag = 6s; obs.unseen_lag > 0s; obs.unseen_lag -= 500ms) sim.run_for(1s);
+  ASSERT_TRUE(is_back_within(1s));
+  expect_nothing_barred_on_air();
+}
+
 TEST_P(Lifting, LeavesASpareASpareInTheNextBattle) {
   const BattleId next = open_battle(true);
   must(battle, command::NameNext{next});

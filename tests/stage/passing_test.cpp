@@ -107,6 +107,16 @@ TEST_F(Passing, IsTriedEverMoreRarelyIfAMixerCannotDecodeIt) {
   EXPECT_GT(transcoded("undecodable"), 700);
 }
 
+TEST(TranscodedShare, FallsAtHerFirstPassedChunkAndRisesAgainIfSheIsTranscoded) {
+  ingest::TranscodedShare share;
+  for (int chunk = 0; chunk < 10; ++chunk) share.note(false);
+  EXPECT_EQ(share.value(), 1);
+  share.note(true);
+  EXPECT_EQ(share.value(), 0);
+  for (int chunk = 0; chunk < 100; ++chunk) share.note(false);
+  EXPECT_GT(share.value(), 0.9);
+}
+
 class PassingInAnUpgrade : public Passing {
  protected:
   PassingInAnUpgrade() : Passing(1, 10) {}

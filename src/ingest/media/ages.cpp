@@ -26,21 +26,10 @@ void SenderClock::note(Duration place, Time now, size_t held) {
   if (last_ && place >= last_->place) {
     const Duration held_up = late - last_->late + last_->lag;
     behind = held_up >= 0us ? held_up : std::min(behind, -held_up);
-    note_gain(std::max(0us, -held_up), now);
   }
-  if (!last_) gained_at_ = now;
   before_ = std::exchange(last_, Packet{place, late, behind});
   lags_.push_back(behind);
   while (lags_.size() > held + 1) lags_.pop_front();
-}
-
-void SenderClock::note_gain(Duration gain, Time now) {
-  constexpr Duration kMostGain = 60ms;
-  if (now < tried_from_ + kTrial) gained_ += gain;
-  if (now < tried_from_ + kTrial && gained_ < kMostGain) return;
-  if (gained_ >= kMostGain || gain >= kMostGain) gained_at_ = now;
-  tried_from_ = now;
-  gained_ = {};
 }
 
 void Slip::note(Duration place, Duration length) {
@@ -71,6 +60,7 @@ Arrivals::Arrival Arrivals::note_frame(const Demuxer& demuxer, std::optional<Dur
 }
 
 void Arrivals::note(const Demuxer& demuxer, Duration place, Duration lag, Time now) {
+  pace_.note(now.time_since_epoch() - place, now);
   if (came_out_.empty()) came_out_.assign(demuxer.held_packets(), demuxer.began());
   came_out_.push_back(demuxer.earliest_arrival());
   const Time arrived = came_out_.front();

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "ingest/media/demuxer.h"
+#include "ingest/media/pace.h"
 #include "ingest/media/recovery.h"
 
 namespace duelcast::ingest {
@@ -20,14 +21,8 @@ class SenderClock {
   void note(Duration place, Time now, size_t held);
   // Of the last packet.
   Duration lag() const { return last_ ? last_->lag : first_lag_; }
-  // Packets that keep getting prompter are a backlog of unknown age, with which the connection began.
-  bool is_catching_up(Time now) const { return now < gained_at_ + kTrial; }
 
  private:
-  static constexpr Duration kTrial = 1s;
-
-  void note_gain(Duration gain, Time now);
-
   struct Packet {
     Duration place;
     // Its arrival less its timestamp.
@@ -40,10 +35,6 @@ class SenderClock {
   std::optional<Packet> last_;
   // Of the last packets, back to one that cannot have been held.
   std::deque<Duration> lags_{first_lag_};
-  Time gained_at_ = kLongAgo;
-  // What they have gained since then.
-  Time tried_from_ = kLongAgo;
-  Duration gained_{};
 };
 
 // The time that a sound track's timestamps have left out, by resting or running slow. Its samples prove it,
@@ -81,7 +72,7 @@ class Arrivals {
   Arrival note_sound(const Demuxer& demuxer, Duration place, Duration length, Time now);
   Arrival note_frame(const Demuxer& demuxer, std::optional<Duration> place, const Arrivals& sound, Time now);
   Duration lag() const { return clock_.lag(); }
-  bool is_catching_up(Time now) const { return clock_.is_catching_up(now); }
+  const Pace& pace() const { return pace_; }
 
  private:
   void note(const Demuxer& demuxer, Duration place, Duration lag, Time now);
@@ -90,6 +81,7 @@ class Arrivals {
   std::deque<Time> came_out_;
   SenderClock clock_;
   Slip slip_;
+  Pace pace_;
   Arrival last_{0us, 0us, kLongAgo};
 };
 

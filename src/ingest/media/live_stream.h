@@ -84,8 +84,8 @@ class LiveStream {
   // The stream is refused unless a frame has been decoded by then, not counting a pipe's pauses. kNever once
   // one has.
   Time frame_due_;
-  // As of the last packet. See SenderClock.
-  bool is_catching_up_ = true;
+  // As of the last packet. See Pace.
+  Time caught_up_ = kNever;
   std::vector<Playout*> playouts_;
   std::optional<Video> video_;
   // A backlog waits here, since seconds of decoded frames would take gigabytes.

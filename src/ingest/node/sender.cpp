@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cmath>
-
 #include "common/feeds/devices.h"
 #include "common/feeds/seats.h"
 
@@ -18,6 +16,8 @@ constexpr Duration kOfferAgain = 500ms;
 // Her other battles wait so long for one that is silent. A node that alone cannot reach it has let her go by
 // then.
 constexpr Duration kLongestDoubt = 5s;
+// An encoder that still catches up after so long has timestamps that run fast.
+constexpr Duration kLongestBacklog = 60s;
 
 }  // namespace
 
@@ -32,8 +32,10 @@ class Sender::Airing final : stage::FeedLine::Listener {
 
   stage::FeedLine line;
   const Time offered;
-  // By another battle.
+  // It gets nothing that she has sent sooner, for the sake of another battle or of her break.
   Time barred_until = kLongAgo;
+  // It has had a chunk since then.
+  bool has_begun = false;
   // While the line may lack news: until when her other battles wait for that, and new ones.
   std::optional<Time> doubted_until;
   Time holds_offers_until;
@@ -144,16 +146,15 @@ void Sender::on_first_picture() {
 }
 
 void Sender::on_chunk(uint64_t output, const ChunkSource::Chunk& chunk) {
-  constexpr double kChunksRemembered = 40;
-  // Every feed begins transcoded, which says nothing of what she will cost.
-  if (chunk.hindrance == Hindrance::none && transcoded_share_ == 1) transcoded_share_ = 0;
-  transcoded_share_ =
-      std::lerp(transcoded_share_, chunk.hindrance == Hindrance::none ? 0 : 1, 1 / kChunksRemembered);
+  transcoded_share_.note(chunk.hindrance == Hindrance::none);
   apply_bars();
   for (const auto& airing : airings_) {
     const bool is_for_it = airing->output_ && airing->output_->number == output;
-    if (!is_for_it || airing->barred_until == kLongAgo) continue;
-    if (!chunk.is_dated) airing->hold_until(chunk.sent + 1us);
+    if (!is_for_it) continue;
+    // It may be from her break, or from under a bar in a battle that this connection has never seen.
+    airing->has_begun |= chunk.is_dated || surroundings_.node.now() > connected_ + kLongestBacklog;
+    airing->has_begun &= chunk.sent >= airing->barred_until;
+    if (!chunk.is_dated && !airing->has_begun) airing->hold_until(chunk.sent + 1us);
     if (chunk.sent >= airing->barred_until) continue;
     airing->line.drop_chunks();
     airing->line.keep_seat();

@@ -46,8 +46,7 @@ class Sender final : ChunkSource::Listener {
   bool stands_by() const { return is_spare_ || is_left(); }
   // Why it has ended, once it has.
   const std::optional<Error>& ending() const { return ending_; }
-  // Of her recent chunks. It is 1 until she has been on air.
-  double transcoded_share() const { return transcoded_share_; }
+  double transcoded_share() const { return transcoded_share_.value(); }
   bool on_air() const;
   bool feeds(const BattleId& battle) const;
   // It feeds that battle, and no bar in another keeps her out of it.
@@ -102,7 +101,7 @@ class Sender final : ChunkSource::Listener {
   std::optional<Error> ending_;
   std::unique_ptr<ChunkSource> source_;
   uint64_t outputs_ = 0;
-  double transcoded_share_ = 1;
+  TranscodedShare transcoded_share_;
   std::vector<std::shared_ptr<Airing>> airings_;
 };
 

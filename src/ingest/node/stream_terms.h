@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cmath>
+
 #include "contracts/messages/stage.h"
 #include "ingest/passing.h"
 #include "runtime/node/metrics.h"
@@ -30,6 +32,20 @@ class StreamTerms {
   // Each try that a mixer cannot decode costs her tile some pictures, so the tries get ever rarer.
   Time next_try_ = kLongAgo;
   Duration rest_{};
+};
+
+// The share of one sender's recent chunks that were transcoded. Every feed begins so, which says nothing of
+// what she will cost, so it counts from her first chunk that passes. Until then it is 1.
+class TranscodedShare {
+ public:
+  void note(bool is_passed) {
+    constexpr double kChunksRemembered = 40;
+    if (share_ || is_passed) share_ = std::lerp(share_.value_or(0), is_passed ? 0 : 1, 1 / kChunksRemembered);
+  }
+  double value() const { return share_.value_or(1); }
+
+ private:
+  std::optional<double> share_;
 };
 
 // Counts a node's chunks by how they were made.

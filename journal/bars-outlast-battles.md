@@ -1,0 +1,51 @@
+# A bar belongs to the device
+
+This follows [Nothing from under a bar goes out after its lifting](lifted-bars.md).
+
+## The problem
+
+That rule held within one battle and one connection. "A bar ends with its battle" was written in four places and missing in a fifth, and whatever was made anew knew of no bar.
+Model-made tests aired 0.6 to 4.7 s from under a bar on real processes: by a stall, an outage of her node, a late `next`, a late dial and `duelcast host`.
+
+## The rule
+
+Whatever is new, or may have missed the news, starts barred. What cannot be dated is dropped.
+
+| What is new | It passes nothing until |
+|---|---|
+| A WHIP feed's stand-in in a call | A packet was due after its making, by the feed's own clock |
+| A track in the call, after a lifting | Its packets have kept step for 150 ms |
+| An app's feed that comes from another battle | A chunk names the Mark that the edge sends at the start |
+| An encoder's connection | Its packets have kept the pace of their timestamps for two spells of 250 ms |
+| An encoder's lobbies and `next`, while a battle of hers is out of touch | That battle has answered, or 5 s have passed in which they could have had her |
+
+## Apps
+
+| Option | Verdict |
+|---|---|
+| The edge remembers that her last feed ended under a bar | The next battle mostly has other edges |
+| Her first battle tells the next one's shard | It needs a new entry, so it would wait for `finalize`. It also fails if the next is created later |
+| Every feed starts barred | Each reconnection would lose 0.5 s, or 2 s without marks |
+| **A feed with another battle's `since` starts barred, unless its copy is on air here** | A copy stops at once under a bar, so one that is on air proves that there was none |
+
+So the usual rematch loses no chunk. After a take-down, or with a result of no length, there is no copy, and she loses about 0.5 s, or 2 s without marks. An app that sends no `since` is not covered.
+
+## Encoders
+
+A bar in a battle that has started now holds in all her lobbies, since any of them can be named at the last moment. A bar in a lobby holds only in its `next`, or a host who is muted in advance for a later round would be dark in the earlier ones.
+
+The doubt about a silent battle has a bound, because a lost cell never answers. The first version counted it for the whole sender, and began it afresh while no line was in touch. By the code, a host whose only battle was in a dead cell
+would then have got into no other. Each line now has its own. A node that alone is cut off lets her go within the 5 s. If it is the only node, a longer cut from one shard still leaks, as before.
+
+## A backlog at the dial
+
+No packet of it has been prompt, so it has no date. But it comes faster than its timestamps run.
+
+| Try | On real processes |
+|---|---|
+| Undated while packets beat all earlier ones, and only after a known bar | It mended the first find. A rematch still aired 4.7 s of a blanking or of her break. A second stall of 1 s ended the hold, and 4 s aired |
+| **Undated until the least lateness of two spells is steady, and no feed begins undated** | Nothing in any of the three |
+
+A take is judged by when its packets came, since the playout goes on with the backlog for up to 3 s after the uplink has cleared it. A backlog that drains by under a tenth is the steady delay, which no stream shows.
+
+**Cost.** An encoder's first chunk comes at least 0.5 s after its first packet. One whose timestamps run fast by over a tenth is held for a minute, and after a bar for good.

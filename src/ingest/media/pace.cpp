@@ -1,0 +1,51 @@
+#include "ingest/media/pace.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace duelcast::ingest {
+namespace {
+
+constexpr Duration kSpell = 250ms;
+constexpr int kSpellsInStep = 2;
+// A spell keeps the pace if it is off by one part in so many at most.
+constexpr int kTolerance = 10;
+// An encoder's first packet is often so much later than the rest.
+constexpr Duration kFirstDelay = 100ms;
+// A path whose jitter hides the pace has no backlog left if no packet has been prompter for so long.
+constexpr Duration kLongestDoubt = 15s;
+// Such a track holds up no other.
+constexpr Duration kPaused = 1s;
+
+}  // namespace
+
+void Pace::note(Duration late, Time now) {
+  noted_ = now;
+  if (!spell_) promptest_ = late - kFirstDelay;
+  if (spell_ && now >= spell_->began + kSpell) judge(*std::exchange(spell_, std::nullopt), now);
+  if (!spell_) spell_ = {now, late};
+  spell_->least = std::min(spell_->least, late);
+}
+
+void Pace::judge(const Spell& spell, Time now) {
+  const Duration slack = (last_ ? spell.began - last_->began : kSpell) / kTolerance;
+  const bool gains = spell.least < promptest_ - slack;
+  const bool strays = last_ && std::chrono::abs(spell.least - last_->least) > slack;
+  promptest_ = last_ ? std::min(promptest_, spell.least) : spell.least;
+  last_ = spell;
+  if (gains) gained_ = now;
+  // A stall in the backlog, and the time in which that is made up, gain nothing.
+  const bool is_in_doubt = in_step_ < kSpellsInStep && now < gained_ + kLongestDoubt;
+  if (gains || (strays && is_in_doubt)) {
+    in_step_ = 0;
+    from_ = now;
+  } else {
+    in_step_ = std::min(in_step_ + 1, kSpellsInStep);
+  }
+}
+
+Time Pace::caught_up(Time now) const {
+  return in_step_ < kSpellsInStep && now < noted_ + kPaused ? kNever : from_;
+}
+
+}  // namespace duelcast::ingest
