@@ -179,7 +179,7 @@ TEST_F(VideoFileTest, SoundOfAnyFormStaysWithItsPictureAlsoWhenTheFileRepeats) {
                                "-f lavfi -i \"aevalsrc='gte(t,0.5)*sin(3000*t)/2':d=1\" ") +
                        form));
     for (Index index = 0; index < 8; ++index) {
-      const auto [pictures, span, beat, leeway, passed, sent] = file.take(kSlowVideo, index);
+      const auto [pictures, span, beat, leeway, passed, sent, is_dated] = file.take(kSlowVideo, index);
       // From 40 ms after its start to 40 ms before its end.
       for (int64_t at = 40; at < 210; at += 10) {
         const auto part = std::span(span).subspan(sound::kLeadIn + at * sound::kSamplesPerMs, 480);
@@ -212,7 +212,7 @@ TEST_F(VideoFileTest, OnlyTheFirstPictureAndTheFirstSoundTrackAreTaken) {
            "-f lavfi -i color=white:s=32x32:d=1 -f lavfi -i testsrc=s=64x64:d=1:r=50 "
            "-f lavfi -i anullsrc=cl=mono:d=1 -f lavfi -i anoisesrc=d=1 -map 0 -map 1 -map 2 "
            "-map 3 -c:v libx264 -c:a aac -ac:a:1 2"));
-  const auto [pictures, span, beat, leeway, passed, sent] = file.take(kSlowVideo, 0);
+  const auto [pictures, span, beat, leeway, passed, sent, is_dated] = file.take(kSlowVideo, 0);
   EXPECT_EQ(pictures[0].width(), 32);
   EXPECT_LT(std::ranges::max(span), 100);
 }

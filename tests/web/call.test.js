@@ -19,7 +19,7 @@ globalThis.RTCPeerConnection = class {
 };
 
 const [FIRST, NEXT] = ["a", "b"].map((digit) => digit.repeat(32));
-const unknown = () => Response.json({ code: "unknown_battle", message: "" }, { status: 404 });
+const unknown = () => Response.json({ error: "unknown_battle", message: "" }, { status: 404 });
 
 /** Resolves with "entered" or the code of its end. Its node names `NEXT`, which exists from its third dial on. */
 function outcome(t, battle) {
