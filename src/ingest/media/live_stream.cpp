@@ -145,7 +145,8 @@ class LiveStream::Reader {
   }
 
   void note_pace(Time now) {
-    stream_.caught_up_ = std::max(video_arrivals_.pace().caught_up(now), sound_arrivals_.pace().caught_up(now));
+    stream_.caught_up_ =
+        std::max(video_arrivals_.pace().caught_up(now), sound_arrivals_.pace().caught_up(now));
   }
 
   void drop_waiting() {

@@ -7,7 +7,8 @@
 namespace duelcast::ingest {
 
 // Tells whether a track is working off a backlog with which its connection began. The age of that is unknown,
-// since no packet of hers has been prompt yet. It is over once her packets come at the pace of their timestamps.
+// since no packet of hers has been prompt yet. It is over once her packets come at the pace of their
+// timestamps.
 class Pace {
  public:
   // `late` is the packet's arrival less its timestamp.
