@@ -1,31 +1,11 @@
-// The host's camera and microphone, and her mute, which holds in every stream and tab of this browser.
+// The host's camera and microphone.
+import { Mute } from "./host-mute.js";
 
 /** @typedef {import("./host-words.js").DeviceFault} DeviceFault */
 
-const MUTED = "duelcast.host.muted";
 const SIZE = { width: { ideal: 1280 }, height: { ideal: 720 } };
 const FRONT = { facingMode: "user" };
 const MICROPHONE = { echoCancellation: true };
-
-/** Nothing if the browser denies the page its storage. */
-function readMute() {
-  try {
-    // Only a write shows that a later mute can be kept.
-    localStorage[MUTED] ??= "false";
-    return localStorage[MUTED] === "true";
-  } catch {
-    return undefined;
-  }
-}
-
-/** @param {boolean} muted */
-function keepMute(muted) {
-  try {
-    localStorage[MUTED] = String(muted);
-  } catch {
-    // A page without storage starts muted anyway.
-  }
-}
 
 export class Devices {
   /** @type {MediaStream | undefined} */
@@ -33,10 +13,7 @@ export class Devices {
   /** @type {DeviceFault | undefined} Why there is no stream, or why it has no sound. */
   #fault;
   #turnFailed = false;
-  /** A mute reaches her other tabs at once. Each is unmuted only by a tap of its own. */
-  #tabs = new BroadcastChannel(MUTED);
-  /** A page that cannot tell whether she has muted herself must not let her be heard. */
-  #muted = readMute() ?? true;
+  #mute;
   /** Whether she has another camera to turn to. It is known once one is open. */
   canTurn = false;
   /** Hears of a track that has ended by itself. They are closed by then. */
@@ -50,21 +27,15 @@ export class Devices {
   /** @param {"audio"} [only] */
   constructor(only) {
     this.#hasCamera = !only;
-    this.#tabs.onmessage = () => {
-      this.#muted = true;
-      this.#applyMute();
-    };
+    this.#mute = new Mute(only ? "call" : "air", () => this.#applyMute());
   }
 
   get muted() {
-    return this.#muted;
+    return this.#mute.isOn;
   }
 
   toggleMute() {
-    this.#muted = !this.#muted;
-    this.#applyMute();
-    keepMute(this.#muted);
-    if (this.#muted) this.#tabs.postMessage(true);
+    this.#mute.toggle();
   }
 
   /** @returns {DeviceFault[]} */
@@ -87,9 +58,7 @@ export class Devices {
     const { stream, fault } = await (this.#hasCamera ? this.#askForBoth() : askForMicrophone());
     if (opening !== this.#openings) return void release(stream);
     [this.stream, this.#fault] = [stream, fault];
-    // She may have muted herself in another tab.
-    this.#muted ||= readMute() ?? false;
-    this.#applyMute();
+    this.#mute.catchUp();
     for (const track of stream?.getTracks() ?? []) this.#watch(track);
     cameraIds().then((ids) => {
       this.canTurn = ids.length > 1;
@@ -148,7 +117,7 @@ export class Devices {
   }
 
   #applyMute() {
-    for (const track of this.stream?.getAudioTracks() ?? []) track.enabled = !this.#muted;
+    for (const track of this.stream?.getAudioTracks() ?? []) track.enabled = !this.muted;
   }
 }
 

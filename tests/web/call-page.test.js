@@ -124,6 +124,18 @@ test("her mute in one tab silences the other at once, and her unmuting does not"
   await microphoneIs(live, "muted");
 });
 
+test("an unmuting elsewhere unmutes neither a tab that is reloaded nor a new one of the other page", async () => {
+  const id = await create();
+  const [first, second, call] = [await openTab("host/", id), await openTab("host/", id), await join(id)];
+  await tap(first, "Mute me");
+  await tap(call, "Unmute me");
+  await sees(await openTab("host/", id), "Unmute me");
+  await tap(second, "Unmute me");
+  await sees(second, /^Mute me$/);
+  await first.reload();
+  assert.equal(await microphoneOf(await goLive(first)), "muted");
+});
+
 test("a page that has left the call for another can join it again", async () => {
   const id = await create();
   const live = await goLive(await openTab("host/", id));
