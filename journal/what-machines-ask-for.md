@@ -22,7 +22,8 @@ Messages have format 12 once a machine's nodes or its edition do. Its files keep
 | The page has the folder's random name | Chosen. A backup has the same one. A carried copy takes a new one, since the operator has placed it |
 
 A folder first claimed the name as soon as it was at the listed address. The random faults then refused machines that had got an empty disk and moved before the writer had noted it. Now it claims only what the page shows.
-The cost: a backup from before a disk was replaced is refused at a new address, and the machine must start empty.
+After that, 6 of 740 further seeds still ended with a machine that did not run. So a folder at the listed address now takes the page's name, and only a move by a folder without a claim changes that.
+The cost: a backup from before such a move is refused at yet another address, and the machine must start empty. Nothing tells it from the machine that was replaced.
 
 ## A keeper's clean restart
 

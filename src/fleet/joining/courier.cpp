@@ -90,7 +90,9 @@ void Courier::keep_claim() {
     const std::optional<uint64_t> holder = folder_on(edition(), *page);
     // This folder may be a carried copy, whose original must not pass for it.
     if (holder == 0 && claim_.folder == wish_.folder) wish_.folder = mix64(life(), claim_.folder) | 1U;
-    has_name_ = holder.value_or(wish_.folder) == wish_.folder;
+    has_name_ = holder != 0;
+    // On another disk at its address it is the same machine, as it is to the logs, so its backups stay its own.
+    if (holder && has_name_) wish_.folder = *holder;
     has_options_ = wish_.has_options_in(edition());
   }
   const Claim claim = has_name_ ? Claim{wish_.name, wish_.folder} : Claim();
