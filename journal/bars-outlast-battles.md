@@ -14,7 +14,7 @@ Whatever is new, or may have missed the news, starts barred. What cannot be date
 | What is new | It passes nothing until |
 |---|---|
 | A WHIP feed's stand-in in a call | A packet was due after its making, by the feed's own clock |
-| A track in the call, after a lifting | Its packets have kept step for 150 ms |
+| A track in the call, after a lifting | Its packets have kept the pace of their timestamps, as below |
 | An app's feed that comes from another battle | A chunk names the Mark that the edge sends at the start |
 | An encoder's connection | Its packets have kept the pace of their timestamps for two spells of 250 ms |
 | An encoder's lobbies and `next`, while a battle of hers is out of touch | That battle has answered, or 5 s have passed in which they could have had her |
@@ -35,7 +35,7 @@ So the usual rematch loses no chunk. After a take-down, or with a result of no l
 A bar in a battle that has started now holds in all her lobbies, since any of them can be named at the last moment. A bar in a lobby holds only in its `next`, or a host who is muted in advance for a later round would be dark in the earlier ones.
 
 The doubt about a silent battle has a bound, because a lost cell never answers. The first version counted it for the whole sender, and began it afresh while no line was in touch. By the code, a host whose only battle was in a dead cell
-would then have got into no other. Each line now has its own. A node that alone is cut off lets her go within the 5 s. If it is the only node, a longer cut from one shard still leaks, as before.
+would then have got into no other. Each line now has its own, which ends for good. While it could begin again, a dead cell made her dark for 6.7 s in each later lobby, on real processes. A node that alone is cut off lets her go within the 5 s. If it is the only node, a longer cut from one shard still leaks, as before.
 
 ## A backlog at the dial
 
@@ -48,4 +48,8 @@ No packet of it has been prompt, so it has no date. But it comes faster than its
 
 A take is judged by when its packets came, since the playout goes on with the backlog for up to 3 s after the uplink has cleared it. A backlog that drains by under a tenth is the steady delay, which no stream shows.
 
-**Cost.** An encoder's first chunk comes at least 0.5 s after its first packet. One whose timestamps run fast by over a tenth is held for a minute, and after a bar for good.
+The call first had a rule of its own, of 150 ms without a gain. A backlog at 1.2 times her rate, or in bursts, passed that with 1.6 to 1.8 s of muted words. It now uses the same `Pace`.
+
+**Cost.** An encoder's first chunk in a battle comes at least 0.5 s after its first packet, and only when any backlog is gone. With 3 s of it and an uplink of 1.15 times her bitrate, that took 18 s, where 0.11.0 took 0.9 s, or 2.5 s after a bar.
+A redial into a battle that has had this encoder does not wait, unless she has been barred there: the battle keeps no time of the lifting, and the backlog has none to compare it with.
+One whose timestamps run fast by over a tenth is held for a minute, and after a bar for good.

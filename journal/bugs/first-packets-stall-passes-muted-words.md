@@ -3,5 +3,5 @@
 - **Found by** a model-made test of the clients.
 - **Showed:** 2 s of them.
 - **Cause:** the first packet counted as prompt.
-- **Fix:** a track's packets are dated by the dial until they have kept step for 150 ms.
+- **Fix:** a track's packets are dated by the dial until they have kept the pace of their timestamps for half a second. A first rule of 150 ms let a slow or bursty backlog through, as a model-made test of the fix showed.
 - **Test:** stage: `CallBarsOfANewConnection.*`.

@@ -71,9 +71,10 @@ INSTANTIATE_TEST_SUITE_P(Each, CallBars,
                                               std::get<2>(each.param));
                          });
 
-using CallBarsOfANewConnection = CallRig;
+// The parameter is the most packets that come in 20 ms, in which she makes two. With 0 they come in bursts.
+class CallBarsOfANewConnection : public CallRig, public testing::WithParamInterface<size_t> {};
 
-TEST_F(CallBarsOfANewConnection, KeepBackABacklogThatItBeginsWith) {
+TEST_P(CallBarsOfANewConnection, KeepBackABacklogThatItBeginsWith) {
   const BattleId battle = open_battle(2);
   const SimCaller& bo = join("host1", battle);
   must(battle, command::MuteHost{"host0"});
@@ -84,12 +85,17 @@ TEST_F(CallBarsOfANewConnection, KeepBackABacklogThatItBeginsWith) {
   const Time lifted = sim.now();
   must(battle, command::MuteHost{"host0", false});
   sim.run_for(1s);
-  ana.is_stalled = false;
-  sim.run_for(200ms);
+  ana.most_at_once = GetParam() == 0 ? 40 : GetParam();
+  for (int turn = 0; turn < 400; ++turn) {
+    ana.is_stalled = GetParam() == 0 && turn < 200 && turn % 15 != 0;
+    sim.run_for(20ms);
+  }
   EXPECT_EQ(gets(bo), "host0");
   for (const SimCaller::Heard& each : bo.heard)
     ASSERT_TRUE(each.kind != call::kSound || each.utterance.said() >= lifted);
 }
+
+INSTANTIATE_TEST_SUITE_P(Each, CallBarsOfANewConnection, testing::Values(SIZE_MAX, 3, 0));
 
 }  // namespace
 }  // namespace duelcast::test

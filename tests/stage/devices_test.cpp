@@ -102,7 +102,12 @@ TEST_F(HerDevices, ABattleWhoseShardStaysSilentKeepsHerOutOfNoOtherForLong) {
   for (const NodeId node : ingests) sim.block(node, leader(battle), true);
   sim.run_for(8s);
   EXPECT_TRUE(comes_on(other, "obs", 500ms));
-  EXPECT_TRUE(comes_on(open_battle(true, other.shard.log), "obs"));
+  for (int later = 0; later < 2; ++later) {
+    must(other, command::TakeDown{});
+    sim.run_for(3s);
+    other = open_battle(true, other.shard.log);
+    EXPECT_TRUE(comes_on(other, "obs", 2s));
+  }
 }
 
 TEST_F(HerDevices, ItIsStillLeftOnAnotherEveningAndOnlyANewTokenGoesOnAirByItself) {

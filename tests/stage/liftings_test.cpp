@@ -357,6 +357,16 @@ TEST_P(Lifting, AirsNothingOfSuchAnEncoderInABattleThatKnowsOfNoBar) {
   expect_nothing_barred_on_air();
 }
 
+TEST_P(Lifting, KeepsNoBacklogFromAnEncoderThatWasOnAirAndNeverBarred) {
+  SimEncoder& obs = encoder("obs");
+  ASSERT_TRUE(is_back_within(2s));
+  sim.run_for(2s);
+  obs.break_connection();
+  obs.unseen_lag = 2s;
+  sim.run_for(2s);
+  EXPECT_TRUE(is_back_within(2s));
+}
+
 TEST_P(Lifting, LeavesASpareASpareInTheNextBattle) {
   const BattleId next = open_battle(true);
   must(battle, command::NameNext{next});

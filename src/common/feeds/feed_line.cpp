@@ -4,6 +4,7 @@
 
 #include "common/battles/rules.h"
 #include "common/battles/unlisted.h"
+#include "common/feeds/devices.h"
 #include "common/media/codec.h"
 #include "common/media/tracks.h"
 #include "contracts/model/deadlines.h"
@@ -488,6 +489,8 @@ void FeedLine::admit(const Answer& answer) {
   may_bring_a_bar_ = may_bring_a_bar(battle, host, ticket);
   if (!offer_) return open_as(battle, host, ticket, since_at(ticket));
   if (!host.seat) throw Refusal(Code::forbidden, explain(Code::forbidden));
+  const KnownEncoder* own = devices::find(offer_->known, offer_->dial.encoder);
+  resumes_ = own != nullptr && own->since != 0 && host.since >= own->since;
   // It is dated by the reading, so an offer that comes late outranks no device that has gone live meanwhile.
   offer_->since = since_at(ticket);
   offer_->just_dialled = std::cmp_less(waited_ms_, kLongestWarmUp / 1ms);

@@ -155,6 +155,8 @@ class FeedLine {
   const Media& media() const { return media_; }
   // A line that was refused knows these too.
   const std::optional<BattleId>& next() const { return next_; }
+  // An earlier connection of its encoder has had the seat.
+  bool resumes() const { return resumes_; }
   bool seen_started() const { return seen_started_; }
   // She is blanked or muted. Once the line is over, that also holds if it may have missed the news.
   bool under_a_bar() const { return is_under_a_bar_ || (over() && may_lack_news_); }
@@ -213,6 +215,7 @@ class FeedLine {
   bool seen_voting_ = false;
   Media media_;
   bool seen_started_ = false;
+  bool resumes_ = false;
   std::optional<BattleId> next_;
   bool is_under_a_bar_ = false;
   bool may_lack_news_ = false;

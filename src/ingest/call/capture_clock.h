@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "ingest/call/packet.h"
+#include "ingest/media/pace.h"
 
 namespace duelcast::call {
 
@@ -11,7 +12,7 @@ namespace duelcast::call {
 // too long for it, so a sender's clock that rests must be mended before (see webrtc::Numbering).
 class Lag {
  public:
-  // Gives how much prompter the packet is than all before it.
+  // Gives the step of the timestamp.
   Duration take(Kind kind, uint32_t timestamp, Time now);
 
   // Both are of the last packet.
@@ -32,16 +33,15 @@ class CaptureClock {
   explicit CaptureClock(Time dialled) : dialled_(dialled) {}
 
   // The earliest that the packet can have been due. A track may begin with a backlog, so that is the dial
-  // until its packets have kept step with their timestamps for a moment.
+  // until its packets have kept the pace of their timestamps.
   Time take(const Packet& packet, Time now);
 
  private:
   struct Track {
     Lag lag;
-    bool is_in_step = false;
-    // Since then, its packets have become so much prompter.
-    Time tried_from = kNever;
-    Duration gained{};
+    ingest::Pace pace;
+    Duration place{};
+    bool has_caught_up = false;
   };
 
   const Time dialled_;

@@ -49,6 +49,8 @@ class Sender::Airing final : stage::FeedLine::Listener {
     if (line.media().codec != CodecKind::h264)
       return line.end({Code::unsupported, "a stream needs a battle whose codec is h264"});
     spdlog::info("host {} is on air in {}", sender_.grant_.host, to_string(line.battle()));
+    // Its backlog follows what the battle has already had.
+    has_begun = line.resumes();
     const Time opened = sender_.source_->now();
     output_ = sender_.output_for(line);
     output_->lines.emplace(&line, Output::Wishes{.terms = StreamTerms(line.media()),
@@ -173,6 +175,8 @@ void Sender::note_bar(const stage::FeedLine& line, Duration may_last) {
 // A battle that it has lost touch with may have barred her, or taken her off the air.
 void Sender::note_doubts() {
   Node& node = surroundings_.node;
+  const auto open_lines =
+      std::ranges::count_if(airings_, [](const auto& airing) { return airing->line.open(); });
   const bool is_in_touch = std::ranges::any_of(
       airings_, [](const auto& airing) { return airing->line.open() && !airing->line.is_cut_off(); });
   for (const auto& airing : airings_) {
@@ -182,8 +186,8 @@ void Sender::note_doubts() {
       continue;
     }
     if (!until || node.hearing().deaf()) airing->holds_offers_until = node.now() + kLongestDoubt;
-    // The wait runs only while another battle could get her.
-    if (!until || !is_in_touch) until = node.now() + kLongestDoubt;
+    // The wait rests while her other battles are out of touch too, and never begins again.
+    if (!until || (node.now() < *until && !is_in_touch && open_lines > 1)) until = node.now() + kLongestDoubt;
     if (node.now() < *until) note_bar(airing->line);
   }
 }
