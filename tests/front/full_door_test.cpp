@@ -100,6 +100,16 @@ TEST_F(AFullEdge, KeepsAPlaceForAVoterBesideOneTokensSockets) {
   EXPECT_EQ(next<protocol::VoteAnswers>(voter).items.at(0).answer.verdict, Verdict::counted);
 }
 
+TEST_F(AFullEdge, EvictsNoSocketForARequestThatIsNoHandshake) {
+  loop.tick = [this] { sim.run_for(1us); };
+  const std::string shared = token({.room = "ana"});
+  while (peers.size() < kExtraPlaces / 2) ASSERT_EQ(handshake("/v1/watch", shared), 101);
+  const double before = connections();
+  for (int request = 0; request < 4; ++request)
+    EXPECT_EQ(connect().call(request_text("GET", "/v1/watch", own)).result_int(), 503);
+  EXPECT_GE(connections(), before);
+}
+
 TEST_F(AFullEdge, SharesItsPlacesAmongTokensAndEvictsNoTokensOnlySocket) {
   loop.tick = [this] { sim.run_for(1us); };
   std::vector<std::string> tokens;

@@ -20,8 +20,7 @@ inline std::vector<std::string> addresses_in(const std::string& playlist) {
 
 class Hls : public Door {
  protected:
-  explicit Hls(int segment_ms = 500, Format format = kFormat)
-      : Door({}, format), battle(create_with(segment_ms)) {}
+  explicit Hls(int segment_ms = 500) : battle(create_with(segment_ms)) {}
 
   std::string create_with(int segment_ms, const std::string& more = "") {
     return create(

@@ -17,7 +17,7 @@ using testing::StartsWith;
 
 class HlsBundles : public Hls {
  protected:
-  explicit HlsBundles(Format format = kFormat) : Hls(250, format) {}
+  HlsBundles() : Hls(250) {}
 
   std::string got(const std::string& address) {
     const Response response = call("GET", address, "");
@@ -81,10 +81,20 @@ TEST_F(HlsBundles, HoldTheFramesOfFourSegmentsWithTheirSound) {
 }
 
 TEST(HlsBundleLength, IsAboutASecondAndRoundsToOne) {
-  for (Media media{.segment_ms = 250}; media.segment_ms <= 1000; ++media.segment_ms) {
-    const Duration length = media.segment() * api::bundled_segments(media);
+  Battle battle{.created_in = 11};
+  for (Media& media = battle.spec.media = {.segment_ms = 250}; media.segment_ms <= 1000; ++media.segment_ms) {
+    const Duration length = media.segment() * api::bundled_segments(battle);
     EXPECT_LT(length, 1500ms);
     EXPECT_GE(length, media.segment() < 750ms ? 900ms : 750ms);
+  }
+}
+
+TEST(HlsBundleLength, KeepsAPlayerWithinTheGraceFromFormat12On) {
+  Battle battle{.created_in = 12};
+  for (Media& media = battle.spec.media = {.segment_ms = 250}; media.segment_ms <= 1000; ++media.segment_ms) {
+    const Duration length = media.segment() * api::bundled_segments(battle);
+    EXPECT_LE(4 * length + 1s, deadline::kGrace);
+    EXPECT_GT(length + media.segment(), 1s);
   }
 }
 
@@ -239,17 +249,57 @@ TEST_F(HlsBundles, AFragmentThatIsCutShortIsRefused) {
   }
 }
 
-class HlsInAnUpgrade : public HlsBundles {
- protected:
-  HlsInAnUpgrade() : HlsBundles(10) {}
-};
+TEST_F(HlsBundles, AListThatNobodyHasAskedForLatelyIsNotRepeated) {
+  sim.run_for(10s);
+  const std::string playlist = signed_folder(viewer) + "av.m3u8";
+  const auto last = [&] { return std::stoull(addresses_in(got(playlist)).back().substr(3)); };
+  const Index before = last();
+  for (int second = 0; second < 12; ++second, sim.run_for(1s)) call("GET", entry(), viewer);
+  loop.tick = [this] { sim.run_for(20ms); };
+  for (const char* mixer : {"mixer0", "mixer1"}) sim.stall(node_id(mixer), 4s);
+  EXPECT_GE(last(), before + 12);
+}
 
-TEST_F(HlsInAnUpgrade, PlayersGetOnlyAddressesThatTheOlderEdgesHave) {
-  const std::string one = call("GET", entry(), viewer).body();
-  EXPECT_THAT(addresses_in(one), ElementsAre(EndsWith("/seat1.portrait0/live.m3u8")));
-  EXPECT_THAT(one, HasSubstr("/seat1.portrait0/sound.m3u8\"\n"));
-  const std::string all = call("GET", battle + "/hls/seat1.portrait.m3u8", viewer).body();
-  EXPECT_THAT(addresses_in(all), testing::AllOf(testing::SizeIs(4), testing::Each(EndsWith("/live.m3u8"))));
+TEST_F(HlsBundles, AVoterWhoComesAfterTheCloseIsLedToNoListThatStandsStill) {
+  sim.run_for(10s);
+  got(signed_folder(viewer) + "av.m3u8");
+  loop.tick = [this] { sim.run_for(20ms); };
+  for (const char* mixer : {"mixer0", "mixer1"}) sim.stall(node_id(mixer), 8s);
+  sim.run_for(2s);
+  ok("POST", battle + "/close");
+  sim.run_for(300ms);
+  EXPECT_GE(call("GET", entry(), token_of(1)).result_int(), 503);
+}
+
+TEST_F(HlsBundles, APlayerThatStepsUpAtFullMixersIsLedBackDown) {
+  sim.change_fleet(make_fleet({.edges = 1,
+                               .mixers = 2,
+                               .stage_cells = 1,
+                               .tally_cells = 1,
+                               .cell_size = 1,
+                               .settings = {.mixer_mbit_per_s = 1}}));
+  sim.crash(node_id("mixer1"));
+  sim.run_for(5s);
+  const auto sizes = addresses_in(call("GET", battle + "/hls/seat1.portrait.m3u8", viewer).body());
+  got(battle + "/hls/" + sizes.front());
+  loop.tick = [this] { sim.run_for(20ms); };
+  const Response largest = call("GET", battle + "/hls/" + sizes.back(), "");
+  EXPECT_EQ(largest.result_int(), 302);
+  EXPECT_EQ(largest["Location"], "../seat1.portrait2/av.m3u8");
+  EXPECT_EQ(largest["Cache-Control"], "no-store");
+}
+
+TEST_F(HlsBundles, AnEdgeThatIsCutOffServesNoneThatMayBeTakenDown) {
+  sim.run_for(10s);
+  const std::string folder = signed_folder(viewer);
+  const std::string bundle = folder + addresses_in(got(folder + "av.m3u8")).back();
+  got(bundle);
+  loop.tick = [this] { sim.run_for(20ms); };
+  sim.isolate(node_id("edge0"), true);
+  sim.run_for(2s);
+  EXPECT_EQ(
+      client->call("GET " + bundle + " HTTP/1.1\r\nHost: test\r\nDuelcast-Proxy: 1\r\n\r\n").result_int(),
+      503);
 }
 
 }  // namespace

@@ -23,7 +23,9 @@ class Marked final : public WrappedSession {
 
 bool has_place_for_socket(const Call& call) {
   const size_t held = kExtraPlaces - call.request.extra_places.value_or(kExtraPlaces);
-  const size_t by_platform = std::min(held, call.limits.extra_bulk_sockets());
+  // A bulk socket keeps its mark once the edge has had room for it.
+  const size_t by_platform =
+      std::min(held - std::min(held, call.limits.extra_viewer_sockets()), call.limits.extra_bulk_sockets());
   const size_t by_its_kind = call.from_platform() ? by_platform : held - by_platform;
   return by_its_kind < kMostOfAKind && held < kExtraPlaces - kKeptForRequests;
 }
@@ -36,8 +38,10 @@ void upgrade(const Call& call, http::Pings pings, http::OpenSession open_session
 
 void watch(const Call& call) {
   const Grant grant = call.claims->as_viewer();
-  if (grant.only_watches || !(has_place_for_socket(call) || call.limits.free_place_for(grant.token)))
-    call.request.need_room();
+  const auto frees_a_place = [&] {
+    return http::is_handshake(call.request) && call.limits.free_place_for(grant.token);
+  };
+  if (grant.only_watches || !(has_place_for_socket(call) || frees_a_place())) call.request.need_room();
   const auto stay = call.request.extra_places ? Edge::Stay::to_vote : Edge::Stay::to_watch;
   upgrade(
       call, http::Pings::no,

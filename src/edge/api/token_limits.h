@@ -29,6 +29,11 @@ class TokenLimits {
   // more than `token` has had. So tokens that keep dialling take turns with all others.
   bool free_place_for(uint64_t token);
 
+  size_t extra_viewer_sockets() {
+    forget_left_places();
+    return placed_.size();
+  }
+
   // Each of the platform's sockets that came past the limit of connections holds one.
   std::shared_ptr<void> extra_bulk_mark() const { return extra_bulk_; }
   size_t extra_bulk_sockets() const { return extra_bulk_.use_count() - 1; }

@@ -80,8 +80,7 @@ void FleetLoads::trade() {
   const bool wanted = node_.now() < wanted_until_;
   if (wanted || is_head_) trade_.set_in(kTradeEvery);
   const bool has_news = is_head_ && posts_.mean() >= Balance::kLeastLoad;
-  if ((wanted || has_news) && above_ != NodeId::none && node_.healthy(above_) &&
-      node_.format() >= AskLoads::kSince)
+  if ((wanted || has_news) && above_ != NodeId::none && node_.healthy(above_))
     node_.send(above_, AskLoads{is_head_ ? readings() : std::vector<Reading>()});
 }
 

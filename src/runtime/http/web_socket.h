@@ -18,6 +18,7 @@ struct Place {
   std::function<void(const Refusal&)> evict;
 };
 
+bool is_handshake(const HttpRequest& request);
 // The response that turns the request's connection into a session's Socket. Throws Refusal if the request is
 // not a WebSocket handshake. `files` must outlive the server. A socket with a `place` has no pings.
 HttpResponse upgrade_to_web_socket(const HttpRequest& request, FrameFiles& files, OpenSession open_session,

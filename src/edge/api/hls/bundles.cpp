@@ -28,10 +28,10 @@ Bytes track_of(const Edge::Fetched& fetched, TrackKind kind) {
 
 Bundles::Bundles(Node& node, Edge& edge) : node_(node), edge_(edge) {}
 
-void Bundles::fetch(const Grant& grant, const Rendition& rendition, const Media& media, Index number,
+void Bundles::fetch(const Grant& grant, const Rendition& rendition, const Battle& battle, Index number,
                     Reply<Tagged> reply) {
   const Key key{rendition, number};
-  const Index count = bundled_segments(media);
+  const Index count = bundled_segments(battle);
   // The first segment is the first to go, so it tells whether the bundle may still be shown. A host may have
   // been removed by any of them.
   if (const auto known = joined_.find(key); known != joined_.end() && grant.host.empty()) {

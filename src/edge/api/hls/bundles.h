@@ -9,10 +9,12 @@
 
 namespace duelcast::api {
 
-// From 0.9 s on, a player that reloads once a bundle makes at most 2.5 requests a second. Below 1.5 s, the
-// target duration is still 1 s, by which players reload and keep their distance.
-constexpr Index bundled_segments(const Media& media) {
-  return std::min((899 + media.segment_ms) / media.segment_ms, 1499 / media.segment_ms);
+// A player is up to four bundles behind, and must stay within the close's grace. Edges of 0.11.0 may serve an
+// older battle too, and have to agree on its bundles.
+inline Index bundled_segments(const Battle& battle) {
+  const Index segment_ms = battle.spec.media.segment_ms;
+  if (battle.created_in < 12) return std::min((899 + segment_ms) / segment_ms, 1499 / segment_ms);
+  return 1000 / segment_ms;
 }
 
 // What a cache may ask about with If-None-Match.
@@ -32,7 +34,7 @@ class Bundles {
   Bundles(Node& node, Edge& edge);
 
   // It fails as a fetch of its segments would.
-  void fetch(const Grant& grant, const Rendition& rendition, const Media& media, Index number,
+  void fetch(const Grant& grant, const Rendition& rendition, const Battle& battle, Index number,
              Reply<Tagged> reply);
 
  private:

@@ -11,6 +11,9 @@ namespace {
 // RFC 8216 wants three target durations in a live playlist, and a change within one and a half.
 constexpr Duration kShortestList = 3s;
 constexpr Duration kLongestStill = 1500ms;
+// A rendition is mixed for 3 s after a request, and the next may wait a second before it is given the old
+// list.
+constexpr Duration kLongestPause = 4s;
 constexpr Duration kWatchEvery = 250ms;
 
 // The first piece that has no index before this one.
@@ -18,17 +21,17 @@ Index piece_from(Index index, Index step) { return (index + step - 1) / step; }
 
 }  // namespace
 
-Index Listing::step(const Media& media) const { return bundled ? bundled_segments(media) : 1; }
+Index Listing::step(const Battle& battle) const { return bundled ? bundled_segments(battle) : 1; }
 
-Index Listing::long_enough_at(const Media& media, Index kept_from) const {
-  return (piece_from(kept_from, step(media)) + Playlist::kFewest) * step(media) - 1;
+Index Listing::long_enough_at(const Battle& battle, Index kept_from) const {
+  return (piece_from(kept_from, step(battle)) + Playlist::kFewest) * step(battle) - 1;
 }
 
 std::string Playlist::text(const Battle& battle, Carries carries) const {
   const Media& media = battle.spec.media;
   const bool bundled = carries == Carries::bundles;
   const bool sound = carries == Carries::sound;
-  const Index step = bundled ? bundled_segments(media) : 1;
+  const Index step = bundled ? bundled_segments(battle) : 1;
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:{}\n"
       "#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-MAP:URI=\"{}.mp4\"\n",
@@ -69,7 +72,7 @@ void Playlists::watch_for_cuts() {
 
 bool Playlists::may_wait_for_room(const Listing& listing) const {
   constexpr size_t kMostWaiting = 5000;
-  return knows(listing) && waiting_.size() < kMostWaiting;
+  return entries_.contains(listing) && waiting_.size() < kMostWaiting;
 }
 
 void Playlists::try_again(std::function<void()> request) {
@@ -81,7 +84,7 @@ void Playlists::try_again(std::function<void()> request) {
 const Playlist* Playlists::extend(const Listing& listing, const Battle& battle, Index newest, bool ended,
                                   Index kept_from) {
   const Media& media = battle.spec.media;
-  const Index step = listing.step(media);
+  const Index step = listing.step(battle);
   const Duration piece_lasts = media.segment() * step;
   const Index whole = ended ? piece_from(newest + 1, step) : (newest + 1) / step;
   const Index first_kept = piece_from(kept_from, step);
@@ -121,6 +124,11 @@ bool Playlists::lists(const Listing& listing, Index piece) const {
          piece <= entry->second.playlist.newest;
 }
 
+bool Playlists::is_current(const Listing& listing) const {
+  const auto entry = entries_.find(listing);
+  return entry != entries_.end() && node_.now() < entry->second.asked + kLongestPause;
+}
+
 void Playlists::distrust(const Listing& listing) {
   if (const auto entry = entries_.find(listing); entry != entries_.end()) entry->second.distrusted = true;
 }
@@ -128,7 +136,7 @@ void Playlists::distrust(const Listing& listing) {
 const Playlist* Playlists::repeat(const Listing& listing) {
   forget_idle();
   const auto entry = entries_.find(listing);
-  if (entry == entries_.end() || entry->second.distrusted) return nullptr;
+  if (!is_current(listing) || entry->second.distrusted) return nullptr;
   entry->second.asked = node_.now();
   keep_moving(entry->second);
   return &entry->second.playlist;

@@ -16,9 +16,9 @@ struct Listing {
       : rendition(listed), bundled(carries == Carries::bundles) {}
 
   // How many indexes each of its pieces has.
-  Index step(const Media& media) const;
+  Index step(const Battle& battle) const;
   // The index with which a list that begins at `kept_from` becomes long enough to be given out.
-  Index long_enough_at(const Media& media, Index kept_from) const;
+  Index long_enough_at(const Battle& battle, Index kept_from) const;
 
   bool operator==(const Listing&) const = default;
   template <class H>
@@ -55,10 +55,11 @@ class Playlists {
   const Playlist* extend(const Listing& listing, const Battle& battle, Index newest, bool ended,
                          Index kept_from);
   bool lists(const Listing& listing, Index piece) const;
-  bool knows(const Listing& listing) const { return entries_.contains(listing); }
+  // Players have kept asking for it, so it lacks only what the present trouble has held back.
+  bool is_current(const Listing& listing) const;
   // It is not repeated until it has been extended again, since its battle may have been taken down unheard.
   void distrust(const Listing& listing);
-  // Null if nobody has asked for it lately, or it is distrusted.
+  // Null unless it is current and trusted.
   const Playlist* repeat(const Listing& listing);
   // Only running players wait for a full edge or mixer, and only so many that a flood cannot keep it full.
   bool may_wait_for_room(const Listing& listing) const;

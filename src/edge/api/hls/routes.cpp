@@ -1,5 +1,7 @@
 // A viewer's token opens a short playlist. That points to addresses signed for the battle, which are the same
 // for every viewer and so can be cached. A host gets addresses of its own.
+#include <fmt/format.h>
+
 #include "contracts/model/segment.h"
 #include "edge/api/call.h"
 #include "edge/api/hls/joined_mp4.h"
@@ -19,8 +21,6 @@ constexpr const char* kForASecond = "public, max-age=0, s-maxage=1, stale-while-
 constexpr Duration kRepeatAfter = 1s;
 // How long a request waits for an outage's end.
 constexpr Duration kLongestOutage = 20s;
-// Edges of earlier formats lack their addresses.
-constexpr Format kBundlesSince = 11;
 
 Error too_short() { return {Code::unavailable, "the playlist is too short to be played yet"}; }
 
@@ -111,21 +111,27 @@ void entry(const Call& call) {
   const Variants variants = Variants::parse(call.arguments[1]);
   const std::string signature =
       sign_battle(call.keyring.keys(), call.battle_id(), call.claims ? call.claims->grant.host : "");
-  // A player's next request may reach any edge.
-  const bool bundled = call.node.format() >= kBundlesSince;
   call.with_battle(
       [&edge = call.edge, &players = call.hls.players, respond = call.respond, claims = call.claims, variants,
-       signature, bundled](const BattlePtr& battle) {
+       signature](const BattlePtr& battle) {
         const std::vector<Layout> layouts = variants.offered(*battle);
         require_playable(*battle, !layouts.empty());
+        const bool may_vote = claims && !claims->as_viewer().only_watches;
         const auto serve = [=, &edge, layout = layouts.front(),
-                            body = Bytes(variants.text(*battle, signature, bundled))](bool listed) {
+                            body = Bytes(variants.text(*battle, signature))](bool listed) {
           if (!listed)
             return respond(HttpResponse::error({Code::unavailable, "the battle's stage does not answer"}));
           const auto fail = [respond](const Error& error) { respond(HttpResponse::error(error)); };
-          unless_withdrawn(edge, *battle, layout, fail, [respond, body](Index /*kept_from*/) {
+          const auto give = [respond, body](Index /*kept_from*/) {
             respond({.content_type = kPlaylistType, .body = body});
-          });
+          };
+          // The close counts no voter who comes after it, so none may get a list that stands still before
+          // zero.
+          const Battle* copy = edge.copy_of(battle->id);
+          if (!may_vote || copy == nullptr || copy->phase == Phase::voting || battle->phase == Phase::ended)
+            return unless_withdrawn(edge, *battle, layout, fail, give);
+          edge.fetch({battle->id, layout}, std::nullopt,
+                     [=](const Result<Edge::Fetched>& live) { live ? give(0) : fail(live.error()); });
         };
         if (!claims) return serve(true);
         const Grant viewer = claims->as_viewer();
@@ -135,13 +141,30 @@ void entry(const Call& call) {
       [variants](const Battle& battle) { return !variants.offered(battle).empty(); });
 }
 
+// Some players fail for good at an error, so one that steps up to a size with no room is led to the next
+// smaller. All sizes share one timeline.
+bool lead_down(const SignedCall& call, const Battle& battle) {
+  if (call.carries == Carries::sound || call.hls.playlists.is_current(call.listing())) return false;
+  for (Layout layout = call.rendition.layout; layout.rung() > 0;) {
+    --layout.size;
+    if (!offers(battle, layout)) continue;
+    const char* list = call.carries == Carries::bundles ? "av" : "live";
+    call.respond(HttpResponse{.status = 302}.with_header(
+        "Location", fmt::format("../{}/{}.m3u8", to_string(layout), list)));
+    return true;
+  }
+  return false;
+}
+
 // Players also wait while a playlist stands still, so in a stall it is repeated if that is safe.
 void stand_still(const SignedCall& call, const Battle& battle, const Error& error) {
   if (!is_transient(error.code)) return call.fail(error);
+  call.edge.note_stall(battle.id);
   if (call.edge.cut_off(battle.id)) {
     call.hls.playlists.distrust(call.listing());
     return call.fail({Code::unavailable, "this edge is cut off from the battle: use another"});
   }
+  if (error.code == Code::overloaded && lead_down(call, battle)) return;
   const Playlist* last = call.hls.playlists.repeat(call.listing());
   last != nullptr ? give_playlist(call, battle, *last) : call.fail(error);
 }
@@ -170,7 +193,7 @@ void serve_playlist(const SignedCall& call, const BattlePtr& battle) {
     call.edge.count_players(call.rendition, call.hls.players.note_poll(call.rendition));
     const Media& media = battle->spec.media;
     const CutHeader header = wire::decode<Segment>(fetched.segment.slice(1)).header;
-    const Index needed = call.listing().long_enough_at(media, fetched.kept_from);
+    const Index needed = call.listing().long_enough_at(*battle, fetched.kept_from);
     if (header.index < needed && !header.has(CutHeader::kLast) && !call.awaited_start)
       return await_start(call, needed, media.segment() * (needed - header.index));
     extend(header.index, header.has(CutHeader::kLast), fetched.kept_from);
@@ -179,7 +202,7 @@ void serve_playlist(const SignedCall& call, const BattlePtr& battle) {
     fetched ? reply(fetched) : stand_still(call, *battle, fetched.error());
   };
   const bool cold =
-      !call.again && !call.hls.playlists.knows(call.listing()) && !call.edge.cut_off(battle->id);
+      !call.again && !call.hls.playlists.is_current(call.listing()) && !call.edge.cut_off(battle->id);
   call.edge.fetch(call.rendition, std::nullopt, answer, cold ? Edge::kFetchWait : kRepeatAfter);
 }
 
@@ -206,9 +229,9 @@ void signed_init(const Call& call) {
   });
 }
 
-void fetch_piece(const SignedCall& call, const Media& media, Index number, const Reply<Tagged>& reply) {
+void fetch_piece(const SignedCall& call, const Battle& battle, Index number, const Reply<Tagged>& reply) {
   if (call.carries == Carries::bundles)
-    return call.hls.bundles.fetch(call.grant, call.rendition, media, number, reply);
+    return call.hls.bundles.fetch(call.grant, call.rendition, battle, number, reply);
   const TrackKind kind = call.carries == Carries::video ? TrackKind::video : TrackKind::sound;
   const auto take = then<Edge::Fetched>(
       call.respond, [reply, kind](const Edge::Fetched& fetched) { reply(Tagged(track_of(fetched, kind))); });
@@ -225,9 +248,8 @@ void piece(const Call& call) {
   const bool sends_video =
       kCarries != Carries::sound && call.request.message.method() == boost::beast::http::verb::get;
   with_rendition(call, kCarries, [=](const SignedCall& asked, const BattlePtr& battle) {
-    const Media& media = battle->spec.media;
-    const Duration length = media.segment() * asked.listing().step(media);
-    fetch_piece(asked, media, number, [=](const Result<Tagged>& found) {
+    const Duration length = battle->spec.media.segment() * asked.listing().step(*battle);
+    fetch_piece(asked, *battle, number, [=](const Result<Tagged>& found) {
       // Only a piece that is known to exist is worth a long wait.
       if (!found) {
         return asked.hls.playlists.lists(asked.listing(), number)

@@ -22,22 +22,16 @@ std::vector<Layout> Variants::offered(const Battle& battle) const {
 }
 
 // The addresses are relative, so that they hold behind a proxy that adds a prefix.
-std::string Variants::text(const Battle& battle, std::string_view signature, bool bundled) const {
+std::string Variants::text(const Battle& battle, std::string_view signature) const {
   const Media& media = battle.spec.media;
-  const std::vector<Layout> layouts = offered(battle);
   std::string text = "#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n";
-  if (!bundled) {
-    text += fmt::format(R"(#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="mix",NAME="Hosts",LANGUAGE="und",DEFAULT=YES,)"
-                        "AUTOSELECT=YES,CHANNELS=\"1\",URI=\"{}/{}/sound.m3u8\"\n",
-                        signature, to_string(layouts.at(0)));
-  }
-  for (const Layout layout : layouts) {
+  for (const Layout layout : offered(battle)) {
     const h264::Rect bounds = h264::picture_bounds(layout.size);
     text +=
         fmt::format(R"(#EXT-X-STREAM-INF:BANDWIDTH={0},AVERAGE-BANDWIDTH={0},CODECS="avc1.640020,mp4a.40.2",)"
-                    "RESOLUTION={1}x{2},FRAME-RATE={3}.000,CLOSED-CAPTIONS=NONE{4}\n{5}/{6}/{7}.m3u8\n",
-                    media.rung_bits_per_s[layout.rung()], bounds.width, bounds.height, media.fps,
-                    bundled ? "" : R"(,AUDIO="mix")", signature, to_string(layout), bundled ? "av" : "live");
+                    "RESOLUTION={1}x{2},FRAME-RATE={3}.000,CLOSED-CAPTIONS=NONE\n{4}/{5}/av.m3u8\n",
+                    media.rung_bits_per_s[layout.rung()], bounds.width, bounds.height, media.fps, signature,
+                    to_string(layout));
   }
   return text;
 }

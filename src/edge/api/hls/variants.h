@@ -13,7 +13,7 @@ struct Variants {
   // Those that the battle offers, the smallest first.
   std::vector<Layout> offered(const Battle& battle) const;
   // The playlist that leads to them. Unless they are `bundled`, the sound has a playlist of its own.
-  std::string text(const Battle& battle, std::string_view signature, bool bundled) const;
+  std::string text(const Battle& battle, std::string_view signature) const;
 
   auto operator<=>(const Variants&) const = default;
 
