@@ -31,5 +31,19 @@ TEST(MachineUse, CountsStolenTimeButNotNicedWorkNorOtherCores) {
   EXPECT_THAT(use.shares(Time(3s)), FieldsAre(DoubleEq(0.35), DoubleEq(0.25)));
 }
 
+TEST(MachineUse, TakesBusyCoresForFullOnlyWhileItWaitsForOne) {
+  const TempFolder folder;
+  net::MachineUse use(folder.path() / "stat", folder.path() / "schedstat");
+  const auto working = [&](int second, int waited_ms) {
+    std::ofstream(folder.path() / "stat")
+        << "cpu  0\ncpu" << sched_getcpu() << ' ' << 95 * second << " 0 " << 5 * second << " 0 0 0 0 0\n";
+    std::ofstream(folder.path() / "schedstat") << "0 " << waited_ms << "000000 " << 100 * second;
+    return use.shares(Time(second * 1s)).working;
+  };
+  working(1, 0);
+  EXPECT_DOUBLE_EQ(working(2, 1), 0.05);
+  EXPECT_DOUBLE_EQ(working(3, 100), 1);
+}
+
 }  // namespace
 }  // namespace duelcast::test

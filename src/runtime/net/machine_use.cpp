@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 #include <utility>
@@ -11,10 +12,15 @@ namespace {
 
 // It holds a whole segment's work, and enough of the kernel's ticks.
 constexpr Duration kShortestSpan = 500ms;
+// Work that gives way takes all that is left of its cores.
+constexpr double kSeemsFull = 0.8;
+// In the mean. A thread gets a core that is idle, or whose work gives way, in a few microseconds.
+constexpr uint64_t kPromptNs = 50'000;
 
 }  // namespace
 
-MachineUse::MachineUse(std::filesystem::path stat) : stat_(std::move(stat)) {}
+MachineUse::MachineUse(std::filesystem::path stat, std::filesystem::path schedstat)
+    : stat_(std::move(stat)), schedstat_(std::move(schedstat)) {}
 
 CoreShares MachineUse::shares(Time now) {
   if (now < read_at_ + kShortestSpan) return shares_;
@@ -26,6 +32,11 @@ CoreShares MachineUse::shares(Time now) {
   const auto all = static_cast<double>(ticks_.all - before.all);
   shares_ = {static_cast<double>(ticks_.working - before.working) / all,
              static_cast<double>(ticks_.stolen - before.stolen) / all};
+  const uint64_t turns = ticks_.turns - before.turns;
+  const bool is_prompt =
+      ticks_.turns > before.turns && ticks_.waited_ns - before.waited_ns < turns * kPromptNs;
+  if (is_prompt && shares_.working + shares_.stolen > kSeemsFull)
+    shares_.working = std::min(shares_.working, static_cast<double>(ticks_.kernel - before.kernel) / all);
   return shares_;
 }
 
@@ -44,8 +55,11 @@ MachineUse::Ticks MachineUse::read() const {
         stolen;
     if (!CPU_ISSET(core, &allowed)) continue;
     const uint64_t working = user + system + irq + softirq;
-    sum = {sum.working + working, sum.stolen + stolen, sum.all + working + stolen + nice + idle + disk};
+    sum = {sum.working + working, sum.stolen + stolen, sum.all + working + stolen + nice + idle + disk,
+           sum.kernel + working - user};
   }
+  uint64_t ran_ns = 0;
+  std::ifstream(schedstat_) >> ran_ns >> sum.waited_ns >> sum.turns;
   return sum;
 }
 
