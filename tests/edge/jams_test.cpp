@@ -10,6 +10,8 @@ namespace {
 
 class JamsOfAnEdge : public testing::Test {
  protected:
+  explicit JamsOfAnEdge(size_t machines = 4) : sim(make_fleet({.edges = machines, .machines = machines})) {}
+
   Node& start() {
     for (const NodeId id : edges) {
       sim.start(id, [](Node& started) {
@@ -29,14 +31,18 @@ class JamsOfAnEdge : public testing::Test {
     }
   }
   // Other traffic keeps that machine's link 100 ms behind, and no packet is lost.
-  void talk_behind_queue(NodeId at, Duration span) {
-    SimNetwork::Machine& machine = *sim.network().machine_of(at);
-    machine.budget = LinkBudget{.packets_per_s = 100'000};
-    for (const Time end = sim.now() + span; sim.now() < end; talk_for(20ms))
-      machine.free_at = sim.now() + 100ms;
+  void talk_behind_queue(NodeId at, Duration span) { talk_behind_queues({at}, span); }
+  void talk_behind_queues(const std::vector<NodeId>& slow, Duration span) {
+    for (const Time end = sim.now() + span; sim.now() < end; talk_for(20ms)) {
+      for (const NodeId at : slow) {
+        SimNetwork::Machine& machine = *sim.network().machine_of(at);
+        machine.budget = LinkBudget{.packets_per_s = 100'000};
+        machine.free_at = sim.now() + 100ms;
+      }
+    }
   }
 
-  Sim sim{make_fleet({.edges = 4, .machines = 4})};
+  Sim sim;
   std::span<const NodeId> edges = sim.fleet().with_role(Role::edge);
   Node& node = start();
   Jams jams{node};
@@ -67,6 +73,24 @@ TEST_F(JamsOfAnEdge, CountForTheCloseOnceTheirPacketsProveLost) {
   EXPECT_TRUE(jams.jammed());
   talk_for(1s);
   EXPECT_GE(jams.links_jammed_at(), began);
+}
+
+class JamsInALargeFleet : public JamsOfAnEdge {
+ protected:
+  JamsInALargeFleet() : JamsOfAnEdge(20) {}
+};
+
+TEST_F(JamsInALargeFleet, AreNotShownByFarMachinesThatAreSick) {
+  const Homes& homes = sim.fleet().homes();
+  const auto near = homes.neighbours(homes.machine_of(node.id()), Role::edge);
+  std::vector<NodeId> far;
+  std::ranges::copy_if(edges.subspan(1), std::back_inserter(far),
+                       [&](NodeId id) { return std::ranges::count(near, homes.machine_of(id)) == 0; });
+  talk_for(2s);
+  talk_behind_queues(far, 3s);
+  EXPECT_FALSE(jams.jammed());
+  talk_behind_queue(node.id(), 500ms);
+  EXPECT_TRUE(jams.jammed());
 }
 
 }  // namespace
