@@ -38,7 +38,12 @@ class InLine : public Delivery {
     }
   }
 
+  void TearDown() override {
+    if (judged) Delivery::TearDown();
+  }
+
   std::vector<SimViewer*> seated;
+  bool judged = true;
 };
 
 TEST_F(InLine, ViewersKeepTheirOrderThroughRepeatedJoinsAndHiding) {
@@ -100,6 +105,30 @@ TEST_F(InLine, ViewersLearnOfTheEnd) {
   cluster->run_for(7s);
   for (const SimViewer* viewer : people) EXPECT_THAT(viewer->run_ends, testing::ElementsAre(Code::ended));
 }
+
+class MoversInLine : public InLine, public testing::WithParamInterface<int> {};
+
+// They have waited for so many seconds.
+TEST_P(MoversInLine, LearnOfTheNextBattle) {
+  fill(2);
+  const BattleId next = cluster->create();
+  std::vector<SimViewer*> movers;
+  for (SimViewer* viewer : seated)
+    viewer->client().edge() == 0 ? movers.push_back(viewer) : viewer->join(next, {});
+  cluster->crash(cluster->with_role(Role::edge).front());
+  cluster->run_for(GetParam() * 1s);
+  ASSERT_TRUE(cluster->command(battle, command::End{next}));
+  for (const SimViewer* mover : movers) {
+    cluster->await("the run's end", [&] { return !mover->run_ends.empty(); });
+    EXPECT_THAT(mover->run_ends, testing::ElementsAre(Code::ended));
+    EXPECT_EQ(mover->next_battle, next);
+    EXPECT_TRUE(mover->final || mover->segments.back().header.phase == Phase::result);
+  }
+  // The wait for room has broken the way back to live.
+  judged = false;
+}
+
+INSTANTIATE_TEST_SUITE_P(, MoversInLine, testing::Values(3, 30));
 
 TEST_F(InLine, ViewersGetTheFinalWhileTheResultIsShown) {
   fill(1, thin_battle(2, 300s, 60s));

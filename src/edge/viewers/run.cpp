@@ -5,6 +5,9 @@
 namespace duelcast {
 namespace {
 
+// Of an ended battle. That covers a result of the default length.
+constexpr Duration kShortRest = 15s;
+
 Newcomer newcomer_for(Time now, const Outlet& outlet, const protocol::Join& join, bool watching) {
   if (outlet.turned_out()) return Newcomer::fresh;
   if (watching) return Newcomer::staying;
@@ -57,9 +60,9 @@ void Run::open(const Result<Battles::Held>& battle, const Grant& grant) {
   if (layout.focus == protocol::kOwnRoomFocus)
     layout.focus = default_focus(this->battle(), grant, layout.size);
   if (next_ && admit(layout) == Code::overloaded) Place::lend_old(audience_.places, grant.token);
-  if (Code code = admit(layout); code != Code::ok) {
-    // No room will be of use to it any more.
-    if (code == Code::overloaded && this->battle().phase == Phase::ended) code = Code::ended;
+  if (const Code code = admit(layout); code != Code::ok) {
+    // It would wait for room in vain, and only RunEnded names the next battle.
+    if (code == Code::overloaded && this->battle().phase == Phase::ended) return end_joined(layout);
     const bool stranger = newcomer_ == Newcomer::fresh && !outlet_.turned_out() && !waited_;
     in_line_ = code == Code::overloaded && (!stranger || audience_.line.takes_strangers());
     join_.layout = layout;
@@ -117,6 +120,9 @@ Code Run::admit(Layout layout) const {
     return Code::ended;
   if (!offers(battle(), layout)) return Code::unknown_layout;
   if (audience_.draining()) return Code::draining;
+  // A run that has little left takes no place for long.
+  if (battle().phase == Phase::ended && media().segment() * (*battle().newest - *next_) <= kShortRest)
+    return Code::ok;
   return audience_.admission.admit(bits_per_s(layout), newcomer_) ? Code::ok : Code::overloaded;
 }
 
@@ -124,16 +130,20 @@ Code Run::admit(Layout layout) const {
 void Run::end_in(Layout layout, Code code) {
   if (code == Code::ended && next_ && battle().newest) {
     if (*next_ <= *battle().newest) return end(Code::out_of_window);
-    if (*next_ == *battle().newest + 1 && !std::exchange(started_, true)) {
-      const protocol::Terms terms =
-          terms_for(audience_.node().now(), outlet_.transit(), outlet_.steering(), media().segment(),
-                    media().segment_budget(layout.rung()), Risk::none, false);
-      outlet_.queue(terms);
-      outlet_.stated(terms);
-      outlet_.queue(joined(layout));
-    }
+    if (*next_ == *battle().newest + 1 && !started_) return end_joined(layout);
   }
   end(code);
+}
+
+void Run::end_joined(Layout layout) {
+  started_ = true;
+  const protocol::Terms terms =
+      terms_for(audience_.node().now(), outlet_.transit(), outlet_.steering(), media().segment(),
+                media().segment_budget(layout.rung()), Risk::none, false);
+  outlet_.queue(terms);
+  outlet_.stated(terms);
+  outlet_.queue(joined(layout));
+  end(Code::ended);
 }
 
 bool Run::can_shrink(Layout layout, bool automatic) const {

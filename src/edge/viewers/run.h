@@ -133,6 +133,7 @@ class Run {
   uint32_t bits_per_s(Layout layout) const { return media().rung_bits_per_s[layout.rung()]; }
   Code admit(Layout layout) const;
   void end_in(Layout layout, Code code);
+  void end_joined(Layout layout);
   void follow(Layout layout, Need need);
   Need need_to_go_on() const { return next_ ? Need::running : Need::joining; }
   bool can_shrink(Layout layout, bool automatic) const;
