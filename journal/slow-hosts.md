@@ -15,4 +15,14 @@
 - **A report names a cut.** So a repeated one counts once, and the seat's next host is not hit.
 - **She returns by herself,** after 10 s and then twice as long each time. A ban for the whole battle would make one odd frame cost her the match. Each return costs her battle a few pictures if she is still slow.
 
+## Just under the limit
+
+A model-made test of the fix sent two hosts' chunks that each took 0.7 of a core. On a mixer with one thread nobody was left out, their battle got 0 of 56 pictures, and another got 7.
+
+| Option | Verdict |
+|---|---|
+| A limit far below a core for every seat | It would leave honest hosts out on a slow CPU that has room for them |
+| A multiple of what the mixer has booked for the chunk | Those chunks took only about six times that, so the margin is thin for a slow CPU |
+| **Three times the booking, but only while decoders take half of the mixing threads** | Chosen. There is then both harm and somebody to blame. Chunks that look dear are booked as dear, and admission shares that out |
+
 A mixer tells the member that it follows, which is the leader unless they are cut off from each other. Her battle then stays dark until they meet.

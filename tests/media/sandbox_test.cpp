@@ -148,12 +148,38 @@ TEST(Sandbox, AChunkThatRunsOutOfTimeGivesNoSegment) {
 TEST(Pace, BlamesOnlyChunksThatKeepTakingLongerThanTheyLast) {
   const Media media{.segment_ms = 250};
   decoding::Pace pace;
-  for (Index index = 1; index < 100; ++index) pace.note(media, index, index % 4 == 0 ? 600ms : 100ms);
+  for (Index index = 1; index < 100; ++index)
+    pace.note(index, index % 4 == 0 ? 600ms : 100ms, media.segment());
   EXPECT_EQ(pace.slow_at(), 0);
-  for (Index index = 100; index < 110; ++index) pace.note(media, index, 300ms);
+  for (Index index = 100; index < 110; ++index) pace.note(index, 300ms, media.segment());
   EXPECT_EQ(pace.slow_at(), 109);
-  pace.note(media, 110, 240ms);
+  pace.note(110, 240ms, media.segment());
   EXPECT_EQ(pace.slow_at(), 109);
+}
+
+// Two hosts whose chunks each take two thirds of their time fill one thread, and are no burden to eight.
+TEST(Pace, BlamesChunksFarDearerThanTheyLookOnlyOnABusyMixer) {
+  const auto chunks = poisoned_stream("");
+  const Tile tile = tile_of_stream(kSlowVideo, chunks, 0);
+  for (const size_t threads : {1, 64}) {
+    decoding::use_decoders(1, threads);
+    std::array<decoding::HostStream, 3> seats;
+    for (Index index = 1; index <= 8; ++index) {
+      for (const size_t seat : {0, 1})
+        seats[seat].note_cost(kSlowVideo, tile, index, kSlowVideo.segment() * 2 / 3);
+      seats[2].note_cost(kSlowVideo, tile, index, kSlowVideo.segment() / 10);
+    }
+    EXPECT_EQ(seats[0].pace().slow_at(), threads == 1 ? 8 : 0);
+    EXPECT_EQ(seats[2].pace().slow_at(), 0);
+  }
+}
+
+TEST(Pace, TheDecodersLoadIsWhatTheyHaveLatelyTakenOfACore) {
+  decoding::DecodingLoad load;
+  Time now{};
+  for (int job = 0; job < 1000; ++job) load.add(now += 10ms, 7ms);
+  EXPECT_NEAR(load.add(now, 0s), 0.7, 0.01);
+  EXPECT_LT(load.add(now + 5s, 0s), 0.01);
 }
 
 // Edges read headers without FFmpeg.

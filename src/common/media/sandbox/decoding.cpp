@@ -25,7 +25,7 @@ h264::Clip lone_pictures(const Media& media, std::string_view chunk, size_t fram
 
 h264::Clip pictures_of(const Media& media, const Tile& tile, size_t frames, HostStream& stream, Index index) {
   const bool held = tile.state == TileState::held;
-  const auto spent = [&](Duration cost) { stream.pace().note(media, index, cost); };
+  const auto spent = [&](Duration cost) { stream.note_cost(media, tile, index, cost); };
   const h264::Clip all = link_of(media, tile.chunk.view()).in_stream()
                              ? stream.pictures(media, tile, index)
                              : lone_pictures(media, tile.chunk.view(), frames, held, spent);

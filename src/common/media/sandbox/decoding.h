@@ -8,8 +8,9 @@
 
 namespace duelcast::decoding {
 
-// From now on decoders do the work. So many start at once, and more as they are taken.
-void use_decoders(size_t count);
+// From now on decoders do the work. So many start at once, and more as they are taken. They work for so
+// many mixing threads.
+void use_decoders(size_t count, size_t threads = SIZE_MAX);
 
 // Both throw Refusal for damage. What crashes a fresh decoder counts as that. They throw TooSlow for what
 // takes too long, and other exceptions if no decoder runs.

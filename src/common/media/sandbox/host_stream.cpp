@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/media/h264/costs.h"
 #include "common/media/h264/stream_decoder.h"
 #include "common/media/sandbox/lease.h"
 #include "common/media/tracks.h"
@@ -148,7 +149,13 @@ h264::Clip HostStream::pictures(const Media& media, const Tile& tile, Index inde
   place.idle_cuts = 0;
   const std::shared_ptr<Cursor> cursor = place.cursor;
   lock.unlock();
-  return cursor->pictures(media, path, [&](Duration cost) { pace_.note(media, index, cost); });
+  return cursor->pictures(media, path, [&](Duration cost) { note_cost(media, tile, index, cost); });
+}
+
+void HostStream::note_cost(const Media& media, const Tile& tile, Index index, Duration cost) {
+  const bool busy = are_busy_after(cost);
+  pace_.note(index, cost,
+             busy ? Pace::allowed_when_busy(media, h264::cost_of_tile(media, tile)) : media.segment());
 }
 
 bool HostStream::is_behind(const Media& media, const Tile& tile, Index index) const {

@@ -22,8 +22,8 @@ class HostStream {
   bool is_behind(const Media& media, const Tile& tile, Index index) const;
   // Call it for every cut. It lets go of the cursors that are no longer used.
   void age();
-  // Of all the seat's chunks, also those that stand alone.
-  Pace& pace() { return pace_; }
+  // Call it for each of the seat's chunks that is decoded for that tile, also for one that stands alone.
+  void note_cost(const Media& media, const Tile& tile, Index index, Duration cost);
   const Pace& pace() const { return pace_; }
 
  private:

@@ -89,6 +89,9 @@ class Pool {
     idle_.pop_front();
   }
 
+  std::atomic<size_t> threads = SIZE_MAX;
+  DecodingLoad load;
+
  private:
   void add_fresh() {
     auto fresh = std::make_unique<Decoder>();
@@ -110,7 +113,15 @@ Pool& pool() {
 
 }  // namespace
 
-void use_decoders(size_t count) { pool().keep_ready(count); }
+void use_decoders(size_t count, size_t threads) {
+  pool().threads = threads;
+  pool().keep_ready(count);
+}
+
+bool are_busy_after(Duration cost) {
+  const Time now(std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch()));
+  return 2 * pool().load.add(now, cost) > static_cast<double>(pool().threads);
+}
 
 bool uses_decoders() { return pool().is_used(); }
 

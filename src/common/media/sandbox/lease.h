@@ -11,6 +11,8 @@ class Decoder;
 
 // Whether `use_decoders` has been called.
 bool uses_decoders();
+// Counts a job's time on a core, and says whether the decoders now take over half of the mixing threads.
+bool are_busy_after(Duration cost);
 
 // A decoder that one thread at a time has to itself.
 class Lease {
