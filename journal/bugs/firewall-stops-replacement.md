@@ -8,4 +8,4 @@
 
 **Fix.** They also ask each machine on port 6990 for what it has read of its own members. They log why a move is held, and `status` names members without a spare.
 
-**Test.** None in the repository, as it takes over 2 minutes on real processes. The case that showed it then had the move after 130 s.
+**Test.** `MachinesCalls.TellOfMembersWhoseAdminPortsAreClosed`. The case that showed it then had the move after 130 s.

@@ -10,4 +10,4 @@
 
 **What stays open.** Where the system shows no serial, an image at a new address has exactly what a machine has whose address has changed, and the original what it has after a power cut. Both of those must run.
 
-**Test.** `DiskImages.AFolderOnAnotherDiskIsACopyThoughAllItsBytesAreTheSame`, on a tree of files that stands for /sys. No real image was tried.
+**Test.** `DiskImages.AFolderOnAnotherDiskIsACopyThoughAllItsBytesAreTheSame`, on a tree of files that stands for /sys. No real image was tried. `DiskImages.AreKnownWithoutASerial` is expected to fail.

@@ -137,6 +137,11 @@ class PlannedMachines : public testing::Test {
     change(file);
     visit.submit(file, joining::head_of(file, "fleet.toml"), /*force=*/false);
   }
+  bool has_members(const std::string& name) const {
+    const joining::Page* page = sim.newest().find(name);
+    EXPECT_NE(page, nullptr) << name << " is forgotten";
+    return page != nullptr && page->has_members;
+  }
   std::string url() const { return sim.newest().file().node("edge1").member.url; }
 
   Machines sim{file_behind_a_proxy()};
@@ -163,14 +168,14 @@ TEST_F(PlannedMachines, ThatLoseTheirLastNodeStayListedAndAreSparesAgain) {
   settle();
   sim.crash(sim["m0"]);
   sim.run_for(joining::Watch::kForgotten + 1min);
-  ASSERT_TRUE(sim.newest().find("spare")->has_members);
+  ASSERT_TRUE(has_members("spare"));
   sim["m0"].self.lasting = false;
   sim["m0"].self.zone = "";
   sim.start(sim["m0"]);
   settle();
   sim.crash(sim["spare"]);
   sim.run_for(joining::Watch::kLost + 20s);
-  EXPECT_TRUE(sim.newest().find("m0")->has_members);
+  EXPECT_TRUE(has_members("m0"));
 }
 
 TEST_F(PlannedMachines, ThatReplaceAnotherAndNeverBootLoseTheirMembers) {
@@ -181,7 +186,7 @@ TEST_F(PlannedMachines, ThatReplaceAnotherAndNeverBootLoseTheirMembers) {
   edit([&](FleetFile& file) { replace_machine(file, "m0", {"m9", sim.new_address(), 1, "a"}); });
   sim.run_for(joining::Watch::kLost + 20s);
   EXPECT_EQ(sim.state_of("m9"), MachineState::silent);
-  EXPECT_TRUE(sim.newest().find("spare")->has_members);
+  EXPECT_TRUE(has_members("spare"));
 }
 
 TEST_F(PlannedMachines, KeepTheirMembersThroughALongBackup) {
@@ -190,9 +195,9 @@ TEST_F(PlannedMachines, KeepTheirMembersThroughALongBackup) {
   settle();
   sim.leave(sim["m0"]);
   sim.run_for(joining::Watch::kLostAfterAStop - 1min);
-  EXPECT_TRUE(sim.newest().find("m0")->has_members);
+  EXPECT_TRUE(has_members("m0"));
   sim.run_for(2min);
-  EXPECT_FALSE(sim.newest().find("m0")->has_members);
+  EXPECT_FALSE(has_members("m0"));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "base/files.h"
 #include "base/temp_folder.h"
 #include "fleet/carry_notes.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -41,6 +42,16 @@ TEST(DiskImages, AFolderOnAnotherDiskIsACopyThoughAllItsBytesAreTheSame) {
   EXPECT_TRUE(notes.is_copy("m1"));
   notes.settle(node, 1);
   EXPECT_FALSE(notes.is_copy("m1"));
+}
+
+// What an image has is then just what the original has after a change of its address.
+TEST(DiskImages, AreKnownWithoutASerial) {
+  const TempFolder folder;
+  const TempFolder root;
+  const CarryNotes notes(folder.path(), root.path());
+  notes.settle({.machine = "m1"}, 1);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(notes.is_copy("m1")) << "it passes for the original",
+                   "passes for the original");
 }
 
 }  // namespace

@@ -3,11 +3,13 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "app/machine/machine_disk.h"
 #include "base/files.h"
 #include "base/temp_folder.h"
 #include "fleet/fleet_plan.h"
-#include "fleet/joining/post.h"
+#include "fleet/joining/live_world.h"
 
 namespace duelcast::test {
 namespace {
@@ -41,6 +43,28 @@ TEST(MachinesCalls, NeedTheSecretAndAReleaseThatCanRunInTheFleet) {
   EXPECT_EQ(
       outcome_of_call({11, 0}, {12, 12}).message,
       "its release has format 12 in a fleet of format 12, and this one has 11: install the fleet's release");
+}
+
+TEST(MachinesCalls, TellOfMembersWhoseAdminPortsAreClosed) {
+  const auto pid = static_cast<unsigned>(getpid());
+  const std::string address = fmt::format("127.{}.{}.{}", 128 + (pid >> 16U), pid >> 8U & 255U, pid & 255U);
+  FleetFile file{.secrets = Secrets::generate(), .join = Joining()};
+  grow(file, {.cell_size = 1});
+  place_on_machines(file, {{"m1", address}});
+  boost::asio::io_context io;
+  joining::LiveWorld world(io, file.secrets.node);
+  world.post.release.fleet = kFormat;
+  world.post.listen(address, [](const joining::Call& call) {
+    joining::Answer answer{{{call.to}}};
+    if (call.wants_statuses) answer.statuses["stage0"] = R"({"name": "stage0", "machine": "m1"})";
+    return answer;
+  });
+  std::thread machine([&] { io.run(); });
+  const joining::CellsHealth health = world.inspect(file, {1, 2});
+  io.stop();
+  machine.join();
+  EXPECT_THAT(health.at(1).running, testing::ElementsAre("stage0"));
+  EXPECT_THAT(health.at(2).running, testing::IsEmpty());
 }
 
 TEST(MachinesDisks, AnEditionThatIsDamagedOrOfAnotherFleetCountsAsLost) {

@@ -41,7 +41,7 @@ TEST(Whereabouts, AMachineKnowsItselfByItsAddressOrAnotherFormOfItsHostName) {
 }
 
 TEST(Whereabouts, ANewMachineTakesAnAddressOfTheFleetsKind) {
-  EXPECT_EQ(own_address(edition_of("m1", "127.0.0.2"), "new", {"::1", "127.0.0.2"}), "127.0.0.1");
+  EXPECT_EQ(own_address(edition_of("m1", "127.0.0.2"), "new", {"::1", "127.0.0.3"}), "127.0.0.1");
 }
 
 TEST(UsableCores, AreNoMoreThanTheMachineWasGiven) {

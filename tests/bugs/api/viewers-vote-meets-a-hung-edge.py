@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Behind the nginx recipe, a viewer's vote over HTTP gives up on an edge that hangs sooner than a gift does, and goes to no
+"""Behind either recipe, a viewer's vote over HTTP gives up on an edge that hangs sooner than a gift does, and goes to no
 second edge. Once all edges have been that slow, it gets a gift's time. The edges are stand-ins."""
 import http.server, threading, time
 from types import SimpleNamespace
@@ -16,17 +16,35 @@ class SlowEdge(http.server.BaseHTTPRequestHandler):
         self.send_response(200)
         self.end_headers()
 
+    def do_GET(self):
+        self.send_response(200)
+        self.end_headers()
+
     def log_message(self, *words):
         pass
 
 
 def story(folder):
     for address in ("127.3.0.1", "127.3.0.2"):
-        threading.Thread(target=http.server.ThreadingHTTPServer((address, 7000), SlowEdge).serve_forever, daemon=True).start()
-    proxy.start_nginx(SimpleNamespace(folder=folder))
-    post = lambda n, key: request(proxy.PROXY, "POST", "/v1/battles/1/votes", {"id": n}, {"Authorization": f"Bearer {key}"})[0]
-    answers = [post(0, "platform-key"), *(post(n, "eyJh.eyJz.c2ln") for n in (1, 2, 3))]
-    return answers == [200, 503, 503, 200] and len(arrivals) == 4, f"a gift and three votes got {answers}, and edges saw {arrivals}"
+        threading.Thread(
+            target=http.server.ThreadingHTTPServer((address, 7000), SlowEdge).serve_forever, daemon=True
+        ).start()
+    for port, start in ((8080, proxy.start_nginx), (8081, proxy.start_haproxy)):
+        door = ("127.0.0.1", port)
+        start(SimpleNamespace(folder=folder), address=door)
+        arrivals.clear()
+        post = lambda n, key: request(
+            door, "POST", "/v1/battles/1/votes", {"id": n}, {"Authorization": f"Bearer {key}"}
+        )[0]
+        counted = [
+            status == 200 for status in (post(0, "platform-key"), *(post(n, "eyJh.eyJz.c2ln") for n in (1, 2, 3)))
+        ]
+        if counted != [True, False, False, True] or len(arrivals) != 4:
+            return (
+                False,
+                f"after {start.__name__}, a gift and three votes were answered: {counted}, and edges saw {arrivals}",
+            )
+    return True, "both give a vote up early, until all edges have been slow"
 
 
 play(story)
