@@ -196,16 +196,35 @@ void fill_door(Cluster& cluster, NodeId edge) {
     cluster.sim().after(tick * 100ms, edge, [&cluster, edge] { cluster.edge(edge)->edge.turned_away(); });
 }
 
-// Without the unheard voter, nodes see just what they do in HasAFirstVoteThatMeetsFullDoorsWithoutALoss.
+// Nodes see just what they do in HasAFirstVoteThatMeetsFullDoorsWithoutALoss.
 TEST(Close, IsNotHeldUpByFullDoorsWithoutALoss) {
-  for (const bool with_unheard : {true, false}) {
-    Contest contest(1, 0s, kSixEdges);
-    SimViewer* unheard = with_unheard ? &contest.cluster.join(contest.battle, {}, 3) : nullptr;
-    contest.run_to(kVoting - 2s);
-    if (with_unheard) unheard->go_offline(true);
-    for (const NodeId edge : contest.cluster.with_role(Role::edge)) fill_door(contest.cluster, edge);
-    EXPECT_NEAR(contest.judge() / 1ms, kClose / 1ms, 300);
+  Contest contest(1, 0s, kSixEdges);
+  contest.run_to(kVoting - 2s);
+  for (const NodeId edge : contest.cluster.with_role(Role::edge)) fill_door(contest.cluster, edge);
+  EXPECT_NEAR(contest.judge() / 1ms, kClose / 1ms, 300);
+}
+
+// Its connection breaks, and it gets in again once the doors are open.
+TEST(Close, HasTheVoteOfAnEnrolledVoterWhoMeetsFullDoorsWithoutALoss) {
+  Contest contest(1, 0s, kSixEdges);
+  contest.run_to(kVoting - 2s);
+  contest.viewers[0]->go_offline(true);
+  for (const NodeId edge : contest.cluster.with_role(Role::edge)) fill_door(contest.cluster, edge);
+  contest.run_to(kVoting + 9s);
+  contest.viewers[0]->go_offline(false);
+  EXPECT_LE(contest.judge(), kVoting + 10s);
+}
+
+TEST(Close, IsNotForcedByFullDoorsWithoutALoss) {
+  Contest contest(1, 0s, kSixEdges);
+  Cluster& cluster = contest.cluster;
+  cluster.join(contest.battle, {}, 3).go_offline(true);
+  for (Duration age = kVoting - 2s; age < kClose + 60s; age += 10s) {
+    contest.run_to(age);
+    for (const NodeId edge : cluster.with_role(Role::edge)) fill_door(cluster, edge);
   }
+  contest.run_to(kClose + 57s);
+  EXPECT_EQ((*cluster.command(contest.battle, command::Read{}))->outcome, Outcome::exact);
 }
 
 // The edge's stall delays its last ping, whose answer then comes about 0.55 s after the scheduled close.

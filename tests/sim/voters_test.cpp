@@ -945,11 +945,15 @@ TEST(LostEdge, ItsVotersAreMissedAfterARollingRestartInWhichNoEdgeTellsOfTheBatt
 }
 
 // Six vote once under a room's token without watching, and their edge dies. So many `others` watch elsewhere.
-BattlePtr final_with_room_voters(size_t others) {
+BattlePtr final_with_room_voters(size_t others, bool show_passes = false) {
   Cluster cluster;
   const BattleId battle = cluster.create(thin_battle(2, 20s));
   join(cluster, battle, others, 1);
-  for (uint64_t id = 0; id < 6; ++id) cluster.add_viewer(2).resend({.battle = battle, .vote = {{id, 1}, 0}});
+  for (uint64_t id = 0; id < 6; ++id) {
+    SimViewer& voter = cluster.add_viewer(2);
+    voter.line().shows_pass = show_passes;
+    voter.resend({.battle = battle, .vote = {{id, 1}, 0}});
+  }
   cluster.run_for(8s);
   cluster.crash(node_id("edge2"));
   return await_final(cluster, battle);
@@ -959,7 +963,11 @@ TEST(LostEdge, AMinorityThatNoOtherEdgeWouldReportIsNotAwaited) {
   expect_unheard(final_with_room_voters(10), Outcome::exact, 6);
 }
 
-// Their new sockets name no battle, so they look just like an audience that is cut off.
+TEST(LostEdge, AMajorityThatHasMovedWithNothingToSendIsHeardByItsPasses) {
+  expect_unheard(final_with_room_voters(2, true), Outcome::exact, 0);
+}
+
+// Without passes their new sockets name no battle, so they look just like an audience that is cut off.
 TEST(LostEdge, AMajorityThatHasMovedWithNothingToSendIsStatedAsUnheard) {
   expect_unheard(final_with_room_voters(2), Outcome::forced, 6);
 }

@@ -19,13 +19,16 @@ namespace duelcast {
 // What one kind of holder may take of a room.
 struct FairShare {
   size_t open_eighths;
-  // Beyond the open part, a holder may have one part in so many of what is free.
+  // Beyond the open part, a holder may have one part in so many of what is free. That fraction shrinks with what
+  // is free, or each further greedy holder would take the same share of the rest, and a few dozen all of it.
   size_t parts;
 
   constexpr size_t open_part(size_t room) const { return room / 8 * open_eighths; }
   // `held` gives what the holder has. It is called only beyond the open part.
   bool allows(size_t room, size_t used, std::invocable auto held) const {
-    return used < open_part(room) || (used < room && held() * parts < room - used);
+    if (used < open_part(room)) return true;
+    const size_t free = room - std::min(room, used);
+    return free > 0 && held() * parts <= free * free / (room - open_part(room));
   }
 };
 

@@ -135,6 +135,8 @@ struct Entry {
     kResumed = 256,
     // It has not just joined and stayed: it has moved, used HTTP or a second socket, or gone missing.
     kSingled = 512,
+    // From format 12 on: a ban has ended a visit, of which its client may know nothing.
+    kBanned = 1024,
   };
   // So that one token cannot fill the roster.
   static constexpr size_t kMostVisits = 32;

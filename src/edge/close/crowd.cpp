@@ -188,7 +188,8 @@ void Crowd::part(Attendee& attendee) {
   Visit* const visit = person->find(attendee.run);
   if (visit == nullptr) return;
   if (attendee.parting == unserved) change(*person, *visit, [&] { visit->withdraw(); });
-  if (attendee.parting == left) {
+  if (attendee.parting == banned && node_.format() >= 12) flag(*person, Entry::kBanned);
+  if (attendee.parting >= left) {
     clear(*person, attendee, Visit::Event::left, attendee.parted_at);
   } else if (visit->run().counted && visit->open()) {
     flag(*person, Entry::kSingled);

@@ -119,13 +119,13 @@ void Voter::end_last_visit(const BattleId& id, const Grant& grant) {
 
 void Voter::leave_if_banned(const Grant& grant) {
   part([&](const Attendee& attendee) {
-    return voters_.bans(attendee.battle, grant) ? std::optional(Parting::left) : std::nullopt;
+    return voters_.bans(attendee.battle, grant) ? std::optional(Parting::banned) : std::nullopt;
   });
 }
 
 void Voter::leave_banned(const BattleId& id) {
   part([&](const Attendee& attendee) {
-    return attendee.battle == id ? std::optional(Parting::left) : std::nullopt;
+    return attendee.battle == id ? std::optional(Parting::banned) : std::nullopt;
   });
 }
 

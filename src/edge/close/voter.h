@@ -44,7 +44,7 @@ class Voter {
 
   // 0 after a Leave, or if its client has shown none.
   protocol::Visit visit() const { return visit_; }
-  bool has_pass() const { return !pass_.empty(); }
+  const std::string& pass() const { return pass_; }
   bool has_shown_visit() const { return has_shown_visit_; }
   // See Crowd, for any of its battles.
   Duration time_for_last_word() const;

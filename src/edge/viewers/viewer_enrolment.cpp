@@ -1,9 +1,12 @@
 // How a viewer's connection enters the roster, and answers the close's pings.
+#include "edge/close/passes.h"
 #include "edge/viewers/viewer.h"
 
 namespace duelcast {
 
 void Viewer::take_visit(protocol::Visit visit, std::string pass) {
+  if (!pass.empty() && runs_ == 0 && idle_at_ == kNever && !grant_.only_watches)
+    wake_.set_by(idle_at_ = last_heard_ + deadline::kVoteRetry);
   voter_.show_visit(visit, std::move(pass));
   if (visit != 0) probed_from_ = std::min(probed_from_, last_heard_);
 }
@@ -20,7 +23,7 @@ void Viewer::enrol_run(bool travelled) {
   if (pictured_) return attend({Attendee::Way::resume, *pictured_});
   if (!run_->over()) {
     attend({Attendee::Way::join, last_heard_, travelled});
-  } else if (voter_.has_pass()) {
+  } else if (!voter_.pass().empty()) {
     attend({Attendee::Way::resume, last_heard_});
   } else if (std::ranges::count(token_answers_, Code::ok) > 0) {
     attend({.pictured = last_heard_});
@@ -28,13 +31,14 @@ void Viewer::enrol_run(bool travelled) {
   run_->withhold(!stands_by_ && voter_.awaits_roster(run_->battle_id()));
 }
 
-// One that only votes names no battle when it comes from another edge, which misses it.
+// One that only votes names no battle when it comes from another edge, which misses it. Its token or its pass may.
 void Viewer::enrol_if_idle(Time now) {
   if (now < idle_at_) return;
   idle_at_ = kNever;
-  if (runs_ > 0 || voter_.attends() || !grant_.battle) return;
+  const std::optional<BattleId> id = grant_.battle ? grant_.battle : battle_of_pass(voter_.pass());
+  if (runs_ > 0 || voter_.attends() || !id) return;
   if (!audience_.welcomed(number_)) return void(idle_at_ = now + deadline::kVoteRetry);
-  audience_.battles.get(*grant_.battle, &grant_, {},
+  audience_.battles.get(*id, &grant_, {},
                         [&audience = audience_, number = number_](const Result<Battles::Held>& copy) {
                           if (Viewer* viewer = audience.find(number); viewer != nullptr && copy)
                             viewer->voter_.arrive((*copy)->battle->id, viewer->grant_, {Attendee::Way::idle});

@@ -68,6 +68,8 @@ class Census {
     roster_.for_each_name([&](const auto& entries) {
       const roster::Stamp heard = last_heard(entries);
       const roster::Stamp on_socket = last_on_socket(entries);
+      // Its client may go on under another `sub` with the same visit, which the ban does not clear.
+      const bool banned = std::ranges::any_of(std::views::values(entries), [](const Entry& entry) { return entry.has(Entry::kBanned); });
       for (const auto& [key, entry] : entries) {
         const Roster::Life& life = lives_.at(key.second);
         const bool answered = life.has_answered(entry);
@@ -81,7 +83,7 @@ class Census {
           if (answered) visit.state = roster::Visit::State::signed_off;
           // An entry may be reported later than its number.
           if (in_unheard) visit.state = roster::Visit::State::open;
-          Visitor& visitor = visitors[visit.id];
+          Visitor& visitor = visitors[banned ? visit.id ^ key.first : visit.id];
           visitor.add(visit, counted || in_voters || (visit.counted && visit.used), heard);
           visitor.previews = visit.glance && on_socket > *visit.used + kReportDelay;
           count_.voters -= in_voters ? 1 : 0;
