@@ -36,7 +36,7 @@ class IngestDoors : public IngestGate, public testing::WithParamInterface<Door> 
       callers.emplace_back(*this, "host0",
                            call::Dial{.battle = GetParam() == Door::whip ? BattleId() : battle,
                                       .token = is_moderator ? "" : token,
-                                      .platform_key = is_moderator ? call::key_mark("first") : 0},
+                                      .feed = is_moderator ? call::key_mark("first") : 0},
                            NodeId::none);
     }
     sim.run_for(wait);

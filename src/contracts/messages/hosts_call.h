@@ -58,10 +58,12 @@ struct State {
   bool operator==(const State&) const = default;
 };
 
-// Tells one platform key from another, and gives nothing of it away. It is never 0.
+// It is above any Feed::since.
+inline constexpr uint64_t kLeastKeyMark = 1ULL << 63U;
+// Tells one platform key from another, and gives nothing of it away.
 inline uint64_t key_mark(std::string_view platform_key) {
   return std::bit_cast<uint64_t>(wire::decode<std::array<uint32_t, 2>>(hmac_sha256(platform_key, "call"))) |
-         1U;
+         kLeastKeyMark;
 }
 
 struct Dial {
@@ -75,10 +77,8 @@ struct Dial {
   std::string offer;
   Rank rank{};
   // The Feed::since of the device, if it feeds her seat. It is then heard only while it has that seat.
+  // For the platform: the key_mark of the key that it has shown, which a node of 0.11.0 ignores.
   uint64_t feed = 0;
-  wire::Since<12> since12{};
-  // For the platform: the key_mark of the key that it has shown.
-  uint64_t platform_key = 0;
 };
 
 // It is answered once the state's revision is above `after`, and within kHeld in any case.

@@ -57,12 +57,12 @@ void dial_call(const Call& call) {
   const HttpRequest& request = call.request;
   const std::optional<std::string> last = request.query("instead_of");
   const NodeId avoided = last ? call::parse_id(*last).node : NodeId::none;
-  const call::Dial dial{.battle = call.battle_id(),
-                        .token = call.from_platform() ? "" : call.credential(),
-                        .offer = offer_in(request),
-                        .rank = {number_in_query(request, "since"), number_in_query(request, "dial")},
-                        .feed = number_in_query(request, "feed"),
-                        .platform_key = call.from_platform() ? call::key_mark(call.credential()) : 0};
+  const call::Dial dial{
+      .battle = call.battle_id(),
+      .token = call.from_platform() ? "" : call.credential(),
+      .offer = offer_in(request),
+      .rank = {number_in_query(request, "since"), number_in_query(request, "dial")},
+      .feed = call.from_platform() ? call::key_mark(call.credential()) : number_in_query(request, "feed")};
   call.with_battle([&node = call.node, dial, avoided, respond = call.respond](const BattlePtr& /*battle*/) {
     dialler_of(node).dial(dial, avoided, respond_with_sdp(respond, "../../connections/"));
   });

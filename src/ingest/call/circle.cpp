@@ -99,7 +99,7 @@ void Circle::repeat() {
   read();
   for (const NodeId desk : desks_of(node_, id_)) surroundings_.notices.send(desk, Meet{id_});
   const Time too_old = node_.now() - kForgotten;
-  absl::erase_if(lost_hosts_, [&](const auto& each) { return each.second < too_old; });
+  absl::erase_if(lost_hosts_, [&](const auto& each) { return speaker_of(each.first).voice != 0; });
   absl::erase_if(peers_, [&](const auto& each) {
     const auto& [node, peer] = each;
     if (peer.present.value_or(peer.named) >= too_old) return false;

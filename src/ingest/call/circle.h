@@ -53,7 +53,7 @@ class Circle : public std::enable_shared_from_this<Circle> {
   void set_own_voices(std::vector<Voice> voices);
   // The host's voice with the highest rank, on any node.
   Speaker speaker_of(std::string_view host) const;
-  // Whether a host has lately been lost with her node, after that time, and has not come back by another.
+  // Whether a host was lost with her node, after that time, and has not come back by another.
   // That node may still have her, so of two that are parted, one sends its callers away.
   bool is_parted_since(Time then) const;
   // To the other nodes.

@@ -119,10 +119,10 @@ void Gate::confirm_sender(const Grant& grant) const {
   check_place(grant);
 }
 
-// Before format 12 a dial names no key, so the connection depends on them all.
+// An edge of 0.11.0 names no key, so the connection depends on them all.
 std::vector<uint64_t> Gate::check_moderator(uint64_t key) const {
   std::vector<uint64_t> marks = platform_marks(shared_.keys);
-  if (key == 0) return marks;
+  if (key < call::kLeastKeyMark) return marks;
   // The edge has taken the key, and either fleet file may be the older.
   if (std::ranges::count(marks, key) == 0)
     throw Refusal(Code::unavailable, "the ingest node does not have that platform key");
@@ -132,7 +132,7 @@ std::vector<uint64_t> Gate::check_moderator(uint64_t key) const {
 Pass Gate::admit_caller(const call::Dial& dial, size_t callers, size_t room) {
   refresh();
   if (draining()) refuse(node_drains());
-  Pass pass = dial.token.empty() ? Pass{{}, check_moderator(dial.platform_key)}
+  Pass pass = dial.token.empty() ? Pass{{}, check_moderator(dial.feed)}
                                  : Pass{check_host(dial.token, shared_.wall_ms)};
   if (pass.grant && pass.grant->battle && pass.grant->battle != dial.battle)
     throw Refusal(Code::forbidden, "the token is for another battle");

@@ -117,10 +117,10 @@ class Child {
     if (!bytes) return false;
     for (std::string& packet : path->packets_in(std::move(*bytes))) {
       if (!is_on()) continue;
-      const bool is_check = is_stun(packet);
+      const bool may_be_anothers = is_check(packet);
       peer_->take(path, std::move(packet), now_);
       // She has begun another connection from the same port, and only the node can tell whose that is.
-      if (is_check && now_ > path->proved.value_or(now_) + kPathSilence) return false;
+      if (may_be_anothers && now_ > path->proved.value_or(now_) + kPathSilence) return false;
     }
     return true;
   }

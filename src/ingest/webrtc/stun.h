@@ -22,6 +22,9 @@ inline bool is_stun(std::string_view packet) {
   return !packet.empty() && static_cast<uint8_t>(packet[0]) < 4;
 }
 
+// A binding request. A keepalive is none, and its sender may never check her path again.
+inline bool is_check(std::string_view packet) { return packet.starts_with(std::string_view("\0\1", 2)); }
+
 // Nothing unless the packet is a binding request that proves these secrets.
 std::optional<std::string> answer_check(std::string_view packet, const IceSecrets& secrets,
                                         const PeerAddress& from);

@@ -95,7 +95,7 @@ class Peer:
         self.socket.bind(("127.0.0.1", port))
         self.socket.connect((address, int(far)))
         self.socket.settimeout(0.1)
-        self.sequences, self.lock = {}, threading.Lock()
+        self.sequences, self.lock, self.checks, self.heard = {}, threading.Lock(), True, 0
         try:
             self.shake_hands(time.monotonic() + patience)
         except Refused:
@@ -159,8 +159,9 @@ class Peer:
         checked = time.monotonic()
         while not self.over:
             packet, now = self.read(), time.monotonic()
-            if now > checked + 2:
+            if self.checks and now > checked + 2:
                 checked = self.check() or now
+            self.heard = now if packet else self.heard
             self.has_an_alert |= packet[:1] == b"\x15"
 
     def seal(self, packet):
