@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <regex>
+
 #include "fleet/edge_urls.h"
 #include "fleet/fleet_edits.h"
 #include "fleet/joining/watch.h"
@@ -146,6 +148,13 @@ class PlannedMachines : public testing::Test {
 
   Machines sim{file_behind_a_proxy()};
 };
+
+TEST_F(PlannedMachines, HaveAFileThatIsPlainWithoutTheTablesOfJoining) {
+  const std::regex tables(R"(\n\[(join|\[machine\])\](\n[^\n]+)*)");
+  const FleetFile plain = FleetFile::parse(std::regex_replace(sim.newest().text(), tables, ""), "fleet.toml");
+  EXPECT_FALSE(plain.join);
+  EXPECT_EQ(plain.edge_urls(), sim.newest().file().edge_urls());
+}
 
 TEST_F(PlannedMachines, GetTheirPublicNameAndKeepAnEditUntilThatChanges) {
   sim["m1"].self.public_name = "one.example";
