@@ -5,6 +5,7 @@
  * its pass, leaves and joins a second time. Each socket is at another edge, which gives it a number.
  * A proxy answers pings and closes its sockets. The phone's countdown may run out while the stage's clock has stopped.
  * An edge refuses votes, reports late or never, and dies. Overtime may come.
+ * A socket that enters counts at once here. tests/sim/offered_votes_test.cpp plays the orders in which a real one may not.
  * The log has every number's visit here, since one that it lacks clears nothing. The wait is left out, since the count
  * must hold at every moment.
  *

@@ -88,6 +88,24 @@ TEST(FleetTime, AWrongClockBoundsNeitherSideBeforeItIsChecked) {
   }
 }
 
+TEST(FleetTime, AWrongClockIsNotTrustedForStartingAlone) {
+  Site machines(3, -2h);
+  Sim& sim = machines.sim;
+  const NodeId edge = machines.on(0)[0];
+  for (const NodeId id : sim.fleet().with_role(Role::edge)) sim.crash(id);
+  sim.start<FleetTime>(edge);
+  sim.run_for(30s);
+  EXPECT_GE(machines.first().now().latest, sim.wall_ms());
+  for (const MachineNumber other : {1, 2}) sim.start<FleetTime>(machines.on(other)[0]);
+  machines.settle();
+  machines.expect();
+}
+
+TEST(FleetTime, AwaitsNoMachineThatCannotTellTheTime) {
+  Sim sim(make_fleet({.edges = 1, .mixers = 2, .machines = 2}));
+  EXPECT_TRUE(sim.start<FleetTime>(sim.fleet().with_role(Role::edge)[0]).now().sure());
+}
+
 TEST(FleetTime, AStepMovesNoTimeWhileOneMachineHasNotMadeIt) {
   for (const size_t count : {2, 3, 8}) {
     for (const auto step : {2h, -2h}) {

@@ -203,7 +203,7 @@ TEST_F(ALoneFastClock, RefusesNoValidTokenThoughItHasNeverSeenAnother) {
   isolate();
   sim.step_wall_clock(node_id("edge0"), 2h);
   restart_edge();
-  sim.run_for(6s);
+  sim.run_for(61s);
   EXPECT_KNOWN_BUG(EXPECT_NE(status_with(now_s() + 600), 401), "401");
 }
 

@@ -208,7 +208,8 @@ TEST(ABannedVisit, IsInTheCountAgainUnderAnotherSub) {
   Contest contest(1, 0s, kSmallCluster, 12s, 0);
   Cluster& cluster = contest.cluster;
   for (const uint64_t person : {5, 6}) {
-    RawViewer socket(cluster, person % 2, {.battle = contest.battle, .token = person, .subject = person, .person = person});
+    RawViewer socket(cluster, person % 2,
+                     {.battle = contest.battle, .token = person, .subject = person, .person = person});
     socket.join(contest.battle, 7);
     cluster.run_for(1s);
     cluster.command(contest.battle, command::Ban{{5}});

@@ -1,4 +1,5 @@
 // A stage cell that restarts with wrong wall clocks closes when it would with right ones.
+#include "common/clocks/fleet_time.h"
 #include "sim/contest.h"
 
 namespace duelcast::test {
@@ -55,6 +56,35 @@ TEST_P(WrongClocks, MoveNoCloseWhileAnotherClockHasMeasuredTheGap) {
           << "witness " << static_cast<int>(witness) << ", with clocks off by " << error / 1s << " s";
     }
   }
+}
+
+// The machine of the only other edge stays down, and the cells are on the first.
+TEST(AnEdgeThatAwaitsAClock, GivesItsVotersTheirQuietTimeAfterwards) {
+  Contest contest(1, 0s,
+                  {.edges = 2,
+                   .relays = 1,
+                   .mixers = 1,
+                   .stage_cells = 1,
+                   .tally_cells = 1,
+                   .cell_size = 1,
+                   .machines = 2},
+                  kZero, 0);
+  Cluster& cluster = contest.cluster;
+  const std::vector<NodeId> beside = cluster.beside(cluster.with_role(Role::stage)[0]);
+  std::vector<NodeId> edges = cluster.with_role(Role::edge);
+  if (std::ranges::count(beside, edges[0]) == 0) std::swap(edges[0], edges[1]);
+  cluster.crash(edges[1]);
+  contest.run_to(kZero - 800ms);
+  cluster.crash(edges[0]);
+  cluster.run_for(1s);
+  cluster.restart(edges[0]);
+  const Time restarted = cluster.now();
+  while (!cluster.edge(edges[0])->edge.time().now().sure()) cluster.run_for(10ms);
+  EXPECT_GT(cluster.now() - restarted, 4s);
+  cluster.run_for(4s);
+  EXPECT_EQ((*cluster.command(contest.battle, command::Read{}))->outcome, Outcome::pending);
+  cluster.run_for(2s);
+  EXPECT_EQ((*cluster.command(contest.battle, command::Read{}))->outcome, Outcome::exact);
 }
 
 }  // namespace

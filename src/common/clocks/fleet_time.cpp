@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
 #include <set>
 
 #include "contracts/placement/homes.h"
@@ -12,6 +13,8 @@ namespace {
 constexpr Duration kAskInDoubtEvery = 1s;
 constexpr Duration kAskForMoreEvery = 5s;
 constexpr Duration kAwaitOthers = 5s;
+// Only the machines nearby are asked, and a far one may be left when all those are lost.
+constexpr Duration kAwaitAny = 60s;
 // Many battles may ask one node at once.
 constexpr Duration kLeastAskGap = 250ms;
 // It takes two other machines to outvote this one, and four to outvote two.
@@ -50,14 +53,38 @@ TimeBounds FleetTime::now() {
   return {bounds_.earliest + passed, bounds_.latest + passed};
 }
 
+// Only edges and stage members tell the time.
 bool FleetTime::hears_too_few() const {
-  return readings_.size() < std::min(kFewestOthers, node_.fleet().homes().machines().size() - 1);
+  const Homes& homes = node_.fleet().homes();
+  size_t others = 0;
+  for (MachineNumber machine = 0; machine < homes.machines().size() && others < kFewestOthers; ++machine) {
+    const Homes::Site& site = homes.machines()[machine];
+    const bool tells = !site.with_role(Role::edge).empty() || !site.with_role(Role::stage).empty();
+    others += tells && machine != homes.machine_of(node_.id()) ? 1 : 0;
+  }
+  return readings_.size() < others;
 }
 
+bool FleetTime::could_serve_alone() const {
+  const Homes& homes = node_.fleet().homes();
+  const auto is_here = [&](NodeId member) {
+    return homes.machine_of(member) == homes.machine_of(node_.id());
+  };
+  return std::ranges::any_of(std::views::values(node_.fleet().cells()), [&](const Cell& cell) {
+    return cell.role == Role::stage &&
+           2 * std::ranges::count_if(cell.members, is_here) > std::ssize(cell.members);
+  });
+}
+
+// A node that hears no other machine can mostly serve nobody, so it gains nothing by trusting its own clock.
 void FleetTime::note_known() {
-  const bool known =
-      record_ >= ClockRecord::checked || node_.now() >= started_ + kAwaitOthers || !hears_too_few();
-  if (known && std::exchange(awaits_others_, false)) on_known();
+  if (!awaits_others_) return;
+  const bool lonely = judges_tokens(node_) && readings_.empty() && !has_platform() && !could_serve_alone();
+  if (record_ < ClockRecord::checked && hears_too_few() &&
+      node_.now() < started_ + (lonely ? kAwaitAny : kAwaitOthers))
+    return;
+  awaits_others_ = false;
+  on_known();
 }
 
 // Nodes that have started together do not go on asking together.

@@ -21,6 +21,7 @@ class FleetTime final : public Part {
 
   // Until a new node has heard another machine, or has waited for that, it may be any time.
   TimeBounds now();
+  bool awaits_others() const { return awaits_others_; }
   // For one who keeps a copy of that. It is called when the wait ends.
   std::function<void()> on_known = [] {};
   void hear_platform(WallMs wall_ms);
@@ -59,6 +60,7 @@ class FleetTime final : public Part {
   void take_platform(Reading reading, bool first_hand);
   bool has_platform() const { return platform_ && node_.now() < platform_->at + kPlatformKept; }
   bool hears_too_few() const;
+  bool could_serve_alone() const;
   void note_known();
   Duration next_pause() const;
   std::vector<ClockVoice> voices(WallMs wall) const;

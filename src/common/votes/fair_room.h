@@ -19,8 +19,9 @@ namespace duelcast {
 // What one kind of holder may take of a room.
 struct FairShare {
   size_t open_eighths;
-  // Beyond the open part, a holder may have one part in so many of what is free. That fraction shrinks with what
-  // is free, or each further greedy holder would take the same share of the rest, and a few dozen all of it.
+  // Beyond the open part, a holder may have one part in so many of what is free. That fraction shrinks with
+  // what is free, or each further greedy holder would take the same share of the rest, and a few dozen all of
+  // it.
   size_t parts;
 
   constexpr size_t open_part(size_t room) const { return room / 8 * open_eighths; }

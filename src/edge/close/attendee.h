@@ -38,9 +38,9 @@ class VoterLine {
 struct Attendee {
   // How the socket came. One that is `idle` has only its token, and a `second` shares its votes with another.
   enum class Way : uint8_t { idle, second, resume, join, vote };
-  // Only one that has `left` or is `banned` clears its visit, since a mover or a proxy also `closed` its socket in good
-  // order. An `unserved` one has closed before anything was answered. For one that `went_away`, see
-  // ClosedTabs.
+  // Only one that has `left` or is `banned` clears its visit, since a mover or a proxy also `closed` its
+  // socket in good order. An `unserved` one has closed before anything was answered. For one that
+  // `went_away`, see ClosedTabs.
   enum class Parting : uint8_t { dropped, went_away, closed, unserved, left, banned };
 
   bool moved() const { return way == Way::second || way == Way::resume; }

@@ -1,5 +1,6 @@
 #include "edge/close/marks.h"
 
+#include "common/clocks/fleet_time.h"
 #include "contracts/model/deadlines.h"
 
 namespace duelcast {
@@ -12,6 +13,9 @@ Marks::Marks(Node& node, Uses uses)
 
 calls::Mark Marks::mark_for(const calls::Call& call) {
   const Time now = node_.now();
+  // It lets no token in meanwhile.
+  if (const auto* time = node_.part<FleetTime>(); time != nullptr && time->awaits_others())
+    doors_.turned_away();
   const VoteRouter::Progress votes = uses_.voting.progress(call.battle);
   const bool watched = uses_.battles.holders(call.battle) > 0;
   // Their next votes would come here, and need the time to move if this edge is lost.

@@ -112,6 +112,7 @@ class Viewer final : public Session, private VoterLine, public Prefetching {
   Time leave_at_ = kNever;
   Time idle_at_;
   Grant grant_;
+  OwedVotes::Rights rights_ = OwedVotes::rights_of(grant_);
   const TokenChecker* keys_;
   Edge::UsesTokens uses_tokens_;
   Time ask_for_token_from_;

@@ -31,7 +31,8 @@ void Viewer::enrol_run(bool travelled) {
   run_->withhold(!stands_by_ && voter_.awaits_roster(run_->battle_id()));
 }
 
-// One that only votes names no battle when it comes from another edge, which misses it. Its token or its pass may.
+// One that only votes names no battle when it comes from another edge, which misses it. Its token or its pass
+// may.
 void Viewer::enrol_if_idle(Time now) {
   if (now < idle_at_) return;
   idle_at_ = kNever;

@@ -19,7 +19,7 @@ void Viewer::vote(const protocol::CastVote& request, bool doubled) {
   audience_.count_vote();
   if (!run_ && receipt_at_ == kNever) wake_.set_by(receipt_at_ = last_heard_ + kLoneReceipt);
   if (const std::optional<Verdict> verdict = refusal_of(request)) {
-    voter_.owed()->answer_at_once(request, OwedVotes::rights_of(grant_), {*verdict});
+    voter_.owed()->answer_at_once(request, rights_, {*verdict});
     if (!closed_) answer_vote(request.tag, {*verdict});
     return;
   }
@@ -31,7 +31,7 @@ void Viewer::vote(const protocol::CastVote& request, bool doubled) {
   Voting::Enrol enrol = voter_.arrive_to_vote(
       request.battle, grant_,
       {.way = way, .pictured = resumes ? *pictured_ : last_heard_, .watches = watches}, doubled);
-  voter_.owed()->read(request, OwedVotes::rights_of(grant_));
+  voter_.owed()->read(request, rights_);
   const bool rides = run_ && audience_.bunches_answers();
   const Time due = rides ? last_heard_ + kAnswerRide - outlet_.transit().round_trip() : last_heard_;
   auto give = [&audience = audience_, number = number_, owed = voter_.owed(), request,
@@ -108,6 +108,7 @@ void Viewer::take_token(const std::string& token) {
   } catch (const Refusal& refusal) {
     return token_answers_.push_back(refusal.code());
   }
+  rights_ = OwedVotes::rights_of(grant_);
   token_answers_.push_back(Code::ok);
   if (run_) run_->offer_to(grant_);
   tell_tokens();

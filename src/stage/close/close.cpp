@@ -25,7 +25,8 @@ constexpr Duration kVeryLastClearing = 750ms;
 constexpr Duration kMostBehind = 2s;
 // With the grace, this covers a playlist's 7 s, its age in a cache, and a vote that meets one hung edge.
 constexpr Duration kLaggingPlayers = 7s;
-// Anybody can keep doors shut by dialling. So with no loss or overload, the wait ends before the close is forced.
+// Anybody can keep doors shut by dialling. So with no loss or overload, the wait ends before the close is
+// forced.
 constexpr Duration kAtCalmDoors = deadline::kLongestStop - deadline::kGrace;
 // The log says what held up a close that is this late.
 constexpr Duration kLateClose = 1s;
@@ -363,8 +364,9 @@ std::string_view Close::awaited_at_doors(Time due) const {
     return now <= time_of(when) + deadline::kQuietAfterLoss;
   };
   std::string_view whom;
-  if (is_recent(sum.full) && (now < due + kAtCalmDoors || now <= time_of(sum.overloaded) + deadline::kLossRemembered ||
-                              lacks_mover(Mover::orphaned))) {
+  if (is_recent(sum.full) &&
+      (now < due + kAtCalmDoors || now <= time_of(sum.overloaded) + deadline::kLossRemembered ||
+       lacks_mover(Mover::orphaned))) {
     whom = "voters at shut doors";
   } else if (is_recent(sum.shut) && quiet_.troubled && attendance_.has_stranded()) {
     whom = "a lost edge's voters at shut doors";

@@ -69,7 +69,8 @@ class Census {
       const roster::Stamp heard = last_heard(entries);
       const roster::Stamp on_socket = last_on_socket(entries);
       // Its client may go on under another `sub` with the same visit, which the ban does not clear.
-      const bool banned = std::ranges::any_of(std::views::values(entries), [](const Entry& entry) { return entry.has(Entry::kBanned); });
+      const bool banned = std::ranges::any_of(std::views::values(entries),
+                                              [](const Entry& entry) { return entry.has(Entry::kBanned); });
       for (const auto& [key, entry] : entries) {
         const Roster::Life& life = lives_.at(key.second);
         const bool answered = life.has_answered(entry);
