@@ -42,7 +42,7 @@ VotingClock::VotingClock(Term& term, const Uses& uses, const Staged& staged, con
       staged_(staged),
       watchers_(watchers),
       slot_(slot),
-      created_((staged.is_dated(term.node.now()) ? staged.cut_proposed : staged.cut_at) - staged.age()),
+      created_(staged.is_dated(term.node.now()) ? staged.born : staged.cut_at - staged.age()),
       born_by_cuts_(born_by_newest_cut(staged)),
       awaits_tally_(staged.battle.newest == 0 && newest_cut(staged).has(CutHeader::kClockStopped)),
       close_(std::in_place, term, uses.calls, staged, watchers, created_),

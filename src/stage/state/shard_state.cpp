@@ -423,7 +423,7 @@ class ShardState::Applier {
                                  staged->age() - age);
     const bool shows_zero = showed_time && staged->battle.on_air.countdown == 0;
     staged->note_cut(now_, shows_zero || staged->battle.newest == staged->clock_start.cut);
-    staged->cut_proposed = proposed_;
+    staged->note_proposal(proposed_);
     staged->cut_latest_ms = step.latest_ms;
     tell(&Observer::on_cut, *staged);
     if (staged->battle.version != version) changed(*staged);
@@ -526,7 +526,7 @@ class ShardState::Applier {
     if (rules_.format == 1) state.unheard = step.lanes;
     cut(state, {.stopped = step.clock_stopped}, wall_ms_);
     Staged& staged = shard_.add(std::move(state), now_);
-    staged.cut_proposed = proposed_;
+    staged.note_proposal(proposed_);
     changed(staged);
     tell(&Observer::on_cut, staged);
     return staged;
@@ -767,6 +767,16 @@ const Staged* ShardState::find(const BattleId& id) const { return look_up(by_id_
 const Staged* ShardState::find(uint64_t serial) const { return look_up(by_serial_, serial); }
 
 const Staged* ShardState::find_result(uint64_t sequence) const { return look_up(by_sequence_, sequence); }
+
+// A follower dates a proposal late by the way that it took, and each hand-over would take that off the
+// battle's age. So a member keeps its earliest reckoning, unless a clock that drifts has moved that further
+// than such a way.
+void Staged::note_proposal(Time proposed) {
+  constexpr Duration kLongestWay = 100ms;
+  cut_proposed = proposed;
+  const Time reckoned = proposed - age();
+  if (born > reckoned || born < reckoned - kLongestWay) born = reckoned;
+}
 
 // A slot stays empty only if the cut before has overrun it.
 void Staged::note_cut(Time now, bool anew) {

@@ -23,7 +23,9 @@ struct Staged : BattleState {
   Time final_at;
   // When the newest cut was proposed, if a running member remembers.
   Time cut_proposed = kLongAgo;
-  // The same for its first step::DoubtCounts.
+  // When its age was 0, if that cut is dated. See `note_proposal`.
+  Time born = kLongAgo;
+  // The same as `cut_proposed`, for its first step::DoubtCounts.
   Time doubt_proposed = kLongAgo;
   // Of the newest cut, for those who observe it. See step::MakeCut.
   WallMs cut_latest_ms = 0;
@@ -37,6 +39,8 @@ struct Staged : BattleState {
 
   // Whether a member that has kept running told this one when the newest cut was made.
   bool is_dated(Time now) const { return cut_proposed > now - deadline::kCutsKept; }
+  // After each cut.
+  void note_proposal(Time proposed);
   // After each cut but the first. The slots begin `anew` at one from which a promised time counts.
   void note_cut(Time now, bool anew);
 };
