@@ -12,7 +12,7 @@ namespace {
 
 class Restore : public testing::Test {
  protected:
-  Restore() { join(); }
+  explicit Restore(Format format = kFormat) : contest(1, 0s, kSmallCluster, 30s, 0, format) { join(); }
 
   SimViewer& join() {
     SimViewer& viewer = cluster.add_viewer();
@@ -54,7 +54,7 @@ class Restore : public testing::Test {
   }
 
   const Vote gift{{1, 1}, 0, 1000};
-  Contest contest{1, 0s, kSmallCluster, 30s, 0};
+  Contest contest;
   Cluster& cluster = contest.cluster;
   const BattleId battle = contest.battle;
 };
@@ -119,6 +119,19 @@ TEST_F(Restore, OfBothCellsToSnapshotsLeavesNoGiftOutOfAnExactResult) {
   ASSERT_EQ(send(gift), Verdict::counted);
   restore(DiskState::old, DiskState::old);
   EXPECT_KNOWN_BUG(EXPECT_NE(final()->outcome, Outcome::exact) << "nothing shows it", "nothing shows it");
+}
+
+// So is a fleet that has been restored from backups of that time.
+class RestoreInAnUpgrade : public Restore {
+ protected:
+  RestoreInAnUpgrade() : Restore(11) {}
+};
+
+TEST_F(RestoreInAnUpgrade, OfBothCellsLeavesNoGiftOutOfAnExactResult) {
+  back_up();
+  ASSERT_EQ(send(gift), Verdict::counted);
+  restore(DiskState::unpacked, DiskState::unpacked);
+  EXPECT_KNOWN_BUG(EXPECT_NE(final()->outcome, Outcome::exact) << "format 11 has no sign", "has no sign");
 }
 
 TEST_F(Restore, OfBothCellsShowsThoughTheTallyRestartsBeforeTheStageIsUp) {
