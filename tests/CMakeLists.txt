@@ -14,7 +14,7 @@ target_compile_definitions(test_support PUBLIC
 set(untimed_folders base check client edge formats joining log model node sim stage tally webrtc)
 
 set(seeds_test Seeds.KeepEveryPromiseAndRecover)
-set(long_tests Seeds.ReplayExactly Growth.LinksPingsAndPacketsDoNotGrowWithTheFleet)
+set(long_tests Seeds.ReplayExactly Growth.LinksPingsAndPacketsDoNotGrowWithTheFleet AFullFleet.KeepsCarryingWhatItCan)
 list(JOIN long_tests : long_filter)
 file(GLOB test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cpp)
 list(TRANSFORM test_files REPLACE "/.*" "")

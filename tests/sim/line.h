@@ -90,6 +90,7 @@ class Line final : public client::Transport, private client::Scout {
   void send(client::Slot slot, std::string_view message) override;
   void disconnect(client::Slot slot) override;
   std::optional<client::EdgeNumber> edge_at(const std::string& url) override;
+  client::Edges edges_at(const std::vector<std::string>& urls);
 
   // Schedules the client's next wake-up. Call it after each direct call to the client.
   void arm();
@@ -118,6 +119,8 @@ class Line final : public client::Transport, private client::Scout {
   bool reports = true;
   // If not, its Leave is not sent.
   bool says_leave = true;
+  // A link that it shares with other clients.
+  SimNetwork::Machine* access = nullptr;
   // Where the client lives.
   size_t region = 0;
   // One way. Each packet takes up to a quarter longer.

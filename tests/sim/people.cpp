@@ -45,12 +45,6 @@ SimViewer::SimViewer(Machines& machines, check::Recorder& recorder, client::Edge
   witness_.set_region(line_.region);
 }
 
-void SimViewer::use_edges(const std::vector<std::string>& urls) {
-  auto edges = std::make_shared<std::vector<client::EdgeNumber>>();
-  for (const std::string& url : urls) edges->push_back(line_.edge_at(url).value());
-  viewer_.set_edges(std::move(edges));
-}
-
 void SimViewer::join(const BattleId& battle, Layout layout) {
   witness_.set_path(nullptr, 2 * line_.latency);
   viewer_.join(machines_.now(), battle, layout, {machines_.now()});

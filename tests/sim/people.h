@@ -18,7 +18,7 @@ class SimViewer final : private client::ViewerListener {
   SimViewer(Machines& machines, check::Recorder& recorder, client::EdgeNumber edge, Grant grant);
 
   // In place of all the fleet's edges.
-  void use_edges(const std::vector<std::string>& urls);
+  void use_edges(const std::vector<std::string>& urls) { viewer_.set_edges(line_.edges_at(urls)); }
   void join(const BattleId& battle, Layout layout);
   bool switch_to(Layout layout);
   VoteId vote(HostNumber host);
@@ -89,6 +89,10 @@ class SimHost final : private client::HostListener {
   // Its frames of that time are never sent.
   void go_offline(bool offline);
 
+  // See SimViewer.
+  void use_edges(const std::vector<std::string>& urls) { host_.set_edges(line_.edges_at(urls)); }
+
+  const client::Host& client() const { return host_; }
   Line& line() { return line_; }
 
   size_t chunks_saved = 0;

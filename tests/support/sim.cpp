@@ -122,7 +122,7 @@ void Sim::bring_back(NodeId id, SimProcess* process) {
   on_fault(id);
 }
 
-void Sim::charge(NodeId id, size_t bytes) { find(id)->charge(bytes); }
+void Sim::charge(NodeId id, size_t bytes) { find(id)->charge(bytes, /*for_client=*/true); }
 
 void Sim::stall(NodeId id, Duration span) {
   find(id)->occupy(span);

@@ -39,6 +39,9 @@ struct Hardware {
   std::function<uint64_t()> disk_bytes = [] { return 0; };
   // What its messages would have cost a usual core.
   double work_s = 0;
+  // If it is set, it takes the place of `slowness`, and a client's message has a cost of its own.
+  SimCores::User shared;
+  Duration client_message{};
 };
 
 class Sim {
@@ -186,6 +189,8 @@ struct Shape {
   size_t regions = 0;
   // The round trip.
   Duration between_regions = 200ms;
+  // A stage cell's members stand side by side on the circle, as `duelcast fleet` places them.
+  bool stages_side_by_side = false;
 };
 FleetPtr make_fleet(const Shape& shape);
 

@@ -9,6 +9,7 @@ namespace duelcast::test {
 namespace {
 
 constexpr Duration kPolicerBurst = 100ms;
+constexpr Duration kKernelQueue = 500ms;
 // Ethernet, IP and TCP with timestamps.
 constexpr size_t kPacketHeader = 66;
 
@@ -46,6 +47,9 @@ std::optional<Duration> SimNetwork::carry(Machine* from, Machine* to, Traffic tr
     if (machine == nullptr || !delay) continue;
     const auto wait = pass_link(*machine, packets, bytes);
     delay = wait ? std::optional(*delay + *wait) : std::nullopt;
+    if (!delay || from == nullptr || to == nullptr || machine->kernel.cores == nullptr) continue;
+    const auto work = pass_kernel(machine->kernel, packets);
+    delay = work ? std::optional(*delay + *work) : std::nullopt;
   }
   for (Machine* machine : {from, to}) {
     if (machine == nullptr) continue;
@@ -71,6 +75,12 @@ std::optional<Duration> SimNetwork::pass_link(Machine& machine, size_t packets, 
       sim_.now() + behind +
       from_seconds(std::max(time_for(packets, limit.packets_per_s), time_for(bytes, limit.bytes_per_s)));
   return policed ? 0us : behind;
+}
+
+std::optional<Duration> SimNetwork::pass_kernel(const SimCores::User& kernel, size_t packets) {
+  const Duration behind = std::max(kernel.thread->busy_until - sim_.now(), 0us);
+  if (behind > kKernelQueue) return std::nullopt;
+  return behind + kernel.cores->run(sim_.now(), *kernel.thread, kernel.cost * static_cast<int64_t>(packets));
 }
 
 SimNetwork::Machine* SimNetwork::machine_of(NodeId node) {

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "contracts/placement/fleet.h"
+#include "support/sim_cores.h"
 
 namespace duelcast::test {
 
@@ -66,6 +67,8 @@ class SimNetwork {
     // When its link will have caught up.
     Time free_at;
     size_t region = 0;
+    // If it is set, each packet to or from another machine waits for a core. Clients' packets do not.
+    SimCores::User kernel{};
   };
 
   explicit SimNetwork(Sim& sim) : sim_(sim) {}
@@ -101,6 +104,7 @@ class SimNetwork {
 
  private:
   std::optional<Duration> pass_link(Machine& machine, size_t packets, size_t bytes);
+  std::optional<Duration> pass_kernel(const SimCores::User& kernel, size_t packets);
 
   Sim& sim_;
   std::deque<Machine> machines_;

@@ -44,10 +44,16 @@ void SimProcess::work(Workers workers, std::function<void()> job, std::function<
         });
 }
 
-void SimProcess::charge(size_t bytes) {
+void SimProcess::charge(size_t bytes, bool for_client) {
   const double work_s = kMessageS + kByteS * static_cast<double>(bytes);
   hardware_.work_s += work_s;
-  occupy(from_seconds(work_s * hardware_.slowness));
+  const auto& [cores, thread, cost] = hardware_.shared;
+  if (cores == nullptr) return occupy(from_seconds(work_s * hardware_.slowness));
+  const Duration work = for_client ? hardware_.client_message : cost;
+  const Duration taken = cores->run(sim_.now(), *thread, work);
+  // Each of the threads behind it has had a core for its part of the work.
+  stalled_ += taken - from_seconds(to_seconds(work) * std::min(1.0, SimCores::kCores / thread->weight));
+  occupy(taken);
 }
 
 void SimProcess::occupy(Duration taken) {

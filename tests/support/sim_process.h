@@ -45,7 +45,7 @@ class SimProcess : public World, public std::enable_shared_from_this<SimProcess>
   void later(Duration delay, std::function<void()> action);
 
   // Takes the time that a message of this size costs the event loop.
-  void charge(size_t bytes);
+  void charge(size_t bytes, bool for_client = false);
   void occupy(Duration taken);
   Duration waited_for_core() override { return stalled_; }
   void change_fleet(FleetPtr fleet);
