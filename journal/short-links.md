@@ -64,4 +64,4 @@ A trial that fails takes the pictures of most viewers for 3 s. That happens afte
 - At 1.25 times, the link is short only in the finale. A policer gives no warning, so most viewers stall once before any run rests.
 - At four times, the Holds of those who rest fill the link by themselves.
 - Behind a queue of 1 s, or when the links between nodes lose packets too, the edge gets few segments and has too few to judge by. It then still collapses, and the bitrate cap can break by a few bytes, as before.
-- Three edges behind one limit of 7,000 packets kept 465 and 585 of 3,000 live. Full bitrates were not played.
+- Three edges behind one limit of 7,000 packets kept 465 and 585 of 3,000 live. Full bitrates were played [only later](bugs/narrow-link-is-missed-at-real-bitrates.md).

@@ -5,17 +5,14 @@
 #include <algorithm>
 #include <utility>
 
-#include "contracts/model/deadlines.h"
 #include "edge/load/level.h"
 
 namespace duelcast {
 namespace {
 
-// A round lasts until it has both. If it takes the third span, nothing gets through.
-constexpr Duration kRound = 100ms;
+// A round lasts kRound, and until it has so many. If it takes the span, nothing gets through.
 constexpr uint32_t kFewestFates = 100;
 constexpr Duration kLongestRound = 1s;
-constexpr Duration kOldestFate = deadline::kLongestSegment + kRound;
 constexpr Duration kCarriedOver = 400ms;
 constexpr Duration kUsualOver = 10s;
 // A link seems short while so many more packets than usual are resent, and fewer runs than the second share

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <optional>
 
-#include "base/time.h"
+#include "contracts/model/deadlines.h"
 
 namespace duelcast {
 
@@ -26,12 +26,20 @@ class LinkSeats {
   // Viewers are losing pictures on the way, or would be without the limit.
   bool narrow(Time now) const;
   bool rests_runs() const { return rested_since_ != kNever; }
+  // Whether a connection that last lost a packet then has had a part in the present losses. No other run
+  // rests or ends, so viewers who share a narrow link of their own cost the others nothing.
+  bool has_hit(Time lost_at) const {
+    return losing_since_ != kNever && lost_at >= losing_since_ - kOldestFate;
+  }
   Time rested_since() const { return rested_since_; }
   // How many of those may end now. To tell them takes packets too, so they go a few at a time.
   size_t endings_due() const { return endings_; }
   void note_endings();
 
  private:
+  static constexpr Duration kRound = 100ms;
+  static constexpr Duration kOldestFate = deadline::kLongestSegment + kRound;
+
   // It goes on for as long as it keeps lowering the `excess` of resends for each packet over the usual.
   struct Trial {
     Time since;

@@ -214,7 +214,8 @@ void Overload::look() {
 
   if (!gives_up(Comfort::kept_viewers)) relieved_at_ = now;
   signs_.neighbours_have_room = loads_.room() > 0;
-  link_.look(now, static_cast<double>(viewers_.seated()), patience_with_link());
+  spared_ = std::isfinite(link_.seats()) ? viewers_.spared() : 0;
+  link_.look(now, static_cast<double>(viewers_.seated() - spared_), patience_with_link());
   time_shortage(span);
   review();
   pace_pairs(span);

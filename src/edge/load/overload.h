@@ -21,6 +21,8 @@ class Overload {
     std::function<bool()> sinking;
     // The runs, with those that have lent their places.
     std::function<int64_t()> seated;
+    // The runs beyond the link's seats that go on, since they lose no packets.
+    std::function<int64_t()> spared;
     // Some have yet to be told that their runs have ended.
     std::function<bool()> telling;
     // Is called after each look at the signs.
@@ -57,8 +59,10 @@ class Overload {
   double ranked_share() const;
   // The share of the runs that get two segments in a write, while single writes are given up.
   double paired_share() const { return paired_share_; }
-  // How many runs its way to the viewers carries. Any beyond that rest, if the signs say so.
-  double link_seats() const { return link_.seats(); }
+  // How many runs its way to the viewers carries. Those beyond that rest, if the signs say so.
+  const LinkSeats& link() const { return link_; }
+  // The same with those that are spared.
+  double link_seats() const { return link_.seats() + static_cast<double>(spared_); }
   // How many of the runs that are `staying` should go to a neighbour now.
   size_t movers_due(int64_t staying);
   // It is so late that those who go should not wait for their next segment.
@@ -125,6 +129,7 @@ class Overload {
   Shedding shedding_;
   int64_t runs_ = 0;
   int64_t connections_ = 0;
+  int64_t spared_ = 0;
   double handshake_share_ = 0;
   double paired_share_ = 0;
   // The runs that fitted when it last ended some.

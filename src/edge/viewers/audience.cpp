@@ -49,12 +49,15 @@ Audience::Audience(Node& node, Battles& battles, Voting& voting, delivery::Subsc
                {.waited = [this] { return turns_.waited(); },
                 .sinking = [this] { return turns_.sinking(); },
                 .seated = [this] { return runs() + places.lent; },
+                .spared = [this] { return turns_.spared(); },
                 .telling = [this] { return turns_.telling(); },
                 .looked =
                     [this] {
                       admission.adjust_door();
                       relief_.hand_on();
-                      if (const size_t count = overload.endings_due(); count > 0) turns_.turn_out(count);
+                      const bool for_link = overload.signs().link_is_short;
+                      if (const size_t count = overload.endings_due(); count > 0)
+                        turns_.turn_out(count, for_link);
                     }}),
       admission(node, overload, directions.loads()),
       upstreams_(subscriber.upstreams()),

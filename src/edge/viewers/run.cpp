@@ -205,7 +205,10 @@ Time Run::step(Time now) {
     if (!waits_out_trouble()) in_outage_ = audience_.starved_like_the_others();
     if (started_ && held_up_since_ != kNever && size_.automatic() != nullptr) heed_path(now);
     settle_target(now);
-    if (outlet_.transit().overlapping()) outlet_.look(now);
+    if (outlet_.transit().overlapping()) {
+      outlet_.look(now);
+      note_miss(now);
+    }
     await_region(now);
     const Time bridges_due = ask_for_bridges(now);
     wake = send_due(now);

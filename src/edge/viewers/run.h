@@ -69,6 +69,8 @@ class Run {
   }
   bool of_host() const { return host_ != nullptr; }
   bool of_spectator() const { return of_spectator_; }
+  // See LinkSeats::has_hit.
+  bool is_hit_by_losses() const { return audience_.overload.link().has_hit(outlet_.steering().lost_at()); }
   bool has_tap() const { return tap_.has_value(); }
   // It has an open tap that another edge could still serve.
   bool tap_fits_a_move(Time now) const;
@@ -164,6 +166,7 @@ class Run {
   Time too_old_at(Index index) const;
   bool suits_pairs() const;
   void mind_load(Time now);
+  void note_miss(Time now);
   Time send_due(Time now);
   size_t bytes_behind(Index index, const Feed& from, size_t bytes) const;
   Time advance(Time now);
@@ -222,6 +225,8 @@ class Run {
   // When a player with the usual buffer runs out, if the next segment has not come.
   Time needed_at_;
   Time held_up_since_ = kNever;
+  // When it was last told to Overload as one that misses pictures for lost packets.
+  Time missed_at_ = kLongAgo;
   // Of the last segment or Hold that Overload knows of.
   Time counted_beat_;
   SizeChoice size_;

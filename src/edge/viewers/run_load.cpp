@@ -7,6 +7,7 @@ namespace {
 // A run that is less late catches up without a deep pacer.
 constexpr Duration kDeepFrom = 100ms;
 constexpr size_t kTermsAndReceipt = 16;
+constexpr size_t kPacketBytes = 1448;
 
 }  // namespace
 
@@ -50,7 +51,8 @@ void Run::mind_load(Time now) {
 // Returns as `advance` does.
 Time Run::send_due(Time now) {
   audience_.overload.note_step();
-  if (beyond_seats_ && audience_.overload.signs().resting) return now + media().segment();
+  if (beyond_seats_ && audience_.overload.signs().resting && is_hit_by_losses())
+    return now + media().segment();
   outlet_.gather_bridges(audience_.overload.signs().resting);
   mind_load(now);
   const uint64_t sent_before = audience_.counters.segments;
@@ -105,6 +107,19 @@ protocol::Terms Run::terms_at(Time now, size_t rung) const {
     terms.report_every = 0;
   if (asks_for_reports_) terms.report_every = 1;
   return terms;
+}
+
+// TCP backs off, so a run that waits behind a lost packet has no further fates, and few resends. Each picture
+// that it misses counts as lost whole.
+void Run::note_miss(Time now) {
+  const Time lost_at = outlet_.steering().lost_at();
+  const Time awaited = outlet_.transit().awaited_since();
+  if (lost_at <= awaited || now < std::max(awaited + media().segment(), missed_at_) + media().segment())
+    return;
+  missed_at_ = now;
+  const auto packets =
+      static_cast<uint32_t>(1 + media().segment_budget(current_.layout().rung()) / kPacketBytes);
+  audience_.overload.note_fate(lost_at, packets, packets);
 }
 
 void Run::turn_out() {

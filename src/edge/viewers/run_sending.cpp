@@ -109,6 +109,7 @@ Time Run::allowed_at(const Feed& from, size_t bytes) const {
 // The path has no room for the next segment. Returns when to look again.
 Time Run::hold_up(Time now) {
   held_up_since_ = std::min(held_up_since_, now);
+  note_miss(now);
   if (now - outlet_.transit().awaited_since() > kGoneAfter) place_.lend();
   return now + media().segment() / kLooksInPeriod;
 }

@@ -15,6 +15,7 @@ constexpr Duration kSliceWhileHandingOn = 100ms;
 // A pair that is 50 ms late stalls its player.
 constexpr Duration kSliceForPairs = 20ms;
 constexpr Duration kRanksKept = 2s;
+constexpr Duration kSparedKept = 200ms;
 // One turn in so many goes to each of these, however late the seated viewers are. Those who do not know that
 // their runs have ended go on to vote, tap and race, which costs more than to tell them.
 constexpr uint32_t kUnseatedEvery = 16;
@@ -78,12 +79,26 @@ bool Turns::sinking() {
   return surplus > 0;
 }
 
-void Turns::turn_out(size_t count) {
+int64_t Turns::spared() {
+  const Time now = audience_.node().now();
+  if (now < counted_at_ + kSparedKept) return spared_;
+  if (now >= ranked_at_ + kRanksKept) rank();
+  counted_at_ = now;
+  const auto order = seniority_.order();
+  const auto seats = static_cast<size_t>(std::min<double>(audience_.overload.link().seats(), order.size()));
+  return spared_ = std::ranges::count_if(order.subspan(seats), [this](const Seniority::Seat& seat) {
+           const Viewer* viewer = audience_.find(seat.number);
+           return viewer != nullptr && viewer->run() != nullptr && !viewer->run()->over() &&
+                  !viewer->run()->is_hit_by_losses();
+         });
+}
+
+void Turns::turn_out(size_t count, bool for_link) {
   seniority_.update();
   for (const Seniority::Seat& seat : std::views::reverse(seniority_.order())) {
     if (count == 0 || seat.kind == Seniority::Kind::host) break;
     Run* run = audience_.find(seat.number)->run();
-    if (run == nullptr || run->over()) continue;
+    if (run == nullptr || run->over() || (for_link && !run->is_hit_by_losses())) continue;
     run->turn_out();
     --count;
   }
@@ -111,7 +126,7 @@ Turns::Line* Turns::next_line() {
 
 bool Turns::has_seat(uint8_t standing) const {
   return static_cast<double>(standing * seniority_.order().size()) / (UINT8_MAX + 1) <
-         audience_.overload.link_seats();
+         audience_.overload.link().seats();
 }
 
 bool Turns::pairs_wait() const {

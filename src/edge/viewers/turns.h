@@ -28,7 +28,10 @@ class Turns {
   bool sinking();
   bool telling() const { return !ended_.empty(); }
   // Ends so many runs, the most junior first. A host keeps the picture of her own battle.
-  void turn_out(size_t count);
+  // `for_link` it passes over those that lose no packets.
+  void turn_out(size_t count, bool for_link);
+  // See Overload::Viewers.
+  int64_t spared();
 
  private:
   struct Turn {
@@ -53,6 +56,8 @@ class Turns {
   Audience& audience_;
   Seniority seniority_;
   Time ranked_at_ = kLongAgo;
+  Time counted_at_ = kLongAgo;
+  int64_t spared_ = 0;
   Line first_;
   std::array<Line, kLines> seated_;
   // No line before this one has anybody.
