@@ -30,7 +30,7 @@ Those tests are chaotic: over eight other seeds, 0.11.0 keeps 29 to 749 live, an
 ## A neighbour's last seats
 
 Naming any neighbour under a load of 1 to every newcomer would send a crowd back and forth between two edges that are nearly full, since posts are a second old. So the line counts the seats, and only those whom it has called for them are told the name.
-Each of up to four full edges takes its part with each post. One who does not get there is passed over for 3 s.
+Each of up to four full edges takes its part with each post. One who does not get there is passed over for 3 s. An edge that has a line of its own [posts no seat](bugs/referral-costs-the-first-in-line-their-place.md).
 
 ## What is left
 

@@ -22,10 +22,10 @@ class InLine : public Delivery {
     seated = crowd(edges * kPlaces);
     cluster->run_for(2s);
   }
-  std::vector<SimViewer*> line_up(size_t count, Layout layout = {}) {
+  std::vector<SimViewer*> line_up(size_t count, Layout layout = {}, client::EdgeNumber edge = 0) {
     std::vector<SimViewer*> people;
     for (; people.size() < count; cluster->run_for(100ms))
-      people.emplace_back(&cluster->add_viewer(0))->join(battle, layout);
+      people.emplace_back(&cluster->add_viewer(edge))->join(battle, layout);
     cluster->run_for(1s);
     EXPECT_EQ(watching(people), 0);
     return people;
@@ -66,6 +66,17 @@ TEST_F(InLine, ViewersTakeANeighboursLastSeats) {
   free_seats(1, 4);
   cluster->run_for(5s);
   EXPECT_EQ(watching(People(people).first(4)), 4);
+}
+
+TEST_F(InLine, ViewersAreNotSentToSeatsThatANeighboursOwnLineTakes) {
+  fill(2);
+  const auto people = line_up(10);
+  std::ranges::copy(line_up(20, {}, 1), std::back_inserter(seated));
+  for (int turn = 0; turn < 100; ++turn, cluster->run_for(90ms)) {
+    free_seats(1, 1);
+    seated.emplace_back(&cluster->add_viewer(1))->join(battle, {});
+  }
+  for (const SimViewer* viewer : people) EXPECT_EQ(viewer->lost_connections, 0);
 }
 
 TEST_F(InLine, ViewersAreLiveWithinTenSecondsOfTheirEdgesDeath) {

@@ -30,6 +30,11 @@ export class Countdown {
     return this.#dueAt < Infinity;
   }
 
+  /** Since the last segment was due. */
+  get behindMs() {
+    return this.now() - this.#dueAt;
+  }
+
   get leftMs() {
     return Math.max(this.#shownMs - Math.max(this.now() - this.#dueAt - this.#heldMs, 0), 0);
   }

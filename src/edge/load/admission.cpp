@@ -16,6 +16,8 @@ constexpr double kAdmittedInOutage = 10;
 constexpr double kAdmittedWithMovers = 400;
 // An edge has the packets for a further connection for each viewer that it has fewer than this.
 constexpr double kSmallAudience = 200;
+// Longer than the line's calls are apart, and than one who is called takes to join.
+constexpr Duration kLineSeenFor = 300ms;
 // Handshakes then take a twentieth of the loop at most.
 constexpr Duration kRestWhileStarving = 20ms;
 
@@ -57,9 +59,10 @@ bool Admission::admit(uint32_t bits_per_s, Newcomer who) {
 // A crowd at the door would crowd out the viewers that a neighbour sends, and their votes with them.
 double Admission::load() const {
   const bool besieged = overload_.measuring() && turnstile_.connections_per_s().has_value();
+  const bool has_line = node_.now() < line_seen_at_ + kLineSeenFor;
   return std::max({static_cast<double>(runs_) / node_.settings().edge_viewers,
                    static_cast<double>(bits_per_s_) / (node_.settings().edge_mbit_per_s * 1e6),
-                   connection_share_, overload_.share_in_use(), besieged ? 1.0 : 0.0});
+                   connection_share_, overload_.share_in_use(), besieged || has_line ? 1.0 : 0.0});
 }
 
 std::optional<size_t> Admission::connections_per_s(int64_t away) const {

@@ -41,6 +41,8 @@ class Admission {
   void note_unwelcome() {
     if (overload_.gives_up(Comfort::resumes)) turnstile_.note_refusal(node_.now());
   }
+  // Viewers wait in its line, and will take any seat that comes free.
+  void note_line() { line_seen_at_ = node_.now(); }
   void carry(int runs, int64_t bits_per_s);
   // See Edge::count_connections.
   void count_connections(size_t in_use, size_t most, double handshake_share);
@@ -57,6 +59,7 @@ class Admission {
   int64_t runs_ = 0;
   int64_t bits_per_s_ = 0;
   double connection_share_ = 0;
+  Time line_seen_at_ = kLongAgo;
 };
 
 }  // namespace duelcast

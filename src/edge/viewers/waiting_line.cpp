@@ -123,6 +123,7 @@ void WaitingLine::call_for_neighbours(int64_t most) {
 }
 
 void WaitingLine::call() {
+  audience_.admission.note_line();
   const int64_t batch = std::max(kFewestCalled, audience_.runs() / kRunsForCall);
   call_for_neighbours(batch - call_for_own_room(batch));
   if (!queues_.empty()) call_.set_in(kCallEvery);
