@@ -19,11 +19,19 @@ Messages have format 12 once a machine's nodes or its edition do. Its files keep
 | Option | Why not, or why |
 |---|---|
 | A folder remembers its own addresses, and gives up if the name is at another | It needs no new key. But a pod has a new address after each backup, so every restore would be refused |
-| The page has the folder's random name | Chosen. A backup has the same one. A carried copy takes a new one, since the operator has placed it |
+| The page has the folder's random name | Chosen. A backup has the same one. `--replace` writes a new one, which the machine at that address takes, so a carried copy differs from its original |
 
 A folder first claimed the name as soon as it was at the listed address. The random faults then refused machines that had got an empty disk and moved before the writer had noted it. Now it claims only what the page shows.
 After that, 6 of 740 further seeds still ended with a machine that did not run. So a folder at the listed address now takes the page's name, and only a move by a folder without a claim changes that.
-The cost: a backup from before such a move is refused at yet another address, and the machine must start empty. Nothing tells it from the machine that was replaced.
+The cost: a backup from before such a move is refused at yet another address, until the operator deletes its claim. Nothing tells it from the machine that was replaced.
+
+A model-made test of the change found three faults in it:
+
+| Fault | Now |
+|---|---|
+| A page that had never reported counted as placed by the operator. An old copy has such pages, so after a restore elsewhere the one machine with whole folders was refused, and told to empty them | Only a new random name shows a successor. A folder also knows its predecessor's, which an old copy may bring back |
+| A public name that could not be looked up kept a whole machine down | Only a new machine for ingest alone is refused. Others keep their last address, and look again |
+| A new answer for that name counted as a changed option, and undid an edit of an edge's `url` | It changes only ingest nodes |
 
 ## A keeper's clean restart
 

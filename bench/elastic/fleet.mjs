@@ -120,7 +120,10 @@ export class LoadedFleet extends Joinable {
   /** With `whole`, its cells have no majority without it. */
   async restart(machine, { whole }) {
     const from = now();
+    // So that no other keeper hears of its stop, and the fleet loses its writer.
+    const heal = await firewall([`ip saddr ${machine.address} tcp dport 6990 drop`]);
     await this.stop(machine, "SIGTERM");
+    await heal();
     this.start(machine);
     await until(async () => (await fetch(`http://${machine.address}:6991/readyz`).catch(() => {}))?.ok, 30_000, 200);
     this.spans.push({ kind: "term", on: [machine.name], from, to: now(), whole });

@@ -6,6 +6,6 @@
 
 **Cause.** A page that the operator had placed counted as silent since long ago.
 
-**Fix.** A folder that has held the name gives up when the operator puts it elsewhere. The copy takes a new random name, so the original never passes for it.
+**Fix.** A folder that has held the name gives up when the operator puts it elsewhere. The edit gives the page a new folder, which the copy takes for its own, so the original never passes for it.
 
 **Test.** `ThreeKeepers.ANameThatTheOperatorHasMovedStaysThereThoughTheFolderIsACopy`.

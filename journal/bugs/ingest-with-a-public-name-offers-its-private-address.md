@@ -6,6 +6,6 @@
 
 **Cause.** Candidates must be addresses, and a name was passed over without a word.
 
-**Fix.** The machine looks the name up as it starts. With an ingest node it exits with 2 if that fails.
+**Fix.** The machine looks the name up as it starts. If that fails, a new machine for ingest alone exits with 2. Any other keeps its last address, logs an error and looks again.
 
 **Test.** `Options.AfterAnyHistoryAMachineHasThePageThatItWouldGetByJoiningAfresh`.

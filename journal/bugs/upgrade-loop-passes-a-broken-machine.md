@@ -6,6 +6,6 @@
 
 **Cause.** A restarted machine is `leaving` until its nodes run, and such machines' nodes are excused.
 
-**Fix.** `status` asks those machines whether they run again, and exits 1 until they serve.
+**Fix.** `status` asks those machines whether they run again, and exits 1 until they serve. A model-made test of that found that a supervisor which exits at its start still passed, even `finalize`. So a lasting or planned machine that has stopped is now awaited by both, unless it is drained. One that comes and goes cannot be told from one that has gone.
 
-**Test.** `operator/joinable-machines-restart.py`.
+**Test.** `operator/joinable-machines-restart.py` and `UpgradeStatus.AMachineThatWasToStayIsAwaitedAfterAStop`.

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/crypto.h"
+#include "base/hash.h"
 #include "base/http_url.h"
 #include "fleet/edge_urls.h"
 
@@ -212,11 +213,15 @@ std::string replace_machine(FleetFile& file, const std::string& old, const Fleet
                          node.member.name, std::exchange(node.public_address, ""), fresh.address);
   }
   file.asked.erase(old);
-  // With a number it is missed like any other, should it never boot.
-  if (const auto entry = file.machines.extract(old); entry && file.version >= 3) {
-    file.machines[fresh.name] = {
-        .number = entry.mapped().number, .lasting = entry.mapped().lasting, .planned = true};
-    file.asked[fresh.name] = {};
+  const auto entry = file.machines.extract(old);
+  if (file.join && file.version >= 3) {
+    // With a number it is missed like any other, should it never boot.
+    MachineEntry& successor = file.machines[fresh.name];
+    successor = {.number = entry ? entry.mapped().number : file.unused_number(), .planned = true};
+    successor.lasting = (entry && entry.mapped().lasting) || std::ranges::any_of(file.nodes, [&](auto& node) {
+                          return node.machine == old && node.member.cell != 0;
+                        });
+    file.asked[fresh.name] = {.folder = hash64(random_bytes(8)) | 1U};
   }
   return notes + move_machine(file, old, fresh);
 }

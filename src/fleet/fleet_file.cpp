@@ -75,6 +75,13 @@ bool FleetFile::drains(const NodeEntry& node) const {
          (machine != machines.end() && machine->second.state != MachineState::serving);
 }
 
+bool FleetFile::may_be_down(const NodeEntry& node) const {
+  const auto machine = machines.find(node.machine);
+  const bool is_awaited =
+      machine != machines.end() && machine->second.state == MachineState::leaving && machine->second.stays();
+  return node.member.cell == 0 && (node.member.draining || (drains(node) && !is_awaited));
+}
+
 const NodeEntry* FleetFile::find(std::string_view name) const {
   const auto found =
       std::ranges::find(nodes, name, [](const NodeEntry& node) -> auto& { return node.member.name; });
@@ -94,6 +101,14 @@ std::vector<std::string> FleetFile::edge_urls() const {
     if (node.member.role == Role::edge) urls.push_back(node.member.url);
   }
   return urls;
+}
+
+uint16_t FleetFile::unused_number() const {
+  std::set<uint16_t> used;
+  for (const auto& [name, machine] : machines) used.insert(machine.number);
+  uint16_t number = 1;
+  while (used.contains(number)) ++number;
+  return number;
 }
 
 std::set<std::string> FleetFile::regions() const {

@@ -125,7 +125,7 @@ struct Asked {
   std::string public_name;
   // The IP address of that name.
   std::string public_address;
-  // The random name of its data folder, or 0 if the operator has placed it and it has yet to report.
+  // The random name of its data folder. A successor gets another.
   uint64_t folder = 0;
 
   bool operator==(const Asked&) const = default;
@@ -201,7 +201,12 @@ struct FleetFile {
   const NodeEntry* find(std::string_view name) const;
   // By the operator's word, or because its machine is not serving.
   bool drains(const NodeEntry& node) const;
+  // Nobody counts on it: it is in no cell, and drains. A machine that was to stay is awaited after a clean
+  // stop, which may be the first half of a restart.
+  bool may_be_down(const NodeEntry& node) const;
   std::vector<std::string> edge_urls() const;
+  // For a MachineEntry.
+  uint16_t unused_number() const;
   // A fleet without any has the one with an empty name.
   std::set<std::string> regions() const;
   std::set<CellNumber> cells_in(std::string_view region) const;

@@ -29,7 +29,7 @@ UpgradeView::UpgradeView(const FleetFile& file, const boost::json::array& report
     const std::string& machine = node.machine_or_address();
     const boost::json::value* version = reports[i].as_object().if_contains("version");
     // Some machine is always coming or going. One that returns with an earlier release is refused.
-    if (version == nullptr && file.join && file.drains(node) && node.member.cell == 0) continue;
+    if (version == nullptr && file.join && file.may_be_down(node)) continue;
     machines_[machine].insert(node.member.name);
     if (version == nullptr) {
       silent_.insert(machine);

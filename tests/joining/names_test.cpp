@@ -83,6 +83,27 @@ TEST_F(ThreeKeepers, ANameThatTheOperatorHasMovedStaysThereThoughTheFolderIsACop
   EXPECT_EQ(sim.newest().find("m2")->address, fresh.self.address);
 }
 
+TEST_F(ThreeKeepers, AnOldCopyThatIsEditedWithoutItsFleetShutsOutNoMachineThatHasMovedSince) {
+  const FleetFile with_predecessor = sim.newest().file();
+  sim.crash(sim["m1"]);
+  Machine& successor = twin_of(sim["m1"]);
+  sim.start(successor);
+  sim.crash(sim["m2"]);
+  sim["m2"].self.address = sim.new_address();
+  sim.start(sim["m2"]);
+  settle();
+  const std::vector<Machine*> machines = {&sim["m0"], &successor, &sim["m2"]};
+  for (FleetFile copy : {with_predecessor, planned_file(3, 3)}) {
+    copy.edit = FleetFile::next_edit(0, sim.wall_ms());
+    for (Machine* machine : machines) sim.crash(*machine);
+    sim["m0"].given = joining::Edition::given(copy, "fleet.toml");
+    for (Machine* machine : machines) sim.start(*machine);
+    sim.run_for(20s);
+    settle();
+    for (const Machine* machine : machines) EXPECT_EQ(machine->refusal, "");
+  }
+}
+
 TEST_F(ThreeKeepers, WithOneDeadTheOthersRestartCleanlyAndStillWrite) {
   sim.crash(sim["m0"]);
   sim.run_for(15s);

@@ -164,8 +164,14 @@ TEST_F(PlannedMachines, GetTheirPublicNameAndKeepAnEditUntilThatChanges) {
     for (NodeEntry& node : file.nodes)
       node.member.url = node.member.name == "edge1" ? "https://own.example" : node.member.url;
   });
+  sim.crash(sim["m1"]);
+  sim["m1"].self.public_address = "192.0.2.7";
+  sim["m1"].self.address = sim.new_address();
   restart(sim["m1"]);
   EXPECT_EQ(url(), "https://own.example");
+  sim["m1"].self.public_address = "";
+  restart(sim["m1"]);
+  EXPECT_EQ(sim.newest().file().asked.at("m1").public_address, "192.0.2.7") << "a look-up has failed";
   sim["m1"].self.public_name = "";
   restart(sim["m1"]);
   EXPECT_EQ(url(), "https://live.example/edge1");

@@ -63,6 +63,17 @@ TEST_F(UpgradeStatus, ThereIsNoWayBackOnceAnEdgeHasTheNewFormat) {
   EXPECT_THAT(view({next, next, raised}).text(true, {}), HasSubstr("CANNOT go back"));
 }
 
+TEST_F(UpgradeStatus, AMachineThatWasToStayIsAwaitedAfterAStop) {
+  file.join.emplace();
+  file.nodes[2].member.cell = 0;
+  file.machines["m3"] = {.number = 3, .state = MachineState::leaving};
+  EXPECT_EQ(view({next, next, down}).obstacle(), "");
+  file.machines["m3"].lasting = true;
+  EXPECT_EQ(view({next, next, down}).obstacle(), "not all nodes answer on m3");
+  file.nodes[2].member.draining = true;
+  EXPECT_EQ(view({next, next, down}).obstacle(), "");
+}
+
 TEST_F(UpgradeStatus, FinalizingNeedsTheFileThatTheNodesRunOn) {
   boost::json::object told = next;
   told["fleet_file_digest"] = file.digest();

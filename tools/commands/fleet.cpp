@@ -232,9 +232,7 @@ std::string steps_for_unreleased(const std::vector<std::string>& failures, bool 
   if (failures.empty()) return "";
   const std::string steps = fmt::format(
       "{}\nStop the service on each old machine that has one of these, and run `duelcast inspect --release "
-      "FOLDER --to NEW_MACHINE` on their folders there, before you copy them. Rename its fleet file too. "
-      "Both machines need "
-      "0.10.0 or later.",
+      "FOLDER --to NEW_MACHINE` on their folders there, before you copy them. Rename its fleet file too.",
       fmt::join(failures, "\n"));
   if (!unchecked) throw std::runtime_error("the file is written, but " + steps);
   return steps + "\n";

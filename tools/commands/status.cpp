@@ -198,8 +198,7 @@ bool all_nodes_are_well(const FleetFile& file, const json::array& reports) {
     // A node that has refused its files would not start again.
     const bool well = is_ready_or_full(reports[i], reports) && !faulty(reports[i]) &&
                       reports[i].at("fleet_file_error") == "";
-    // A cell counts on a member that drains, too.
-    if (!well && (!file.drains(file.nodes[i]) || file.nodes[i].member.cell != 0)) return false;
+    if (!well && !file.may_be_down(file.nodes[i])) return false;
   }
   return true;
 }

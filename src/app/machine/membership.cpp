@@ -126,10 +126,9 @@ bool Membership::has_moved() const {
 
 std::string Membership::refusal() const {
   if (!post.outdated.empty()) return post.outdated;
-  const bool has_ingest = options_.self.role == Role::ingest || std::ranges::any_of(nodes_, [](auto& node) {
-                            return node.member.role == Role::ingest;
-                          });
-  if (has_ingest && lacks_public_address_) {
+  // One that is listed has an address from before, or other nodes that must not wait for this.
+  if (options_.self.role == Role::ingest && lacks_public_address_ && courier_->edition().exists() &&
+      courier_->edition().find(self_.name) == nullptr) {
     return fmt::format("cannot find {}: an ingest node needs the IP address of its --public-name",
                        options_.self.public_name);
   }
@@ -138,6 +137,7 @@ std::string Membership::refusal() const {
 
 void Membership::tick() {
   look_up_seeds();
+  look_up_public_name();
   take_news();
   // It must not ask for a place that it is about to give up.
   if (standing_.starts_over || (!standing_.refusal.empty() && nodes_.empty())) return;
@@ -198,6 +198,23 @@ void Membership::look_up_seeds() {
        [this, found] {
          if (!found->empty()) seeds_ = std::move(*found);
          next_look_up_ = now() + joining::kFresh;
+       });
+}
+
+void Membership::look_up_public_name() {
+  const auto is_ingest = [](const NodeEntry& node) { return node.member.role == Role::ingest; };
+  if (!lacks_public_address_ || now() < next_public_look_up_ || std::ranges::none_of(nodes_, is_ingest))
+    return;
+  next_public_look_up_ = kNever;
+  auto found = std::make_shared<std::string>();
+  work([found, name = options_.self.public_name,
+        own = self_.address] { *found = public_address_of(name, own); },
+       [this, found] {
+         next_public_look_up_ = now() + kComplaintGap;
+         lacks_public_address_ = found->empty();
+         if (!lacks_public_address_) return courier_->set_public_address(*found);
+         spdlog::error("cannot find {}, so its ingest nodes send hosts to the address that they had",
+                       options_.self.public_name);
        });
 }
 

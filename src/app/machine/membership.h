@@ -65,6 +65,7 @@ class Membership : private joining::LiveWorld {
   void take_news();
   void publish();
   void look_up_seeds();
+  void look_up_public_name();
   void read_own_nodes();
   void tell_trouble();
   std::string waiting_for() const;
@@ -76,8 +77,9 @@ class Membership : private joining::LiveWorld {
   // See kStandInVariable.
   std::filesystem::path stand_in_;
   Time next_try_of_disk_ = kNever;
-  // Its ingest nodes would not know where to send hosts.
+  // Its public name has not been found.
   bool lacks_public_address_ = false;
+  Time next_public_look_up_;
   std::vector<std::string> seeds_;
   Time next_look_up_;
   std::optional<joining::Courier> courier_;

@@ -12,7 +12,14 @@ bool Wish::has_place_in(const Edition& edition) const {
 bool Wish::has_options_in(const Edition& edition) const {
   const Page* page = edition.find(name);
   if (page == nullptr || folder == 0 || edition.format() < 12) return true;
-  return edition.asked_by(*page) == asked();
+  const std::optional<Asked> had = edition.asked_by(*page);
+  return had && *had == asked(*had);
+}
+
+Asked Wish::asked(const Asked& had) const {
+  const bool keeps_address = public_address.empty() && public_name == had.public_name;
+  return {cores, role, lasting, zone, public_name, keeps_address ? had.public_address : public_address,
+          folder};
 }
 
 }  // namespace duelcast::joining

@@ -24,7 +24,8 @@ struct Wish {
   // Its address and state.
   bool has_place_in(const Edition& edition) const;
   bool has_options_in(const Edition& edition) const;
-  Asked asked() const { return {cores, role, lasting, zone, public_name, public_address, folder}; }
+  // A public name that cannot be looked up just now keeps the address that it `had`.
+  Asked asked(const Asked& had = {}) const;
 
   std::string name;
   std::string address;
@@ -50,6 +51,8 @@ struct Wish {
 struct Claim {
   std::string name;
   uint64_t folder = 0;
+  // The folder that had it before. An old copy of the fleet file may bring that back.
+  uint64_t predecessor = 0;
 
   bool operator==(const Claim&) const = default;
 };

@@ -70,19 +70,22 @@ class Drafter {
       throw Refusal(Code::malformed, why);
     const bool is_new = page == nullptr || page->address != wish.address;
     MachineEntry& entry = file.machines[wish.name];
+    // It has run since before version 3, and the operator may have edited its edges since it got its name.
+    const bool is_inherited = entry.number != 0 && !is_new && !file.asked.contains(wish.name);
     if (entry.number == 0) entry = {.number = new_number(), .planned = page != nullptr};
-    const Asked asked = wish.asked();
     const Asked had = last_asked(wish, is_new);
+    const Asked asked = wish.asked(had);
     if (page != nullptr && is_new) move_machine(file, wish.name, {wish.name, wish.address, 1, page->zone});
     const bool is_resized = !entry.planned && (had.cores != asked.cores || had.role != asked.role);
-    if (page == nullptr || is_resized) plan_nodes(wish, page);
-    const bool is_renamed =
-        had.public_name != asked.public_name || had.public_address != asked.public_address;
-    const bool has_public_name = !asked.public_name.empty();
+    if (page == nullptr || is_resized) plan_nodes(wish, asked, page);
     for (NodeEntry& node : file.nodes) {
       if (node.machine != wish.name) continue;
       if (had.zone != asked.zone && !asked.zone.empty()) node.member.zone = asked.zone;
-      if (is_renamed || (is_new && has_public_name)) lead_clients_to(node, wish);
+      const bool is_edge = node.member.role == Role::edge;
+      if (is_edge && is_inherited && !node.member.url.ends_with(fmt::format(":{}", node.client_port)))
+        continue;
+      if (had.public_name != asked.public_name || (!is_edge && had.public_address != asked.public_address))
+        lead_clients_to(node, asked);
     }
     if (had.lasting && !entry.planned) entry.lasting = false;
     entry.lasting |= wish.lasting || (page != nullptr && page->has_members);
@@ -121,14 +124,15 @@ class Drafter {
     return is_kept || is_new ? Asked{wish.cores, wish.role} : wish.asked();
   }
 
-  void lead_clients_to(NodeEntry& node, const Wish& wish) {
+  void lead_clients_to(NodeEntry& node, const Asked& asked) {
     if (node.member.role != Role::edge && node.member.role != Role::ingest) return;
-    const std::string& name = wish.public_name;
+    const std::string& name = asked.public_name;
     const bool tls = file.client_tls.has_value();
     const char* everywhere = boost::asio::ip::make_address(node.address).is_v6() ? "::" : "0.0.0.0";
     node.client_address = name.empty() ? "" : everywhere;
     if (node.member.role == Role::ingest) {
-      node.public_address = is_address(name) ? name : wish.public_address;
+      const std::string& address = is_address(name) ? name : asked.public_address;
+      if (name.empty() || !address.empty()) node.public_address = address;
     } else if (name.empty()) {
       node.member.url = url_for(node, shared_urls_[node.member.region], tls);
     } else {
@@ -151,7 +155,7 @@ class Drafter {
   }
 
   // In place of those that it has got for its earlier size. It stays drained if they were.
-  void plan_nodes(const Wish& wish, const Page* page) {
+  void plan_nodes(const Wish& wish, const Asked& asked, const Page* page) {
     const std::string prefix = prefix_of(wish.name);
     std::set<bool> drains;
     std::erase_if(file.nodes, [&](const NodeEntry& node) {
@@ -166,7 +170,7 @@ class Drafter {
               {wish.name, wish.address, wish.cores, page != nullptr ? page->zone : wish.zone,
                page != nullptr ? page->region : wish.region},
               drains == std::set{true});
-    for (NodeEntry& node : std::span(file.nodes).subspan(kept)) lead_clients_to(node, wish);
+    for (NodeEntry& node : std::span(file.nodes).subspan(kept)) lead_clients_to(node, asked);
   }
 
   // They are planned in a file of their own, since the plan of a large fleet takes long.

@@ -1,5 +1,6 @@
 #include "fleet/joining/courier.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "fleet/joining/tree.h"
@@ -20,10 +21,8 @@ constexpr Duration kLongestAsking = kPeriod + kPatience;
 // Listed machines in each period of that.
 constexpr size_t kListedAsked = 8;
 
-// The folder that has the name: 0 if the operator has put it there and none has reported since, and nothing
-// if the file does not say.
+// The folder that has the name, if the file says.
 std::optional<uint64_t> folder_on(const Edition& edition, const Page& page) {
-  if (page.entry.number == 0) return 0;
   const std::optional<Asked> asked = edition.asked_by(page);
   return asked ? std::optional(asked->folder) : std::nullopt;
 }
@@ -75,28 +74,33 @@ void Courier::take_edition(const Edition& before) {
 std::string Courier::why_replaced() const {
   const Page* page = edition().find(wish_.name);
   if (claim_.folder == 0 || page == nullptr || page->address == wish_.address) return "";
-  const uint64_t holder = folder_on(edition(), *page).value_or(claim_.folder);
-  if (holder == claim_.folder || (holder != 0 && !page->has_members)) return "";
+  const std::optional<uint64_t> holder = folder_on(edition(), *page);
+  // Before version 3, only a carry shows it.
+  const bool is_carried =
+      page->entry.number == 0 && edition().format() < 12 && absl::StrContains(page->text, "\ncarry = ");
+  const bool is_anothers = holder && *holder != claim_.folder && *holder != claim_.predecessor;
+  if (!is_carried && (!is_anothers || (!page->has_members && !page->entry.planned))) return "";
   return fmt::format(
       "the name {} is in use by the machine at {}, which has replaced this one. Stop this one's service, or "
-      "give it another name. If that machine is gone for good, start this one on an empty data folder",
+      "give it another name. If that machine is gone for good, delete fleet.live/fleet.claim in this one's "
+      "data",
       page->name, page->address);
 }
 
+// At the listed address it is the listed machine on any disk, as it is to the logs. So it takes the page's
+// folder for its own: its backups then stay valid, and a carried copy differs from its original.
 void Courier::keep_claim() {
-  const Page* page = own_page();
-  if (page == nullptr) return;
+  const Page* page = edition().find(wish_.name);
+  if (page == nullptr || !refusal_.empty()) return;
+  const bool is_own = page->address == wish_.address;
   if (const std::pair seen(page->text, edition().format()); std::exchange(judged_, seen) != seen) {
-    const std::optional<uint64_t> holder = folder_on(edition(), *page);
-    // This folder may be a carried copy, whose original must not pass for it.
-    if (holder == 0 && claim_.folder == wish_.folder) wish_.folder = mix64(life(), claim_.folder) | 1U;
-    has_name_ = holder != 0;
-    // On another disk at its address it is the same machine, as it is to the logs, so its backups stay its own.
-    if (holder && has_name_) wish_.folder = *holder;
+    const uint64_t holder = folder_on(edition(), *page).value_or(wish_.folder);
+    if (holder != wish_.folder) predecessor_ = is_own ? claim_.folder : holder;
+    if (is_own) wish_.folder = holder;
     has_options_ = wish_.has_options_in(edition());
   }
-  const Claim claim = has_name_ ? Claim{wish_.name, wish_.folder} : Claim();
-  if (claim != claim_ && world_.save(claim)) claim_ = claim;
+  const Claim claim{wish_.name, wish_.folder, predecessor_};
+  if (is_own && page->entry.number != 0 && claim != claim_ && world_.save(claim)) claim_ = claim;
 }
 
 // Its cells may have gone on elsewhere, on images of their disks, which pass for the originals. So a machine
@@ -130,6 +134,11 @@ void Courier::set_running(const Load& load) {
   if (wish_.state != MachineState::joining) return;
   wish_.state = MachineState::serving;
   next_wish_ = kLongAgo;
+}
+
+void Courier::set_public_address(std::string address) {
+  wish_.public_address = std::move(address);
+  has_options_ = wish_.has_options_in(edition());
 }
 
 void Courier::leave() {

@@ -18,6 +18,8 @@ class Courier {
   Answer answer(const Call& call);
   // The machine's nodes all run, under that load.
   void set_running(const Load& load);
+  // Its public name has been found after all.
+  void set_public_address(std::string address);
   // Has the fleet drain the machine.
   void leave();
   // The last step of a clean stop, after which it takes no part. See Handover.
@@ -64,9 +66,9 @@ class Courier {
   Vote vote_;
   // As its disk has it.
   Claim claim_;
-  // The next two follow from this text of its own page, and the edition's format.
+  uint64_t predecessor_ = claim_.predecessor;
+  // The text of its name's page and the edition's format, when it last read its options there.
   std::pair<std::string, Format> judged_;
-  bool has_name_ = false;
   bool has_options_ = false;
   // Other keepers' by their names, each with the run that it is kept for once one has called.
   std::map<std::string, std::pair<Handover, Life>> handovers_;

@@ -5,13 +5,24 @@
 namespace duelcast::joining {
 namespace {
 
+bool has_members(const FleetFile& file, const std::string& machine) {
+  return std::ranges::any_of(
+      file.nodes, [&](const NodeEntry& node) { return node.member.cell != 0 && node.machine == machine; });
+}
+
 // It has joined by itself, and has no members.
 bool is_passing(const FleetFile& file, const std::string& machine) {
   const auto entry = file.machines.find(machine);
-  return entry != file.machines.end() && !entry->second.planned &&
-         std::ranges::none_of(file.nodes, [&](const NodeEntry& node) {
-           return node.member.cell != 0 && node.machine == machine;
-         });
+  return entry != file.machines.end() && !entry->second.planned && !has_members(file, machine);
+}
+
+// By a carry that the fleet lacks.
+bool is_carried_in(const FleetFile& copy, const std::string& machine, const FleetFile& fleet) {
+  return std::ranges::any_of(copy.nodes, [&](const NodeEntry& node) {
+    if (node.machine != machine || node.carry.empty()) return false;
+    const NodeEntry* listed = fleet.find(node.member.name);
+    return listed == nullptr || listed->carry != node.carry;
+  });
 }
 
 std::map<std::string, NodeEntry> first_nodes(const FleetFile& file) {
@@ -26,12 +37,13 @@ FleetFile with_edits_of(FleetFile copy, const FleetFile& fleet) {
   copy.version = fleet.version;
   const std::map<std::string, NodeEntry> listed = first_nodes(fleet);
   std::map<std::string, MachineEntry> entries;
+  std::set<std::string> carried;
   for (const auto& [name, node] : first_nodes(copy)) {
-    const auto asked = copy.asked.find(name);
-    if (!copy.machines.contains(name) || (asked != copy.asked.end() && asked->second.folder == 0)) continue;
-    if (const auto entry = fleet.machines.find(name); entry != fleet.machines.end()) {
+    if (is_carried_in(copy, name, fleet)) {
+      carried.insert(name);
+    } else if (const auto entry = fleet.machines.find(name); entry != fleet.machines.end()) {
       entries[name] = entry->second;
-      entries[name].lasting |= copy.machines.at(name).lasting;
+      entries[name].lasting |= has_members(copy, name);
       const std::string& address = listed.at(name).address;
       if (address != node.address) move_machine(copy, name, {name, address, 1, node.member.zone});
     } else if (is_passing(copy, name)) {
@@ -46,8 +58,14 @@ FleetFile with_edits_of(FleetFile copy, const FleetFile& fleet) {
     copy.nodes.push_back(node);
   }
   copy.machines = std::move(entries);
+  // They keep their new folders, by which the originals know that they are replaced.
+  for (const std::string& name : carried) {
+    const MachineEntry entry{.number = copy.unused_number(), .lasting = true, .planned = true};
+    if (copy.asked.contains(name)) copy.machines[name] = entry;
+  }
   // A machine whose options the copy's nodes do not follow asks again.
   for (const auto& [name, asked] : fleet.asked) {
+    if (carried.contains(name)) continue;
     if (!kept.contains(name)) copy.asked[name] = asked;
     if (const auto own = copy.asked.find(name); own != copy.asked.end()) own->second.folder = asked.folder;
   }
