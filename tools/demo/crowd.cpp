@@ -55,6 +55,11 @@ void Crowd::vote(Time now) {
   alarm_.set(now + kRound);
 }
 
+// A viewer is offered no vote after the close's last probe, so none may ever be answered `closed`.
+void Crowd::on_segment(Time /*now*/, const client::Arrival& segment) {
+  closed_ = closed_ || segment.phase != Phase::voting;
+}
+
 void Crowd::on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) {
   closed_ = closed_ || answer.verdict == Verdict::closed;
   if (!answer.saved() || !saved_.emplace(cast.vote.id, answer.host).second || random_() % 20 != 0) return;

@@ -32,6 +32,7 @@ class Crowd final : client::ViewerListener {
   };
 
   void vote(Time now);
+  void on_segment(Time now, const client::Arrival& segment) override;
   void on_vote_answered(Time now, const client::Cast& cast, VoteAnswer answer) override;
 
   size_t hosts_;
