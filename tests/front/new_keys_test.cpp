@@ -1,4 +1,5 @@
 // An edge whose fleet file is older than the stage's must not refuse a new key for good.
+#include "contracts/placement/homes.h"
 #include "front/door.h"
 
 namespace duelcast::test {
@@ -42,6 +43,21 @@ TEST_F(NewKeys, OneThatOnlyTheEdgeHasDroppedOpensNothing) {
 TEST_F(NewKeys, NoneIsCalledWrongWhileTheStageIsSilent) {
   sim.pause(sim.fleet().find_cell(1)->members.front(), true);
   EXPECT_THAT(refusal("GET", battle, "the-new-key"), StartsWith("503 unavailable"));
+}
+
+TEST(NewKeysInCellsOfOne, AnEdgeAsksAnotherMachine) {
+  Sim sim{make_fleet({.edges = 3, .stage_cells = 3, .tally_cells = 1, .cell_size = 1, .machines = 3})};
+  const Keys old{{"the-old-key"}};
+  const Keys both{{"the-old-key", "the-new-key"}};
+  const NodeId edge = node_id("edge0");
+  const Homes& homes = sim.fleet().homes();
+  for (const NodeId member : sim.fleet().with_role(Role::stage))
+    sim.start<KeyWitness>(member, homes.machine_of(member) == homes.machine_of(edge) ? old : both);
+  Code code = Code::ok;
+  sim.start<KeyInquiry>(edge).judge({names_of(both).back(), "it is unknown"},
+                                    [&](const Error& refusal) { code = refusal.code; });
+  sim.run_for(500ms);
+  EXPECT_EQ(code, Code::unavailable);
 }
 
 }  // namespace

@@ -8,6 +8,18 @@ namespace {
 constexpr Duration kBetweenRounds = 50ms;
 constexpr Duration kLongestRound = 1s;
 
+// The nearest stage cell that does not lie wholly on the node's own machine, whose file is the one in doubt.
+std::vector<NodeId> witnesses_of(const Node& node) {
+  const Homes& homes = node.fleet().homes();
+  const MachineNumber own = homes.machine_of(node.id());
+  std::vector<NodeId> members;
+  for (const CellNumber cell : homes.cells_near(own, Role::stage)) {
+    members = node.fleet().find_cell(cell)->members;
+    if (std::ranges::any_of(members, [&](NodeId member) { return homes.machine_of(member) != own; })) break;
+  }
+  return members;
+}
+
 }  // namespace
 
 KeyWitness::KeyWitness(Node& node, const Keys& keys) : names_(names_of(keys)) {
@@ -33,11 +45,7 @@ void KeyInquiry::begin_round() {
   ++round_;
   next_round_from_ = node_.now() + kBetweenRounds;
   round_over_.set_in(kLongestRound);
-  const Fleet& fleet = node_.fleet();
-  const std::vector<CellNumber> cells =
-      fleet.homes().cells_near(fleet.homes().machine_of(node_.id()), Role::stage);
-  if (cells.empty()) return;
-  const auto& members = fleet.find_cell(cells.front())->members;
+  const std::vector<NodeId> members = witnesses_of(node_);
   majority_ = members.size() / 2 + 1;
   for (const NodeId member : members) node_.send(member, AskKeys{round_});
 }
@@ -54,7 +62,7 @@ void KeyInquiry::settle(bool is_over) {
   for (Case& each : cases) {
     const auto having = static_cast<size_t>(std::ranges::count_if(
         answers_, [&](const auto& answer) { return std::ranges::count(answer.second, each.name) > 0; }));
-    const bool is_wrong = !answers_.empty() && answers_.size() - having >= majority_;
+    const bool is_wrong = answers_.size() - having >= majority_;
     if (!is_wrong && having < majority_ && !is_over) {
       asked_.push_back(std::move(each));
       continue;
