@@ -27,4 +27,16 @@ It found [one more bug](bugs/http-enrolment-is-withdrawn.md) at once.
 | A fraction of a voter each | Four tokens could still force the close of a larger audience |
 | **The same, but to the end once signed off, and all of them until the last ping** | Chosen |
 
+All of the simulator's random closes, before and after these fixes. In none was the count too low.
+
+| Battles | Timely votes lost | `forced` closes |
+|---|---|---|
+| 3,000 small ones with an outage | 3,607, and 3,607 | 458, and 458 |
+| 1,020 with outages of 3 to 55 s | 1,025, and 1,025 | 167, and 168 |
+| 300 crowded ones, with movers and voters on HTTP | 3,093, and 3,062 | 63, and 62 |
+| 600 calm ones, in which some phones vanish | 0, and 0 | 22, and 22 |
+| The same, if pages are hidden first | 0, and 0 | 0, and 0 |
+
+The lost votes are those of cut-off groups that the wait takes for gone, whose margins were left alone. One crowded battle got worse, from 5 lost votes to 16.
+
 A name's surplus visits are not merged into one voter. Viewers may share a `sub`, and the count must not be too low. So one token can still raise `unheard_voters`, at the rate of its Joins.

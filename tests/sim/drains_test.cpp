@@ -72,5 +72,41 @@ TEST_F(AmidShutDoors, OneWhoIsSentToOneLosesNoVoteThoughItIsOutForLong) {
   contest.judge();
 }
 
+// Its edge has stopped in good order before the close's first call, and the shut one has nothing of the
+// battle.
+TEST(AMoverAtAShutDoor, IsAwaitedThoughItsEdgeHasLeftLongBeforeZero) {
+  constexpr Duration kZero = 25s;
+  Contest contest(1, 0s, kSmallCluster, kZero, 0);
+  Cluster& cluster = contest.cluster;
+  const NodeId drained = node_id("edge0");
+  const NodeId shut = node_id("edge2");
+  cluster.join(contest.battle, {}, 1);
+  SimViewer& mover = cluster.join(contest.battle, {}, 0);
+  change_edges(cluster, [&](std::vector<Member>& members) {
+    for (Member& member : members) member.draining = member.id() == drained;
+  });
+  cluster.drain(drained);
+  while (mover.client().edge() == 0) cluster.run_for(100us);
+  mover.go_offline(true);
+  const auto settle = [&] {
+    while (!std::ranges::all_of(cluster.sim().node(drained).parts(), &Part::drained)) cluster.run_for(10ms);
+  };
+  settle();
+  for (Part* part : cluster.sim().node(drained).parts()) part->on_leave();
+  settle();
+  cluster.run_for(100ms);
+  cluster.crash(drained);
+  for (Duration after = 0s; after < kZero + 10s; after += 100ms)
+    cluster.sim().after(after, shut, [&] { cluster.edge(shut)->edge.turned_away(); });
+  contest.run_to(kZero - 200ms);
+  mover.vote(0);
+  contest.run_to(kZero + 10s);
+  mover.go_offline(false);
+  contest.run_to(kZero + 20s);
+  const BattlePtr final = *cluster.command(contest.battle, command::Read{});
+  EXPECT_EQ(final->outcome, Outcome::exact);
+  EXPECT_EQ(final->points.at(0).total(), 1);
+}
+
 }  // namespace
 }  // namespace duelcast::test

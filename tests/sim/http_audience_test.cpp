@@ -29,12 +29,14 @@ class HttpAudience : public testing::Test {
     return verdict.value_or(Verdict::retry);
   }
   // Voter 1 opens HLS, and both of the first two edges are asked for playlists while they run.
-  void play() {
+  void play(Duration pause_from = 0s, Duration pause_until = 0s) {
     const Grant grant = voter(1);
     edge(0).note_poll(battle, &grant);
     for (const NodeId id : std::span(edges).first(2)) {
-      for (Duration after = 0s; after < 30s; after += 500ms)
+      for (Duration after = 0s; after < 30s; after += 500ms) {
+        if (after >= pause_from && after < pause_until) continue;
         cluster.sim().after(after, id, [this, id] { cluster.edge(id)->edge.note_poll(battle); });
+      }
     }
     cluster.run_for(1s);
   }
@@ -107,6 +109,33 @@ TEST_F(HttpAudience, OnHlsIsAwaitedAfterAnEdgeWasLost) {
   play();
   cluster.crash(edges[1]);
   expect_a_lagging_vote_to_count();
+}
+
+TEST_F(HttpAudience, OnHlsIsAwaitedThoughAnEarlierVisitHasLeft) {
+  Grant before_a_reload = voter(1);
+  before_a_reload.visit += 2;
+  edge(0).note_use(battle, before_a_reload, HttpUse::leave, [](bool) {});
+  play();
+  edge(1).note_stall(battle);
+  expect_a_lagging_vote_to_count();
+}
+
+TEST_F(HttpAudience, OnHlsIsAwaitedAfterItsCacheWasPaused) {
+  play(7s, 12s);
+  expect_a_lagging_vote_to_count();
+}
+
+TEST_F(HttpAudience, OnHlsIsNotAwaitedIfNothingFails) {
+  play();
+  EXPECT_LE(lateness(), 300ms);
+}
+
+TEST_F(HttpAudience, OnHlsIsNotAwaitedAfterAnEdgeHasStoppedInGoodOrder) {
+  play();
+  cluster.drain(edges[1]);
+  cluster.run_for(1s);
+  cluster.crash(edges[1]);
+  EXPECT_LE(lateness(), 300ms);
 }
 
 TEST_F(HttpAudience, OnHlsIsAwaitedForSevenSecondsAtMost) {

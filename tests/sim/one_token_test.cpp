@@ -19,6 +19,16 @@ class OneName : public testing::Test {
   void vote(RawViewer& socket, protocol::Visit visit, const std::string& pass = {}) {
     socket.say(protocol::CastVotes{{{0, battle, {1, 1}, 0}}, false, visit, pass});
   }
+  // It is told to retry, and the token is then renewed.
+  protocol::CastVote vote_under_a_lapsed_token(RawViewer& socket) {
+    Grant lapsed = own;
+    lapsed.expires = 1;
+    const protocol::CastVote refused{1, battle, {2, 2}, 0};
+    socket.show_token(lapsed);
+    socket.say(refused);
+    socket.show_token(own);
+    return refused;
+  }
   BattlePtr final_on_time() {
     contest.run_to(kZero + deadline::kGrace + 1s);
     return *cluster.command(battle, command::Read{});
@@ -103,12 +113,7 @@ TEST_F(OneName, KeepsOnlyAFewLeavesWaiting) {
   RawViewer& socket = sockets.emplace_back(cluster, 0, own);
   vote(socket, ++visits);
   cluster.run_for(1s);
-  Grant lapsed = own;
-  lapsed.expires = 1;
-  const protocol::CastVote refused{1, battle, {2, 2}, 0};
-  socket.show_token(lapsed);
-  socket.say(refused);
-  socket.show_token(own);
+  const protocol::CastVote refused = vote_under_a_lapsed_token(socket);
   for (int turn = 0; turn < 50; ++turn, cluster.run_for(200ms)) {
     socket.say(protocol::Leave{});
     vote(socket, ++visits);
@@ -127,12 +132,7 @@ TEST_F(OneName, IsHeardThoughAVoteThatItHadToRepeatIsForbidden) {
   RawViewer& socket = sockets.emplace_back(cluster, 0, own);
   vote(socket, 7);
   cluster.run_for(1s);
-  Grant lapsed = own;
-  lapsed.expires = 1;
-  const protocol::CastVote beyond{1, battle, {2, 2}, 0};
-  socket.show_token(lapsed);
-  socket.say(beyond);
-  socket.show_token(own);
+  const protocol::CastVote beyond = vote_under_a_lapsed_token(socket);
   socket.say(beyond);
   socket.say(protocol::Leave{});
   contest.run_to(kZero + 8s);

@@ -286,6 +286,21 @@ TEST_F(OwnWord, IsMissingFromOneWhoseFirstVoteReachesOnlyASilentEdge) {
   EXPECT_EQ(result->voter_count, (VoterCount{4, 1, 1}));
 }
 
+// The same, but its app offers votes without enrolling. The stage sees just what it would without that
+// viewer.
+TEST_F(OwnWord, IsMissingFromOneWhoVotesWithoutEnrolling) {
+  join(3);
+  contest.run_to(kZero - 6s);
+  const NodeId silent = node_id("edge2");
+  cluster.cut(silent);
+  const Grant voter{.battle = battle, .token = 1, .visit = 2};
+  cluster.edge(silent)->edge.vote(
+      battle, {{1, 1}, 1}, [](VoteAnswer) {}, &voter);
+  const BattlePtr result = final();
+  EXPECT_KNOWN_BUG(EXPECT_EQ(result->points.at(1).total() + result->voter_count.value().unheard, 1),
+                   "unheard");
+}
+
 TEST_F(OwnWord, CannotBeMissingFromOneWhomASilentEdgeCouldNotEnrol) {
   cluster.join(battle, {}, 2);
   contest.run_to(kZero - 6s);

@@ -350,7 +350,8 @@ uint64_t Crowd::note(Name name, uint64_t visit_id, HttpUse use) {
   return known.report();
 }
 
-void Crowd::note_poll() {
+void Crowd::note_poll(bool opens) {
+  opens ? poll_gaps_.note_opening(node_.now()) : void(players_lag_ |= poll_gaps_.note_poll(node_.now()));
   if (!serves_http()) reporter.note(0us);
   used_http_ = used_ = node_.now();
   summary_.polled.set(reporter.stamp_of(used_));

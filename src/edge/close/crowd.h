@@ -7,6 +7,7 @@
 #include "edge/close/closed_tabs.h"
 #include "edge/close/http_use.h"
 #include "edge/close/person.h"
+#include "edge/close/poll_gaps.h"
 #include "edge/close/reporter.h"
 #include "edge/close/sent_voters.h"
 
@@ -42,7 +43,7 @@ class Crowd {
   void hear(const Attendee& attendee, Time ping, Votes votes);
   // `visit` is 0 if the request has none. Gives the report that its answer must await.
   uint64_t note(roster::Name name, uint64_t visit, HttpUse use);
-  void note_poll();
+  void note_poll(bool opens);
   // Its playlists have stood still. See Mark::players_lag.
   void note_stall() { players_lag_ |= summary_.polled && serves_http(); }
   // See Visit::report. It is 0 if the attendee has no visit here.
@@ -139,6 +140,7 @@ class Crowd {
   // The IDs of unlisted visits lie above every client's.
   uint64_t last_own_id_ = uint64_t{1} << 63U;
   ClosedTabs closed_tabs_;
+  PollGaps poll_gaps_;
   SentVoters sent_on_;
   roster::Summary summary_;
   bool draining_ = false;

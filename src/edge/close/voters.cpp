@@ -152,8 +152,8 @@ Voters::Answered Voters::note_vote(const BattleId& id, const Grant& grant, Answe
   };
 }
 
-void Voters::note_poll(const BattleId& id) {
-  if (open(id) != nullptr) find(id)->note_poll();
+void Voters::note_poll(const BattleId& id, bool opens) {
+  if (open(id) != nullptr) find(id)->note_poll(opens);
 }
 
 void Voters::on_drain() {

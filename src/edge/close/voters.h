@@ -31,7 +31,7 @@ class Voters : public Part {
   using Answered = std::function<void(VoteAnswer)>;
   Answered note_vote(const BattleId& id, const Grant& grant, Answered answered);
   void note_vote(const BattleId& id, const Grant& grant);
-  void note_poll(const BattleId& id);
+  void note_poll(const BattleId& id, bool opens);
   // From any viewer's socket.
   void note_message(Time now) { last_message_ = now; }
 

@@ -173,6 +173,30 @@ bool has_left(const Entry& last, const auto& entries) {
   return last.state == Entry::State::left || (all_listed && std::ranges::all_of(last.visits, ended));
 }
 
+// One that no edge has heard to the end.
+bool has_open_visit(const auto& entries) {
+  const auto any_visit = [&](const auto& holds) {
+    return std::ranges::any_of(std::views::values(entries),
+                               [&](const Entry& entry) { return std::ranges::any_of(entry.visits, holds); });
+  };
+  return any_visit([&](const roster::Visit& visit) {
+    const auto ends_it = [&](const roster::Visit& other) {
+      return other.id == visit.id && other.state != roster::Visit::State::open;
+    };
+    return visit.counted && !visit.glance && !any_visit(ends_it);
+  });
+}
+
+// Of a lost life. One that has stopped in good order no longer says that it serves HTTP, and has stalled
+// nobody if another edge has served playlists from then on.
+bool has_stalled_players(const Roster& roster, const Roster::Life& lost) {
+  const auto took_over = [&](const Roster::Life& life) {
+    return *life.summary.polled > *lost.told && *life.since <= *lost.told + kPollEvery;
+  };
+  return *lost.summary.polled >= *lost.told - kPollEvery &&
+         (lost.summary.serves_http || std::ranges::none_of(std::views::values(roster.lives), took_over));
+}
+
 // Its part of Roster::open_runs.
 uint64_t listed_open(const Roster& roster, const Roster::Life& life, const Entry& entry) {
   if (!roster.numbered || entry.visits.empty()) return entry.runs - entry.cleared;
@@ -323,15 +347,13 @@ struct Attendance::Audience {
     Span stay{kStillHeard, kNoStamp};
     const Entry* last = nullptr;
     bool plays = false;
-    bool done = false;
     for (const Entry& entry : std::views::values(entries)) {
       if (!entry.has(Entry::kHttp) || entry.runs == 0) continue;
       stay = {std::min(stay.from, *entry.came), std::max({stay.to, *entry.came, *entry.heard, *entry.voted})};
       if (last == nullptr || *entry.voted > *last->voted) last = &entry;
       plays |= entry.has(Entry::kPlayer);
-      done |= entry.cleared > 0;
     }
-    has_players |= plays && !done;
+    has_players |= plays && !has_players && has_open_visit(entries);
     if (last == nullptr) return;
     const bool may_yet_sign_off = last->runs > last->cleared && moment.now < moment.last_ping();
     if (last->signed_off > 0 || may_yet_sign_off) return heard.push_back({stay.from, kStillHeard});
@@ -523,7 +545,7 @@ void Attendance::find_vacated(const Roster& roster, const Audience& audience, co
   has_players_ = audience.has_players && audience.polled >= moment.zero - kPollEvery;
   for (const auto& [id, life] : roster.lives) {
     if (!is_lost(life)) continue;
-    has_lost_players_ |= *life.summary.polled >= *life.told - kPollEvery;
+    has_lost_players_ |= has_stalled_players(roster, life);
     const bool all_moved = !just_missed.contains(&life) && !audience.may_be_at(roster, id, spectators);
     has_stranded_ |= !all_moved && moment.now < *life.told + deadline::kMoverAwaited;
     if (all_moved || audience.has_mostly_moved(roster, id, spectators)) vacated_.insert(id);

@@ -308,7 +308,7 @@ void Close::call(const Schedule& schedule) {
   roll_.call(call, watching, lost(), sought);
   move_deadline(schedule.due);
   // Their doors matter to the movers of an edge that has stopped, too.
-  if (!quiet_.troubled && !lacks_mover(Mover::orphaned)) return;
+  if (!quiet_.troubled && !lacks_mover(Mover::orphaned) && !attendance_.has_stranded()) return;
   for (const NodeId edge : witnesses()) {
     if (!roll_.calls(edge) && term_.node.healthy(edge)) calls_.send({edge}, call);
   }
@@ -368,7 +368,7 @@ std::string_view Close::awaited_at_doors(Time due) const {
       (now < due + kAtCalmDoors || now <= time_of(sum.overloaded) + deadline::kLossRemembered ||
        lacks_mover(Mover::orphaned))) {
     whom = "voters at shut doors";
-  } else if (is_recent(sum.shut) && quiet_.troubled && attendance_.has_stranded()) {
+  } else if (is_recent(sum.shut) && attendance_.has_stranded()) {
     whom = "a lost edge's voters at shut doors";
   } else if (lacks_mover(Mover::hindered) ||
              (is_recent(sum.shut) && lacks_mover(Mover::orphaned, now - deadline::kMoverAwaited))) {
