@@ -34,6 +34,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [A review of chains and the lean encoder](review-of-chains.md)
 - [Sound](sound.md)
 - [The panel and the player's page](the-panel.md)
+- [A decoder's speed decides no bytes](slow-hosts.md)
 
 ## Hosts
 
@@ -48,6 +49,9 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Live sources](live-sources.md)
 - [One rule for a live sender's timing](playout.md)
 - [Nothing from under a bar goes out after its lifting](lifted-bars.md)
+- [A bar belongs to the device](bars-outlast-battles.md)
+- [One gate for an ingest node](one-gate.md)
+- [One place reads RTP's numbers](rtp-numbers.md)
 
 ## Sending to viewers
 
@@ -64,6 +68,8 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [TLS, and a rush at the front door](tls.md)
 - [A segment's way out: TLS records and the heap](tls-records.md)
 - [A margin for pictures on long, lossy paths](weak-phones.md)
+- [The battle that a connection keeps](kept-battle.md)
+- [How a client knows a picture's age](stale-bars.md)
 
 ## Votes
 
@@ -93,6 +99,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [The close fixes the winners](winners.md)
 - [Which shut doors hold a close](shut-doors.md)
 - [What filled a stage member's loop at the last close](closing-loop.md)
+- [One table for who counts, and names for the wait](names-and-counts.md)
 
 ## The platform's calls
 
@@ -114,6 +121,9 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Upgrading a running fleet](upgrades.md)
 - [Deleting the code for old programs](old-programs.md)
 - [One part says what time it is](fleet-time.md)
+- [What shows that a cell has gone back](signs-of-a-restore.md)
+- [A chunk's verdict reads only its seat's queue](verdicts-by-queues.md)
+- [Why a cell without a spare member still waits](waits-after-several-failures.md)
 
 ## Placement
 
@@ -125,6 +135,8 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [What grew with the fleet](fleet-growth.md)
 - [Reading a large fleet file](large-fleet-files.md)
 - [The fleet file gets a writer and a courier](joining.md)
+- [The operator's latest edit wins](latest-edit-wins.md)
+- [What machines ask for, and who has a name](what-machines-ask-for.md)
 
 ## Faults and overload
 
@@ -143,6 +155,7 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Load follows capacity](load-follows-capacity.md)
 - [A machine whose cores are stolen](stolen-cores.md)
 - [A few robbed machines must not sink the fleet](robbed-machines.md)
+- [A full fleet sinks](a-full-fleet-sinks.md)
 
 ## Speed and scale
 
@@ -176,3 +189,4 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Cases that failed now and then](steady-cases.md)
 - [Checks that failed now and then](steady-checks.md)
 - Model-made reviews of [joining, the roster, pieces and the call](review-0.11.0.md), and of [the player's page and HLS](review-of-the-page.md)
+- [A test whose limit no hand-over could keep](a-vote-that-meets-a-hand-over.md)

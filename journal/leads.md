@@ -1,6 +1,6 @@
 # Leads
 
-Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the code, unless it says *seen*. None has a test.
+Model-made tests of 0.11.0 and of the fixes for 0.10.0 and 0.12.0 left these. Each comes from reading the code, unless it says *seen*. None has a test.
 
 ## Votes
 
@@ -12,7 +12,6 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - *Seen once:* a vote that counted was `forbidden` after a viewer's token without `sub` gave way to one with, under a limit. That was before the client's last fixes.
 - *Seen in 1 of 1,140 battles, on overloaded cores:* a web viewer with good tokens got no answer to a vote, which missed an `exact` result. It counted as unheard. Sixty replays held.
 - A dead stage cell may fill an edge's room for votes, as [a dead tally cell](bugs/dead-tally-shuts-out-other-gifts.md) did.
-- An edge with an old fleet file answers a new platform key 401, which a back end does not retry.
 - A plain GET of `/v1/watch` at a full edge evicts a socket, though it takes no place itself.
 
 ## The close
@@ -24,6 +23,10 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - *Seen once on overloaded cores:* a variant of `record/large-audience-hides-a-lost-edge.mjs` with threads closed without waiting for the lost edge's twelve voters. Three tries did not repeat it.
 - *Seen once:* after 60 s of stops, the countdown ran 9, 9, 7, 7 with no sign of a stop (the checker's `no-tally`, seed 300972).
 - After a host has left a lobby and returned, even a plain `close` waits for the tally.
+- *Seen once:* in a take-down just after a restart of all nodes, with spills, lanes answered `closed` up to 0.25 s before `closed_ms`, and the outcome was `forced`. A slow lane should widen it (`take` in `shard_state.cpp`).
+- An early sign-off that was held up is judged by when an edge reads it. Read after zero, it would hide a later vote that is lost.
+- A mixer's stall across zero stops no clock, so it may cost all running HLS voters their last seconds.
+- The movers of an edge that its file drains seem to be awaited for 62.5 s from its stop, and not from their move (`lacks_mover`).
 
 ## Load
 
@@ -31,19 +34,27 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - *Seen twice on busy cores:* `blackout.toml` at 0.001 closed a battle up to 30 ms too late.
 - *Seen once:* three taps timed out outside the allowance for faults, in the checker's `region-isolated` with seed 9583. Two reruns held.
 - In a storm of switches, a slow edge can send all its viewers to a neighbour with little room.
+- *Seen on shared cores:* behind HAProxy with throttled edges, 158 of 700 viewers passed the short window's bitrate cap, the four that were read by 1% or less.
+- *Seen:* the checker's `doors` with `SEED=22 SECONDS_OF_LOAD=80 MATCHES=1` broke "back to live in time" ten times. Two came from referrals, since mended. The others were not traced.
+- A mover who first reaches a full edge after its battle's end may get neither Final nor `next`.
+- nginx's `/edgeN/` has 300 ms for connecting and TLS together, where HAProxy has 1.2 s. It also has no `error_page`, so a vote *once* got a page of HTML while an edge restarted.
 
 ## The stage and the operator's tools
 
 - *Seen once:* `GET battles` is 503 between adding a stage cell and founding it. That cell looks like an old one whose mounts have failed, so leaving it out could give a wrong list.
-- *Seen once:* `finalize` fails if every member's disk is full, and `status` says that the fleet can still go back. Edges on other machines may have taken format 10 by then.
 - *Seen once on busy cores:* `--carry-folders` refused a cell as not caught up, a second after `status` had passed.
 - A release on a full disk may bar 0.9.0 from the folder until 0.10.0 has started on it.
 - A battle from before `finalize` takes only 1,000 bans, so it may refuse those of a newer battle that names it as `next`.
 - `Edge::mint` can wait twice for a silent region. By a second reading, it waits only once for each cell's first news.
 - A `next` that is replaced stays reserved for 48 hours.
 - Behind a CDN, a page's files can still come from two releases, since the recipes go by the client's address.
-- A ban on an ended battle answers `ended` if its chain passes through a removed cell, though a later battle runs.
-- `end` without a next, and then `PUT next` while the final waits, still ends at once and not after `result_s`.
+- A mixer with a slow core or with memory reclaim could have a healthy host left out. So could an old report, if she is unseated and seated again within its window.
+- The ban that holds at once in a battle itself also lands when its chain's walk then ends in `conflict`.
+- A spare with a full disk can be given a member that it can never start. `--replace` refuses a spare that has joined already.
+- A repeat of an interrupted carry drops any `--replace` that it is given, also a corrected one.
+- *Seen once:* a drained stage cell was not idle after 200 s. A battle that was created 0.1 s after the drain may have gone there.
+- *Seen twice, once with 0.11.0:* a bulk socket's first batch got no answer just after a machine had joined.
+- *Seen:* the auditor cannot dial a fleet behind `--proxy` (`tests/auditor/clients/device.ts`).
 
 ## Hosts, players and clients
 
@@ -57,12 +68,21 @@ Model-made tests of the fixes for 0.10.0 left these. Each comes from reading the
 - Once a left encoder's redial is on air, it may give the seat back to the later device when that returns.
 - *Seen:* without a terminal, `duelcast watch` often prints a battle's last index twice.
 - A host's page with a dead token makes six blind dials before it asks why.
-- The copy at a recording's end resets the file's mode, and breaks hard links.
 - *Seen:* under libfaketime an idle ingest node spins two threads, unless `FAKETIME_FORCE_MONOTONIC_FIX=0` is set. Only tests use that library.
+- A host who is blanked and then unseated or removed may be on air in the rematch's lobby 1 s later, since her bar ends with her line.
+- `duelcast host --listen` may keep a still frame from a blanking that began and ended while it was between edges. The JavaScript `Camera` keeps drawing a frozen camera's last frame.
+- An app whose feed's edge has missed her *Take me off air* may go on to the next battle unchecked (`hasEnded` in `web/client/host.js`).
+- A sender whose timestamps run over 6% fast is undated for good, and so silent after any lifting.
+- *Seen:* one core of ingest settles at five senders, where the manual has ten. After a short overload, frames are left out of passed streams too, for up to 8 s.
+- WHIP's whole `Location` may be of no use behind a proxy, or once its edge has died.
+- An ingest node that hears no other machine's clock waits 5 s at its start, and its hosts are off the air meanwhile.
+- *Seen once:* at `segment_ms` 700, Chromium's own HLS player fell 8.2 s behind with no fault.
 
 ## Not tried
 
 Real systemd and apt, clients' TLS or a proxy during an upgrade, a carry with zones, TLS or failing disks, real Firefox after the last fixes, and rosters of over 65,536 names.
+
+With the fixes for 0.12.0: regions, suspended VMs, long round trips, a queue that makes a bar stale, real disk serials, wrong clocks at edits, many SRT callers under the limit on memory, HEVC, a call of six with real video, and ingest on more than two cores.
 
 ## Tried and held
 

@@ -92,3 +92,5 @@ The move broke three files of the pages' tests for half an hour, as they importe
 
 Two full runs of CI took 19:04 and 18:11, and each failed one job of about 9,600. The first was [a rare wait of the commands](bugs/dead-proxy-holds-commands.md).
 In the second, `FleetRun.ViewersOnLoopbackAreBlackedOutAndStayOnTheirMachine` saw 0.6% of the segments cross the network. That was not traced, and the test is unchanged.
+
+The first was [a fault of its rig](bugs/dead-proxy-holds-commands.md). The second's scenario was played 122 times more on 0.11.0's code, eight at once on five cores. No segment crossed the network, so that is still not traced. Three of those crowded plays broke `gapless` once or twice.
