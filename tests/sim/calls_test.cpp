@@ -215,6 +215,17 @@ TEST(Close, HasTheVoteOfAnEnrolledVoterWhoMeetsFullDoorsWithoutALoss) {
   EXPECT_LE(contest.judge(), kVoting + 10s);
 }
 
+// Nodes see just what they do above, until that voter is back.
+TEST(Close, IsNotHeldUpByFullDoorsForAVoterWhoHasGone) {
+  Contest contest(1, 0s, kSixEdges);
+  SimViewer& unheard = contest.cluster.join(contest.battle, {}, 3);
+  contest.run_to(kVoting - 2s);
+  unheard.go_offline(true);
+  for (const NodeId edge : contest.cluster.with_role(Role::edge)) fill_door(contest.cluster, edge);
+  const Duration closed = contest.judge();
+  EXPECT_KNOWN_BUG(EXPECT_NEAR(closed / 1ms, kClose / 1ms, 300), "closed");
+}
+
 TEST(Close, IsNotForcedByFullDoorsWithoutALoss) {
   Contest contest(1, 0s, kSixEdges);
   Cluster& cluster = contest.cluster;

@@ -1,5 +1,6 @@
 // Voters on HTTP call any edge, and those on HLS may be far behind.
 #include "sim/contest.h"
+#include "support/known_bug.h"
 
 namespace duelcast::test {
 namespace {
@@ -136,6 +137,22 @@ TEST_F(HttpAudience, OnHlsIsNotAwaitedAfterAnEdgeHasStoppedInGoodOrder) {
   cluster.run_for(1s);
   cluster.crash(edges[1]);
   EXPECT_LE(lateness(), 300ms);
+}
+
+TEST_F(HttpAudience, OnHlsIsAwaitedThoughItHasOpenedThatAsASpectator) {
+  play();
+  call(0, 1, HttpUse::leave);
+  call(0, 2, HttpUse::watch);
+  edge(1).note_stall(battle);
+  contest.run_to(kZero + 9s);
+  EXPECT_EQ(vote(0, 2), Verdict::counted);
+}
+
+// The stall is long over, so it is no spell.
+TEST_F(HttpAudience, OnHlsDelaysNoCloseThoughOneNeverSignsOff) {
+  play();
+  edge(1).note_stall(battle);
+  EXPECT_KNOWN_BUG(EXPECT_LE(lateness(), 1s), "lateness");
 }
 
 TEST_F(HttpAudience, OnHlsIsAwaitedForSevenSecondsAtMost) {

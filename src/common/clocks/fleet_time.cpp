@@ -232,8 +232,10 @@ void FleetTime::on_peer_health(NodeId peer) {
     ask_.set_soon();
 }
 
+// A node that hears no other machine for longer has all that its own machine can give it.
 std::string FleetTime::waiting_for() const {
-  return awaits_others_ && judges_tokens(node_) ? "the clock of another machine, to check its own" : "";
+  const bool waits = awaits_others_ && judges_tokens(node_) && node_.now() < started_ + kAwaitOthers;
+  return waits ? "the clock of another machine, to check its own" : "";
 }
 
 std::string FleetTime::warning() const {

@@ -353,7 +353,8 @@ struct Attendance::Audience {
       if (last == nullptr || *entry.voted > *last->voted) last = &entry;
       plays |= entry.has(Entry::kPlayer);
     }
-    has_players |= plays && !has_players && has_open_visit(entries);
+    // One who has opened HLS as a spectator has only enrolled under this name.
+    has_players = has_players || has_open_visit(entries);
     if (last == nullptr) return;
     const bool may_yet_sign_off = last->runs > last->cleared && moment.now < moment.last_ping();
     if (last->signed_off > 0 || may_yet_sign_off) return heard.push_back({stay.from, kStillHeard});

@@ -47,7 +47,7 @@ class Attendance {
   bool is_vacated(uint64_t life) const { return vacated_.contains(life); }
   // An edge that was lost in the last minute had somebody who has been heard nowhere since.
   bool has_stranded() const { return has_stranded_; }
-  // HLS is in use, and a voter who has opened it has yet to sign off.
+  // HLS is in use, and a voter on HTTP has yet to sign off.
   bool has_players() const { return has_players_; }
   // An edge was lost while it served playlists.
   bool has_lost_players() const { return has_lost_players_; }
