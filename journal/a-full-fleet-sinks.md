@@ -47,6 +47,21 @@ As on the real machines, packets keep growing after the pictures have begun to f
 
 So a sixth more than fits already costs viewers who had fitted. Keeping clients near gains nothing here, where the real fleet kept 1.66 times as many: that needs far more machines.
 
+## Three rules, tried roughly
+
+Each was a switch of a few lines, and none was kept. 15 machines were offered 850 viewers each, and the test asks for 405.
+
+| Live over the last 30 s | One seed | Another |
+|---|---|---|
+| No rule, on a later commit than above | 299 | 288 |
+| An edge seats nobody while its machine is over 85% busy | 335 | 341 |
+| The same at 95% | 296 | 372 |
+| Subscriptions and their refusals go as notices, with other packets | 367 | 307 |
+| An edge seats nobody for 30 s after it has ended a run | 370 | 282 |
+| All three, at 85% | 315 | 315 |
+
+No rule is a cure, and the three do not add up. Runs without a rule have given 288 to 346, so two seeds prove no gain: take ten.
+
 ## What failed
 
 - **A share of the cores that was fixed when each piece of work began.** The kernel then got an eighth while the edge was sending, and all edges called themselves jammed at 64% of their cores. The kernel now goes first, and shares follow the last 0.1 s.

@@ -124,8 +124,10 @@ TEST_P(MoversInLine, LearnOfTheNextBattle) {
   fill(2);
   const BattleId next = cluster->create();
   std::vector<SimViewer*> movers;
+  // The next battle's viewers keep every seat taken.
   for (SimViewer* viewer : seated)
-    viewer->client().edge() == 0 ? movers.push_back(viewer) : viewer->join(next, {});
+    viewer->client().edge() == 0 && movers.size() < 10 ? movers.push_back(viewer) : viewer->join(next, {});
+  cluster->run_for(2s);
   cluster->crash(cluster->with_role(Role::edge).front());
   cluster->run_for(GetParam() * 1s);
   ASSERT_TRUE(cluster->command(battle, command::End{next}));
