@@ -25,11 +25,12 @@ A folder first claimed the name as soon as it was at the listed address. The ran
 After that, 6 of 740 further seeds still ended with a machine that did not run. So a folder at the listed address now takes the page's name, and only a move by a folder without a claim changes that.
 The cost: a backup from before such a move is refused at yet another address, until the operator deletes its claim. Nothing tells it from the machine that was replaced.
 
-A model-made test of the change found three faults in it:
+A model-made test of the change found four faults in it:
 
 | Fault | Now |
 |---|---|
 | A page that had never reported counted as placed by the operator. An old copy has such pages, so after a restore elsewhere the one machine with whole folders was refused, and told to empty them | Only a new random name shows a successor. A folder also knows its predecessor's, which an old copy may bring back |
+| Pods that started once without their volumes took the names, and the whole disks were then refused | A successor takes the page only once its members are ready. The refusal no longer advises an empty folder |
 | A public name that could not be looked up kept a whole machine down | Only a new machine for ingest alone is refused. Others keep their last address, and look again |
 | A new answer for that name counted as a changed option, and undid an edit of an edge's `url` | It changes only ingest nodes |
 

@@ -8,4 +8,6 @@
 
 **Fix.** It hands its life over at a clean stop: see [what a machine asks for](../what-machines-ask-for.md). The chart also restarts no lasting pod by itself any more.
 
+**What stays open.** A pod that restarts beside a dead member is listed again, but its cells still wait if they have no member to spare. A log gives a vote back only at the same address. `status` calls such a restart `UNSAFE`.
+
 **Test.** `ThreeKeepers.WithOneDeadTheOthersRestartCleanlyAndStillWrite`, `ThreeKeepers.ALifeIsHandedOverOnceAndOnlyToTheDiskThatWasStopped`, `Writer.ThereIsOneHistoryThoughKeepersAlsoHandOverTheirLives` and `Recipes.RestartNoLastingPodByThemselves`.

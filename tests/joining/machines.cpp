@@ -75,6 +75,7 @@ class Machines::Process : public joining::Surroundings, public std::enable_share
     courier.tick();
     if (courier.may_run()) running_at_ = std::min(running_at_, now() + kNodesStart);
     if (now() >= running_at_) courier.set_running({{machine.load, 1}, {0, 1}});
+    if (now() >= running_at_ && !machine.members_wait) courier.set_members_ready();
     machine.refusal = courier.refusal();
     if (!machine.refusal.empty()) return sim_.crash(machine);
     if (leaving && courier.has_left())

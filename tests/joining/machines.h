@@ -39,6 +39,8 @@ class Machines {
     // From the operator's file, if it has one.
     joining::Edition given;
     bool disk_fails = false;
+    // Its members get no data, as while their cells are all empty.
+    bool members_wait = false;
     double load = 0;
     Time paused_until;
     Traffic traffic;

@@ -104,6 +104,31 @@ TEST_F(ThreeKeepers, AnOldCopyThatIsEditedWithoutItsFleetShutsOutNoMachineThatHa
   }
 }
 
+TEST_F(ThreeKeepers, OneStartWithoutTheirVolumesCostsThemNoName) {
+  sim.start(sim.add("spot"));
+  settle();
+  std::map<std::string, Machines::Disk> volumes;
+  for (const bool has_volumes : {false, true}) {
+    for (const auto& name : {"m0", "m1", "m2"}) {
+      Machine& pod = sim[name];
+      sim.crash(pod);
+      std::swap(pod.disk, volumes[name]);
+      pod.members_wait = !has_volumes;
+      pod.self.address = sim.new_address();
+    }
+    sim.seeds = [this] {
+      return std::vector{sim["m0"].self.address, sim["m1"].self.address, sim["m2"].self.address,
+                         sim["spot"].self.address};
+    };
+    for (Machine& machine : sim.all()) sim.start(machine);
+    sim.run_for(20s);
+    settle();
+    for (const Machine& machine : sim.all()) EXPECT_EQ(machine.refusal, "");
+  }
+  // All keepers have gone back to older disks, which no vote can stand.
+  sim.forks.clear();
+}
+
 TEST_F(ThreeKeepers, WithOneDeadTheOthersRestartCleanlyAndStillWrite) {
   sim.crash(sim["m0"]);
   sim.run_for(15s);

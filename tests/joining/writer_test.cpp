@@ -269,7 +269,7 @@ void expect_one_history(bool keepers_stop) {
     sim.run_for(25s);
     for (Machine& machine : sim.all()) sim.start(machine);
     EXPECT_TRUE(settles(sim, 1min));
-    EXPECT_EQ(std::ranges::count(sim.all(), nullptr, &Machine::courier), 0);
+    for (const Machine& machine : sim.all()) EXPECT_NE(machine.courier, nullptr) << machine.refusal;
     EXPECT_THAT(sim.forks, IsEmpty());
     editions += sim.newest().stamp.count;
   }

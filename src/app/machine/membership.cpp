@@ -227,6 +227,7 @@ void Membership::read_own_nodes() {
                read_at_ = now();
                next_reading_ = now() + (readings.run ? kReadingGap : Duration());
                post.release.fleet = std::max(post.release.fleet, readings.format);
+               if (readings.are_members_ready) courier_->set_members_ready();
                if (readings.run) courier_->set_running(readings.load);
              });
 }

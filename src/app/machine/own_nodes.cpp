@@ -15,7 +15,10 @@ double metric_in(const std::string& text, std::string_view name) {
 }
 
 void add_reading(NodeReadings& readings, const Member& node, const Result<HttpAnswer>& answer) {
-  if (!answer || metric_in(answer->body, "ready") == 0) readings.not_ready.push_back(node.name);
+  if (!answer || metric_in(answer->body, "ready") == 0) {
+    readings.not_ready.push_back(node.name);
+    readings.are_members_ready &= node.cell == 0;
+  }
   if (!answer) {
     readings.run &= node.cell != 0;
     return;

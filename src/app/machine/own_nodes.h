@@ -11,6 +11,7 @@ struct NodeReadings {
   // All that are in no cell answer. A member may be waiting for its cell for any time.
   bool run = false;
   std::vector<std::string> not_ready;
+  bool are_members_ready = true;
   joining::Load load;
   // The highest that any knows of, or 0.
   Format format = 0;

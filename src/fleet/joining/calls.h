@@ -53,6 +53,8 @@ struct Claim {
   uint64_t folder = 0;
   // The folder that had it before. An old copy of the fleet file may bring that back.
   uint64_t predecessor = 0;
+  // Where it was last listed. Whichever folder a page names there, that is no successor.
+  std::string address;
 
   bool operator==(const Claim&) const = default;
 };

@@ -35,7 +35,7 @@ Courier::Courier(Surroundings& world, Wish self, Life life, Edition edition, Vot
       exchange_(world, {wish_.name, wish_.address}, life, std::move(edition)),
       vote_(std::move(vote)),
       claim_(claim.name == wish_.name ? std::move(claim) : Claim()) {
-  wish_.folder = claim_.folder != 0 ? claim_.folder : life;
+  wish_.folder = folder_ = claim_.folder != 0 ? claim_.folder : life;
   keeper_.on_answer = [this](const Answer& answer) {
     if (answer.handover) take_over(*answer.handover);
   };
@@ -73,7 +73,8 @@ void Courier::take_edition(const Edition& before) {
 // A name never returns to a folder that has lost it, whose members the logs would keep out for good.
 std::string Courier::why_replaced() const {
   const Page* page = edition().find(wish_.name);
-  if (claim_.folder == 0 || page == nullptr || page->address == wish_.address) return "";
+  if (claim_.folder == 0 || page == nullptr || page->address == wish_.address || page->address == claim_.address)
+    return "";
   const std::optional<uint64_t> holder = folder_on(edition(), *page);
   // Before version 3, only a carry shows it.
   const bool is_carried =
@@ -88,19 +89,30 @@ std::string Courier::why_replaced() const {
 }
 
 // At the listed address it is the listed machine on any disk, as it is to the logs. So it takes the page's
-// folder for its own: its backups then stay valid, and a carried copy differs from its original.
+// folder for its own: its backups then stay valid, and a carried copy differs from its original. From another
+// address it succeeds that folder, but only once its members have their cells' data.
 void Courier::keep_claim() {
   const Page* page = edition().find(wish_.name);
   if (page == nullptr || !refusal_.empty()) return;
   const bool is_own = page->address == wish_.address;
   if (const std::pair seen(page->text, edition().format()); std::exchange(judged_, seen) != seen) {
-    const uint64_t holder = folder_on(edition(), *page).value_or(wish_.folder);
-    if (holder != wish_.folder) predecessor_ = is_own ? claim_.folder : holder;
-    if (is_own) wish_.folder = holder;
+    const uint64_t holder = folder_on(edition(), *page).value_or(folder_);
+    if (holder != folder_ && holder != predecessor_) {
+      predecessor_ = is_own ? claim_.folder : holder;
+      if (is_own) folder_ = holder;
+    }
+    wish_.folder = holder == predecessor_ && page->has_members && !has_data_ ? holder : folder_;
     has_options_ = wish_.has_options_in(edition());
   }
-  const Claim claim{wish_.name, wish_.folder, predecessor_};
-  if (is_own && page->entry.number != 0 && claim != claim_ && world_.save(claim)) claim_ = claim;
+  const Claim claim{wish_.name, folder_, predecessor_, is_own ? wish_.address : claim_.address};
+  const bool has_one = predecessor_ != 0 || (is_own && page->entry.number != 0);
+  if (has_one && claim != claim_ && world_.save(claim)) claim_ = claim;
+}
+
+void Courier::set_members_ready() {
+  if (std::exchange(has_data_, true)) return;
+  judged_ = {};
+  keep_claim();
 }
 
 // Its cells may have gone on elsewhere, on images of their disks, which pass for the originals. So a machine

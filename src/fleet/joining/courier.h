@@ -18,6 +18,8 @@ class Courier {
   Answer answer(const Call& call);
   // The machine's nodes all run, under that load.
   void set_running(const Load& load);
+  // All its members of cells are, so they have their data.
+  void set_members_ready();
   // Its public name has been found after all.
   void set_public_address(std::string address);
   // Has the fleet drain the machine.
@@ -66,10 +68,12 @@ class Courier {
   Vote vote_;
   // As its disk has it.
   Claim claim_;
+  uint64_t folder_ = 0;
   uint64_t predecessor_ = claim_.predecessor;
   // The text of its name's page and the edition's format, when it last read its options there.
   std::pair<std::string, Format> judged_;
   bool has_options_ = false;
+  bool has_data_ = false;
   // Other keepers' by their names, each with the run that it is kept for once one has called.
   std::map<std::string, std::pair<Handover, Life>> handovers_;
   bool is_retired_ = false;

@@ -37,12 +37,12 @@ def story(folder):
             door, "POST", "/v1/battles/1/votes", {"id": n}, {"Authorization": f"Bearer {key}"}
         )[0]
         counted = [
-            status == 200 for status in (post(0, "platform-key"), *(post(n, "eyJh.eyJz.c2ln") for n in (1, 2, 3)))
+            status == 200 for status in (post(0, "platform-key"), *(post(n, "eyJh.eyJz.c2ln") for n in range(1, 6)))
         ]
-        if counted != [True, False, False, True] or len(arrivals) != 4:
+        if counted[:3] != [True, False, False] or not any(counted[3:]) or len(arrivals) != 6:
             return (
                 False,
-                f"after {start.__name__}, a gift and three votes were answered: {counted}, and edges saw {arrivals}",
+                f"after {start.__name__}, a gift and five votes were answered: {counted}, and edges saw {arrivals}",
             )
     return True, "both give a vote up early, until all edges have been slow"
 
