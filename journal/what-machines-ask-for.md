@@ -24,6 +24,7 @@ Messages have format 12 once a machine's nodes or its edition do. Its files keep
 A folder first claimed the name as soon as it was at the listed address. The random faults then refused machines that had got an empty disk and moved before the writer had noted it. Now it claims only what the page shows.
 After that, 6 of 740 further seeds still ended with a machine that did not run. So a folder at the listed address now takes the page's name, and only a move by a folder without a claim changes that.
 The cost: a backup from before such a move is refused at yet another address, until the operator deletes its claim. Nothing tells it from the machine that was replaced.
+One of 320 further random histories ends that way.
 
 A model-made test of the change found four faults in it:
 

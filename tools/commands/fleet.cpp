@@ -398,13 +398,14 @@ std::string write_copy(const FleetFile& before, FleetFile after, const FleetOpti
                                  : "");
 }
 
-std::string next_steps(const FleetFile& file, bool is_live, const std::string& new_cells) {
+std::string next_steps(bool is_first_to_join, bool is_live, const std::string& new_cells) {
   const std::string founding = "run `duelcast found" + new_cells + "`";
   if (is_live) return new_cells.empty() ? "The fleet has it." : "The fleet has it. Now " + founding + ".";
   return fmt::format(
       "{}{}.",
-      file.join ? "Start one machine on it, and have the others join that one" : "Copy it to every machine",
-      new_cells.empty() ? "" : (file.join ? ", then " : ", start the nodes, then ") + founding);
+      is_first_to_join ? "Start one machine on it, and have the others join that one"
+                       : "Copy it to every machine",
+      new_cells.empty() ? "" : (is_first_to_join ? ", then " : ", start the nodes, then ") + founding);
 }
 
 void write_fleet(const CLI::App& command, FleetOptions options) {
@@ -418,9 +419,14 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
   if (visit) keep_changes_by_hand(file, *visit, options.path);
   if (visit) file = visit->is_behind_copy() ? joining::with_edits_of(file, before) : before;
   const bool resumes_carry = is_carried_already(before, file);
-  if (resumes_carry && options.edit)
+  const auto is_replaced = [&](const auto& pair) {
+    const FleetMachine fresh = parse_machine(pair.second, file);
+    return std::ranges::count(file.nodes, fresh.name + "=" + fresh.address, &NodeEntry::place) > 0;
+  };
+  if (resumes_carry && (options.edit || !std::ranges::all_of(options.replace, is_replaced))) {
     throw Refusal(Code::malformed,
-                  "this copy has a carry that is not in force: finish it with --carry-folders");
+                  "this copy has a carry that is not in force: first finish it with --carry-folders alone");
+  }
   if (resumes_carry) options.replace.clear();
   if (options.edit) file = edited_by_hand(file, options.path);
   if (file.join) note_proxies(file);
@@ -491,7 +497,8 @@ void write_fleet(const CLI::App& command, FleetOptions options) {
     if (std::ranges::count(file.nodes, machine.address, &NodeEntry::address) > 0) continue;
     fmt::print("No node is needed on {}\n", machine.name);
   }
-  fmt::print("{}{}{}{}\n", tls_note, outcome, notes, next_steps(file, visit != nullptr, new_cells));
+  fmt::print("{}{}{}{}\n", tls_note, outcome, notes,
+             next_steps(file.join && (before.join || before.nodes.empty()), visit != nullptr, new_cells));
 }
 
 }  // namespace

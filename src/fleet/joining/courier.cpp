@@ -73,7 +73,8 @@ void Courier::take_edition(const Edition& before) {
 // A name never returns to a folder that has lost it, whose members the logs would keep out for good.
 std::string Courier::why_replaced() const {
   const Page* page = edition().find(wish_.name);
-  if (claim_.folder == 0 || page == nullptr || page->address == wish_.address || page->address == claim_.address)
+  if (claim_.folder == 0 || page == nullptr || page->address == wish_.address ||
+      page->address == claim_.address)
     return "";
   const std::optional<uint64_t> holder = folder_on(edition(), *page);
   // Before version 3, only a carry shows it.
