@@ -16,6 +16,12 @@ class SlowEdge(http.server.BaseHTTPRequestHandler):
         self.send_response(200)
         self.end_headers()
 
+    def do_OPTIONS(self):
+        """The first edge to be asked hangs."""
+        arrivals.append("a preflight")
+        time.sleep(10 if len(arrivals) == 1 else 0)
+        self.do_GET()
+
     def do_GET(self):
         self.send_response(200)
         self.end_headers()
@@ -44,6 +50,13 @@ def story(folder):
                 False,
                 f"after {start.__name__}, a gift and five votes were answered: {counted}, and edges saw {arrivals}",
             )
+        door = ("127.0.0.1", port + 10)
+        start(SimpleNamespace(folder=folder), address=door)
+        arrivals.clear()
+        began = time.monotonic()
+        request(door, "OPTIONS", "/v1/battles/1/votes")
+        if time.monotonic() - began >= 1.9:
+            return False, f"after {start.__name__}, a browser's preflight waits as long as a gift"
     return True, "both give a vote up early, until all edges have been slow"
 
 
