@@ -51,5 +51,7 @@ A take is judged by when its packets came, since the playout goes on with the ba
 The call first had a rule of its own, of 150 ms without a gain. A backlog at 1.2 times her rate, or in bursts, passed that with 1.6 to 1.8 s of muted words. It now uses the same `Pace`.
 
 **Cost.** An encoder's first chunk in a battle comes at least 0.5 s after its first packet, and only when any backlog is gone. With 3 s of it and an uplink of 1.15 times her bitrate, that took 18 s, where 0.11.0 took 0.9 s, or 2.5 s after a bar.
-A redial into a battle that has had this encoder does not wait, unless she has been barred there: the battle keeps no time of the lifting, and the backlog has none to compare it with.
+A plain ffmpeg was feeding 1.4 to 2.6 s after its start, against 0.7 to 1.0.
+At first no redial waited in a battle that had had this encoder. But a rematch's lobby has, so it aired 4.5 s of a blanking. Now that battle must have started over a minute ago.
+There she does not wait, unless she has been barred there: the battle keeps no time of the lifting, and the backlog has none to compare it with.
 One whose timestamps run fast by over a tenth is held for a minute, and after a bar for good.

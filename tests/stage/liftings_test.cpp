@@ -357,14 +357,24 @@ TEST_P(Lifting, AirsNothingOfSuchAnEncoderInABattleThatKnowsOfNoBar) {
   expect_nothing_barred_on_air();
 }
 
-TEST_P(Lifting, KeepsNoBacklogFromAnEncoderThatWasOnAirAndNeverBarred) {
+TEST_P(Lifting, AirsARedialsBacklogOnlyInAVotingThatHasLongHadHer) {
   SimEncoder& obs = encoder("obs");
-  ASSERT_TRUE(is_back_within(2s));
-  sim.run_for(2s);
-  obs.break_connection();
-  obs.unseen_lag = 2s;
-  sim.run_for(2s);
-  EXPECT_TRUE(is_back_within(2s));
+  const auto is_back_with_a_backlog = [&] {
+    obs.unseen_lag = {};
+    EXPECT_TRUE(is_back_within(2s));
+    sim.run_for(2s);
+    obs.break_connection();
+    obs.unseen_lag = 2s;
+    sim.run_for(2s);
+    return is_back_within(2s);
+  };
+  // Either backlog may be from under a bar in the battle before.
+  EXPECT_FALSE(is_back_with_a_backlog());
+  must(battle, command::Start{});
+  EXPECT_FALSE(is_back_with_a_backlog());
+  obs.unseen_lag = {};
+  sim.run_for(60s);
+  EXPECT_TRUE(is_back_with_a_backlog());
 }
 
 TEST_P(Lifting, LeavesASpareASpareInTheNextBattle) {

@@ -23,6 +23,8 @@ constexpr Duration kUnsavedFor = 2s;
 constexpr Duration kClockSlack = 1s;
 // A device may take this long from its dial to its first picture.
 constexpr Duration kLongestWarmUp = 15s;
+// An encoder brings no older backlog to a redial.
+constexpr Duration kLongestBacklog = 60s;
 
 std::string explain(Code code) {
   switch (code) {
@@ -490,7 +492,9 @@ void FeedLine::admit(const Answer& answer) {
   if (!offer_) return open_as(battle, host, ticket, since_at(ticket));
   if (!host.seat) throw Refusal(Code::forbidden, explain(Code::forbidden));
   const KnownEncoder* own = devices::find(offer_->known, offer_->dial.encoder);
-  resumes_ = own != nullptr && own->since != 0 && host.since >= own->since;
+  const bool has_long_run =
+      battle.started() && ticket > std::max(battle.created_ms, battle.started_ms) + kLongestBacklog / 1ms;
+  resumes_ = has_long_run && own != nullptr && own->since != 0 && host.since >= own->since;
   // It is dated by the reading, so an offer that comes late outranks no device that has gone live meanwhile.
   offer_->since = since_at(ticket);
   offer_->just_dialled = std::cmp_less(waited_ms_, kLongestWarmUp / 1ms);

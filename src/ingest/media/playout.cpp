@@ -225,7 +225,8 @@ std::optional<Take> Playout::take(const Order& order, const std::stop_token& sto
   const Time sound_sent = sound_sent_.empty() ? kNever : sound_sent_.begin()->second;
   taken_.oldest = std::min(taken_.oldest, sound_sent);
   // A still picture may be older, but by then no backlog is being played.
-  const bool is_dated = std::max(taken_.oldest, *beat - kFramesKept) >= stream_->caught_up_;
+  const bool is_dated =
+      std::max(taken_.oldest + stream_->demuxer_->delay(), *beat - kFramesKept) >= stream_->caught_up_;
   lock.unlock();
 
   span_.resize(sound::span_size(order.media));

@@ -49,7 +49,7 @@ class Sender::Airing final : stage::FeedLine::Listener {
     if (line.media().codec != CodecKind::h264)
       return line.end({Code::unsupported, "a stream needs a battle whose codec is h264"});
     spdlog::info("host {} is on air in {}", sender_.grant_.host, to_string(line.battle()));
-    // Its backlog follows what the battle has already had.
+    // Its backlog is then from this battle's voting.
     has_begun = line.resumes();
     const Time opened = sender_.source_->now();
     output_ = sender_.output_for(line);
