@@ -5,5 +5,5 @@
 In 160 reshuffles a vote took 180 to 240 ms if it met no election. The slower ones, 250 to 410 ms, all met one. An election at that lag takes five one-way trips, or 100 ms, so no hand-over can fit into the 50 ms that are left.
 The test passed only when no vote was in the lane at that moment.
 
-It now keeps the 250 ms for every vote that meets no election, and gives the others the time for one resend, 500 ms in all. The suite's other tests, which have no lag, keep 250 ms for every vote.
+It now gives one vote for each lane that is handed on the time for a resend, 500 ms in all, if that vote meets an election. All others keep 250 ms. A model-made review agreed that the old limit was wrong, and asked for that count. The suite's other tests, which have no lag, keep 250 ms for every vote.
 Having the old leader first answer the votes that it holds would shorten the slowest, and still not meet the limit. It was not built.

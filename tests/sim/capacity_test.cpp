@@ -540,15 +540,18 @@ class ASlowMember : public Capacity, public testing::WithParamInterface<Role> {
   size_t led_by(NodeId id) {
     return std::ranges::count(replica_of(cluster->sim(), id).status(), id, &LogStatus::leader);
   }
-  // A vote that meets an election may take `for_an_election` longer.
-  void keep_voting(Duration span, Duration for_an_election = 0s) {
+  // So many votes may take the time for a resend, if each meets an election.
+  void keep_voting(Duration span, size_t resent = 0) {
     const auto elections = [this] { return cluster->total(GetParam(), "log_elections_total"); };
     for (const Time end = cluster->now() + span; cluster->now() < end; cluster->run_for(200ms)) {
       const Time began = cluster->now();
       const auto before = std::pair(elections(), cluster->total(GetParam(), "log_leaderless"));
       EXPECT_TRUE(cluster->vote(*viewer, 0).saved());
-      const bool met = before != std::pair(elections(), 0.0);
-      EXPECT_LT(cluster->now() - began, deadline::kVoteAnswer + (met ? for_an_election : 0s));
+      const Duration took = cluster->now() - began;
+      const bool excused =
+          took >= deadline::kVoteAnswer && resent > 0 && before != std::pair(elections(), 0.0);
+      resent -= excused ? 1 : 0;
+      EXPECT_LT(took, (excused ? 2 : 1) * deadline::kVoteAnswer);
     }
   }
   double handovers_in(Duration span) {
@@ -635,7 +638,8 @@ TEST_P(ASlowMember, HandsOnItsLogsThoughTheMembersAreFarApart) {
   EXPECT_EQ(handovers_in(3s), 0);
   ASSERT_EQ(led_by(victim), 2);
   waits_for_core(victim, 5s);
-  keep_voting(5s, deadline::kVoteAnswer);
+  // One for each lane that it hands on.
+  keep_voting(5s, GetParam() == Role::tally ? 2 : 0);
   EXPECT_EQ(led_by(victim), 0);
   cluster->lag(0ms);
 }
