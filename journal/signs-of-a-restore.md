@@ -27,6 +27,7 @@ The result is `lost` only once the lane counts a vote, or takes another withdraw
 If both come from copied folders, the result is `forced`. That keeps the points, and tells the platform to review them.
 The lane's sign was at first only in its members' memory. A model-made test of the fix restarted the tally before the stage was up, and got `exact` again. The sign also outlived its use, and forced results after a later restore of the stage alone.
 So the lane logs it, and keeps it for each shard until that one has given it a lease, which a shard in doubt does only once it has heard the lane. Two tests in `Restore.*` failed without that.
+A further test then restored the stage a second time, which so forgot what it had heard. So the lane also keeps the time of its restore, and the sign holds for good for the battles that were created before it. Only that second case rests on clocks.
 The sign was also a fact about one process. So it was missing if a member without a backup answered first, as that test showed too, or if the leader was a member that had been down, on its own disk.
 Votes now say whether their folder is a copy, and the opening entry has the verdict for all members. `RestoreOfMost.*` failed in the second case without that.
 

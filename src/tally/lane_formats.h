@@ -97,6 +97,8 @@ struct SavedLane {
   std::map<Poll, Withdrawals> withdrawals{};
   // Once it has come from a backup: the shards that have given it a lease since, and so have heard of that.
   std::optional<std::vector<LogId>> heard_since_backup{};
+  // When it last did.
+  WallMs restored_ms = 0;
 };
 
 }  // namespace duelcast::tally

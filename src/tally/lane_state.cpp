@@ -39,7 +39,10 @@ tally::EntryHead LaneState::apply(const Bytes& entry, std::vector<VoteAnswer>& a
   tally::EntryHead head = read_head(format, reader);
   format_ = format;
   answers.clear();
-  if (head.from_backup) heard_since_backup_.emplace();
+  if (head.from_backup) {
+    heard_since_backup_.emplace();
+    restored_ms_ = std::max(restored_ms_, head.wall_ms);
+  }
   for (const auto& [shard, reports] : head.roster_reports) {
     roster_reports_[shard] = reports;
     if (is_from_backup_for(shard)) heard_since_backup_->push_back(shard);
@@ -561,7 +564,7 @@ void LaneState::report_shard(const LogId& shard, const Visit& visit) const {
 }
 
 tally::Obeyed LaneState::obeyed(const LogId& shard) const {
-  tally::Obeyed obeyed{forgotten_below(shard)};
+  tally::Obeyed obeyed{.forgotten_below = forgotten_below(shard), .restored_ms = restored_ms_};
   for (auto at = boxes_.lower_bound({shard, 0}); at != boxes_.end() && at->first.shard == shard; ++at) {
     const auto& [poll, box] = *at;
     const bool expired = box.status == Status::expired;
@@ -622,7 +625,8 @@ std::vector<Bytes> LaneState::snapshot(Format format) {
   tally::SavedLane saved{.marks = marks_,
                          .roster_reports = roster_reports_,
                          .withdrawals = withdrawals_,
-                         .heard_since_backup = heard_since_backup_};
+                         .heard_since_backup = heard_since_backup_,
+                         .restored_ms = restored_ms_};
   for (const auto& [poll, box] : boxes_) {
     const size_t before = pieces.size();
     box.ids.share_records(pieces);
@@ -691,6 +695,7 @@ void LaneState::restore(const std::vector<Bytes>& pieces) {
   roster_reports_ = std::move(saved.roster_reports);
   withdrawals_ = std::move(saved.withdrawals);
   heard_since_backup_ = std::move(saved.heard_since_backup);
+  restored_ms_ = saved.restored_ms;
 }
 
 bool LaneState::keep_restoring() {

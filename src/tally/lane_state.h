@@ -202,6 +202,7 @@ class LaneState {
   std::map<Poll, Withdrawals> withdrawals_;
   std::map<LogId, uint64_t> roster_reports_;
   std::optional<std::vector<LogId>> heard_since_backup_;
+  WallMs restored_ms_ = 0;
   // Of the last entry.
   Format format_ = kFormat;
   uint32_t reign_ = 0;

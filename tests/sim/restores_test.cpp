@@ -56,7 +56,7 @@ class Restore : public testing::Test {
   const Vote gift{{1, 1}, 0, 1000};
   Contest contest;
   Cluster& cluster = contest.cluster;
-  const BattleId battle = contest.battle;
+  BattleId battle = contest.battle;
 };
 
 // Of the stage, and of the tally.
@@ -177,9 +177,21 @@ TEST_P(RestoreOfMost, ShowsWhicheverMemberLeads) {
   EXPECT_EQ(final()->voter_count, std::nullopt);
 }
 
+TEST_F(Restore, OfBothCellsShowsThoughTheStageIsRestoredOnceMore) {
+  back_up();
+  ASSERT_EQ(send(gift), Verdict::counted);
+  restore(DiskState::unpacked, DiskState::unpacked);
+  for (const NodeId id : cluster.with_role(Role::stage)) cluster.crash(id);
+  for (const NodeId id : cluster.with_role(Role::stage)) cluster.restart(id, DiskState::unpacked);
+  EXPECT_EQ(final()->outcome, Outcome::forced);
+}
+
 TEST_F(Restore, OfTheStageCostsNoVoteThoughTheTallyWasRestoredEarlier) {
   back_up();
   restore(DiskState::intact, DiskState::unpacked);
+  battle = cluster.create(thin_battle(2, 10s, 600s));
+  // Its shard may be new to the lanes, which log a lease within a second.
+  cluster.run_for(2s);
   back_up();
   ASSERT_EQ(send(gift), Verdict::counted);
   for (const NodeId id : cluster.with_role(Role::stage)) cluster.crash(id);

@@ -139,6 +139,8 @@ struct Obeyed {
   wire::Since<12> since12{};
   // The lane has been elected by all from copies of its folders, and the shard may not have heard it since.
   bool from_backup = false;
+  // When that last happened, or 0. A shard that has heard of it may go back again.
+  WallMs restored_ms = 0;
 
   Item of(uint64_t serial) const {
     const auto found = std::ranges::lower_bound(items, serial, {}, &Item::serial);

@@ -85,7 +85,8 @@ void Scorer::on_reports(const tally::Counts::Group& group, bool urgent, LaneWatc
     recall_closes(group);
     term_.propose_later(step::HearLane{.lane = lane,
                                        .roster_reports = group.obeyed->roster_reports,
-                                       .from_backup = group.obeyed->from_backup});
+                                       .from_backup = group.obeyed->from_backup,
+                                       .restored_ms = group.obeyed->restored_ms});
   }
   if (group.reach.after == 0) close_sealed(group.reports);
   if (group.obeyed) recall_take_downs(group);

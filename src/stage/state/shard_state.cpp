@@ -374,7 +374,8 @@ class ShardState::Applier {
           own != staged.roster_reports_by_lane.end() ? own->second : staged.roster_reports_at_doubt;
       if (step.roster_reports > had && staged.give_up_voters()) changed(staged);
       // Nobody is left who would know of later votes or withdrawals, unless a seal shows that none came.
-      staged.forced |= step.from_backup && staged.from_backup && !staged.recalled_winners;
+      const bool lane_went_back = step.from_backup || staged.battle.created_ms < step.restored_ms;
+      staged.forced |= lane_went_back && staged.from_backup && !staged.recalled_winners;
       hear(staged, step.lane);
     }
   }

@@ -211,6 +211,7 @@ struct HearLane {
   uint64_t roster_reports = 0;
   wire::Since<12> since12{};
   bool from_backup = false;
+  WallMs restored_ms = 0;
 };
 // These two are only from formats 7 and 8, and do nothing.
 struct NoteVoters {
