@@ -35,7 +35,7 @@ def story(folder):
         threading.Thread(
             target=http.server.ThreadingHTTPServer((address, 7000), SlowEdge).serve_forever, daemon=True
         ).start()
-    for port, start in ((8080, proxy.start_nginx), (8081, proxy.start_haproxy)):
+    for port, start, cut_short in ((8080, proxy.start_nginx, 2), (8081, proxy.start_haproxy, 3)):
         door = ("127.0.0.1", port)
         start(SimpleNamespace(folder=folder), address=door)
         arrivals.clear()
@@ -43,12 +43,12 @@ def story(folder):
             door, "POST", "/v1/battles/1/votes", {"id": n}, {"Authorization": f"Bearer {key}"}
         )[0]
         counted = [
-            status == 200 for status in (post(0, "platform-key"), *(post(n, "eyJh.eyJz.c2ln") for n in range(1, 6)))
+            status == 200 for status in (post(0, "platform-key"), *(post(n, "eyJh.eyJz.c2ln") for n in range(1, cut_short + 2)))
         ]
-        if counted[:3] != [True, False, False] or not any(counted[3:]) or len(arrivals) != 6:
+        if counted != [True, *[False] * cut_short, True] or len(arrivals) != len(counted):
             return (
                 False,
-                f"after {start.__name__}, a gift and five votes were answered: {counted}, and edges saw {arrivals}",
+                f"after {start.__name__}, a gift and the votes were answered: {counted}, and edges saw {arrivals}",
             )
         door = ("127.0.0.1", port + 10)
         start(SimpleNamespace(folder=folder), address=door)
