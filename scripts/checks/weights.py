@@ -12,7 +12,7 @@ SHORTEST_RECORDED_S = {Kind.TIMED: 2, Kind.SOLITARY: 2, Kind.UNTIMED: 5}
 # A timed job books its busiest 3 s or twice its mean, whichever is more, and never less than half a core.
 OVER_THE_MEAN = 2
 # What gauge.py gives on the machine whose CPU times are recorded.
-RECORDED_GAUGE_S = 1.6
+RECORDED_GAUGE_S = 2.5
 
 
 class Weight(NamedTuple):
