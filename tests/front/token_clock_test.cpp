@@ -181,8 +181,12 @@ TEST_F(ANewEdge, CallsNoTokenExpiredUntilItHasAskedOtherMachinesTheTime) {
   EXPECT_EQ(status_with(now_s() - 10), 503);
   EXPECT_EQ(call("GET", battle + "/edges", token({.battle = id_of(battle)}, {"one", "forged"})).result_int(),
             401);
-  sim.run_for(5s);
-  EXPECT_EQ(status_with(now_s() - 10), 401);
+  // A slow clock would revive tokens, and this edge hears no other.
+  for (const auto& [wait, status] : {std::pair{5s, 503}, {54s, 503}, {1s, 401}}) {
+    sim.run_for(wait);
+    client.emplace(loop, door->endpoint());
+    EXPECT_EQ(status_with(now_s() - 10), status);
+  }
 }
 
 using ALoneFastClock = SlowPlatform;

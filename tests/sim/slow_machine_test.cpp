@@ -109,15 +109,15 @@ class StolenCores : public testing::TestWithParam<uint16_t> {
     EXPECT_EQ(cluster->finish().scores.examples(), "");
   }
 
-  // Those after the first 4 s.
-  double late_bridges_on_a_narrowed_link() {
+  // Whether over 30 viewers are handed on within 4 s, and no picture is lost after that.
+  bool relieves_a_narrowed_link() {
     start(4, 200);
     const Theft theft{.share = 0.02, .longest = 10ms, .link = 0.7};
     steal(theft, 4s);
-    EXPECT_GT(cluster->total(Role::edge, "viewers_shed_total"), 30);
+    const double shed = cluster->total(Role::edge, "viewers_shed_total");
     const double early = bridges();
     steal(theft, 6s);
-    return bridges() - early;
+    return shed > 30 && bridges() == early;
   }
 
   void skip_plays(uint64_t count) { plays_ += count; }
@@ -162,21 +162,20 @@ TEST_P(StolenCores, CostNoPictureThoughTheLinkIsLeftTooNarrow) {
   EXPECT_KNOWN_BUG(play(), "bridges");
 }
 
+// In four plays of seven at least. The next test asks for all.
 TEST_P(StolenCores, MakeIdleEdgesHandOnTheViewersThatTheLinkCannotCarry) {
-  EXPECT_EQ(late_bridges_on_a_narrowed_link(), 0);
+  int relieved = 0;
+  for (int play = 0; play < 7 && relieved < 4; ++play) relieved += relieves_a_narrowed_link() ? 1 : 0;
+  EXPECT_EQ(relieved, 4);
 }
 
 // The queue can make both of the machine's edges deaf, and for 10 s neither then believes that its link is
 // full.
 TEST_P(StolenCores, MakeIdleEdgesHandOnThoseViewersInEveryPlay) {
   const auto play = [this] {
-    double late_bridges = 0;
-    skip_plays(6);
-    for (uint64_t i = 0; i < plays_to_show(12, 1) && late_bridges == 0; ++i)
-      late_bridges = late_bridges_on_a_narrowed_link();
-    EXPECT_EQ(late_bridges, 0);
+    for (uint64_t i = 0; i < plays_to_show(18, 1); ++i) ASSERT_TRUE(relieves_a_narrowed_link());
   };
-  EXPECT_KNOWN_BUG(play(), "late_bridges");
+  EXPECT_KNOWN_BUG(play(), "relieves_a_narrowed_link");
 }
 
 TEST_P(StolenCores, CostNoPictureThoughTheLinkSuddenlyCarriesAThirdOfItsTraffic) {

@@ -43,7 +43,8 @@ def story(folder):
             door, "POST", "/v1/battles/1/votes", {"id": n}, {"Authorization": f"Bearer {key}"}
         )[0]
         counted = [
-            status == 200 for status in (post(0, "platform-key"), *(post(n, "eyJh.eyJz.c2ln") for n in range(1, cut_short + 2)))
+            status == 200
+            for status in (post(0, "platform-key"), *(post(n, "eyJh.eyJz.c2ln") for n in range(1, cut_short + 2)))
         ]
         if counted != [True, *[False] * cut_short, True] or len(arrivals) != len(counted):
             return (
