@@ -190,3 +190,5 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [Checks that failed now and then](steady-checks.md)
 - Model-made reviews of [joining, the roster, pieces and the call](review-0.11.0.md), and of [the player's page and HLS](review-of-the-page.md)
 - [A test whose limit no hand-over could keep](a-vote-that-meets-a-hand-over.md)
+- [Stories that passed by their seeds](lucky-seeds.md)
+- [A model-made review of the tests that 0.12.0 changed](review-of-tests-0.12.0.md)

@@ -36,3 +36,9 @@ Only the named assertion is marked as a known bug. In most plays it holds, and t
 
 - In one of 36 plays of `FarTooShortEdges.*/0`, no viewer was live for the whole of the 10 s that are judged. That was not traced, and is why it has no lower bound of its own.
 - A rendition's turn to go back is its layout's number modulo 8, which is only its size. So the renditions of a battle with four sizes go in four bursts. A hash would spread them over all eight turns.
+
+## One play that had to miss a known bug
+
+`StolenCores.MakeIdleEdgesHandOnTheViewersThatTheLinkCannotCarry` asked of one play what the marked test beside it asks of each, so it passed only while its seed missed [that bug](bugs/one-edge-keeps-a-link-full.md#what-is-left).
+At 500 ms it failed 7 of 24 shuffles with 0.11.0's code, and 4 of 24 with this release's, as well as the committed seed. It now asks the same of four plays of seven, and the marked test begins with the play that failed.
+That is looser for the first play, and asks for three more. The bug is not fixed.
