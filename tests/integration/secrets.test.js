@@ -126,7 +126,7 @@ test("founding proves the node secret without sending it, and the proof opens no
   const requests = [];
   const tap = createServer((request, response) => {
     requests.push(request.headers);
-    response.end(JSON.stringify({ challenge: "of another run", epoch: 1 }));
+    response.end(JSON.stringify({ name: member.name, challenge: "of another run", epoch: 1 }));
   });
   await once(tap.listen(0, "127.0.0.1"), "listening");
   t.after(() => tap.close());

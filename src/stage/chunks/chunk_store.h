@@ -35,9 +35,7 @@ class ChunkStore : public Part {
   Members place_of(LogNumber log, NodeId peer) const;
   // So many members besides one hold each chunk, which is as many as the cell can lose.
   size_t spares() const { return spares_; }
-  bool splits() const {
-    return others_.front().size() + 1 == Piece::kCount;
-  }
+  bool splits() const { return others_.front().size() + 1 == Piece::kCount; }
   // The number of the pieces that the member at that place holds.
   uint8_t piece_at(LogNumber log, size_t place) const { return place + (place >= ranks_[log] ? 1 : 0); }
 
