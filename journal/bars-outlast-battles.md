@@ -55,3 +55,6 @@ A plain ffmpeg was feeding 1.4 to 2.6 s after its start, against 0.7 to 1.0.
 At first no redial waited in a battle that had had this encoder. But a rematch's lobby has, so it aired 4.5 s of a blanking. Now that battle must have started over a minute ago.
 There she does not wait, unless she has been barred there: the battle keeps no time of the lifting, and the backlog has none to compare it with.
 One whose timestamps run fast by over a tenth is held for a minute, and after a bar for good.
+
+**Sound that a muxer bundles.** At first both tracks had to keep the pace. But with 5 frames a second, MPEG-TS brings its sound in bursts whose lateness swings by 180 ms, so that sender was dark for 15 s, and `clients/srt-new-sender-airs-the-break.mjs` failed in 7 plays of 7.
+Frames now decide alone while they come. That case then held 10 of 10, with her picture there after 2.7 to 3 s, and the five scripts of backlogs still aired nothing.

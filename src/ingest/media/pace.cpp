@@ -44,8 +44,8 @@ void Pace::judge(const Spell& spell, Time now) {
   }
 }
 
-Time Pace::caught_up(Time now) const {
-  return in_step_ < kSpellsInStep && now < noted_ + kPaused ? kNever : from_;
-}
+Time Pace::caught_up(Time now) const { return in_step_ < kSpellsInStep && is_flowing(now) ? kNever : from_; }
+
+bool Pace::is_flowing(Time now) const { return now < noted_ + kPaused; }
 
 }  // namespace duelcast::ingest

@@ -15,6 +15,7 @@ class Pace {
   void note(Duration late, Time now);
   // No packet that has come since then is of such a backlog. kNever while one may be coming.
   Time caught_up(Time now) const;
+  bool is_flowing(Time now) const;
 
  private:
   // A short time, and the least lateness in it.
