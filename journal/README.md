@@ -192,3 +192,4 @@ All reviews and studies that the entries mention were made by models. A *study* 
 - [A test whose limit no hand-over could keep](a-vote-that-meets-a-hand-over.md)
 - [Stories that passed by their seeds](lucky-seeds.md)
 - [A model-made review of the tests that 0.12.0 changed](review-of-tests-0.12.0.md)
+- [Checks on the way to 0.12.0](checks-0.12.0.md)
