@@ -57,4 +57,4 @@ There she does not wait, unless she has been barred there: the battle keeps no t
 One whose timestamps run fast by over a tenth is held for a minute, and after a bar for good.
 
 **Sound that a muxer bundles.** At first both tracks had to keep the pace. But with 5 frames a second, MPEG-TS brings its sound in bursts whose lateness swings by 180 ms, so that sender was dark for 15 s, and `clients/srt-new-sender-airs-the-break.mjs` failed in 7 plays of 7.
-Frames now decide alone while they come. That case then held 10 of 10, with her picture there after 2.7 to 3 s, and the five scripts of backlogs still aired nothing.
+Beside frames, only the sound's gains now count. A first form let frames decide alone, and a model-made review saw that a backlog of sound alone would then air. `Pace.OfBundledSound*` and `Pace.OfFrames*` test both.

@@ -40,5 +40,5 @@ Only the named assertion is marked as a known bug. In most plays it holds, and t
 ## One play that had to miss a known bug
 
 `StolenCores.MakeIdleEdgesHandOnTheViewersThatTheLinkCannotCarry` asked of one play what the marked test beside it asks of each, so it passed only while its seed missed [that bug](bugs/one-edge-keeps-a-link-full.md#what-is-left).
-At 500 ms it failed 7 of 24 shuffles with 0.11.0's code, and 4 of 24 with this release's, as well as the committed seed. It now asks the same of four plays of seven, and the marked test begins with the play that failed.
-That is looser for the first play, and asks for three more. The bug is not fixed.
+At 500 ms it failed 7 of 24 shuffles with 0.11.0's code, and 4 of 24 with this release's, as well as the committed seed. That play loses 3 pictures, and the bug is not fixed.
+At 500 ms its limit of none is now marked as a known bug, beside a hard limit of 4, which eases it. At 250 ms it is unchanged. A first form asked for four good plays of seven, and a model-made review found that looser still.

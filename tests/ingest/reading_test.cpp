@@ -341,5 +341,27 @@ TEST(FrameQueue, OfHugeFramesKeepsToItsBytesAndThinsThemEvenly) {
   for (size_t k = 1; k < queue.size(); ++k) EXPECT_LT(queue[k].place - queue[k - 1].place, 1s);
 }
 
+// Frames come at their pace for 5 s, and the sound as late as is given. Says since when both are dated.
+Duration dated_from(const std::function<Duration(Duration)>& sound_late) {
+  const Time start(1h);
+  Pace video;
+  Pace sound;
+  for (Duration at{}; at < 5s; at += 50ms) {
+    video.note(0s, start + at);
+    sound.note(sound_late(at), start + at);
+  }
+  return std::clamp(Pace::both_caught_up(video, sound, start + 5s), start, start + 1h) - start;
+}
+
+TEST(Pace, OfBundledSoundHoldsUpNoFrames) {
+  EXPECT_LT(dated_from([](Duration at) { return Duration(at / 400ms % 3 * 80ms); }), 1s);
+}
+
+TEST(Pace, OfFramesDatesNoBacklogOfSound) {
+  const Duration from = dated_from([](Duration at) { return std::max<Duration>(3s - at, 0s); });
+  EXPECT_GE(from, 3s);
+  EXPECT_LT(from, 4s);
+}
+
 }  // namespace
 }  // namespace duelcast::ingest

@@ -144,12 +144,8 @@ class LiveStream::Reader {
     if (!stream_.has_rested_ || !stream_.may_rest()) stream_.queued_.notify_one();
   }
 
-  // Sound waits behind no backlog that frames do not. A muxer bundles it, which can hide its own pace.
   void note_pace(Time now) {
-    const Pace& video = video_arrivals_.pace();
-    stream_.caught_up_ = video.caught_up(now);
-    if (!video.is_flowing(now))
-      stream_.caught_up_ = std::max(stream_.caught_up_, sound_arrivals_.pace().caught_up(now));
+    stream_.caught_up_ = Pace::both_caught_up(video_arrivals_.pace(), sound_arrivals_.pace(), now);
   }
 
   void drop_waiting() {

@@ -46,6 +46,12 @@ void Pace::judge(const Spell& spell, Time now) {
 
 Time Pace::caught_up(Time now) const { return in_step_ < kSpellsInStep && is_flowing(now) ? kNever : from_; }
 
+// A muxer bundles sound, which can hide its pace for good. So beside frames only its gains count.
+Time Pace::both_caught_up(const Pace& video, const Pace& sound, Time now) {
+  const bool sound_has_settled = video.is_flowing(now) && now >= sound.gained_ + kSpellsInStep * kSpell;
+  return std::max(video.caught_up(now), sound_has_settled ? sound.gained_ : sound.caught_up(now));
+}
+
 bool Pace::is_flowing(Time now) const { return now < noted_ + kPaused; }
 
 }  // namespace duelcast::ingest

@@ -15,7 +15,8 @@ class Pace {
   void note(Duration late, Time now);
   // No packet that has come since then is of such a backlog. kNever while one may be coming.
   Time caught_up(Time now) const;
-  bool is_flowing(Time now) const;
+  // The same for a picture and its sound.
+  static Time both_caught_up(const Pace& video, const Pace& sound, Time now);
 
  private:
   // A short time, and the least lateness in it.
@@ -25,6 +26,7 @@ class Pace {
   };
 
   void judge(const Spell& spell, Time now);
+  bool is_flowing(Time now) const;
 
   std::optional<Spell> spell_;
   std::optional<Spell> last_;
