@@ -354,7 +354,7 @@ Duration dated_from(const std::function<Duration(Duration)>& sound_late) {
 }
 
 TEST(Pace, OfBundledSoundHoldsUpNoFrames) {
-  EXPECT_LT(dated_from([](Duration at) { return Duration(at / 400ms % 3 * 80ms); }), 1s);
+  EXPECT_LT(dated_from([](Duration at) { return Duration(160ms - at / 250ms % 3 * 80ms); }), 1s);
 }
 
 TEST(Pace, OfFramesDatesNoBacklogOfSound) {
